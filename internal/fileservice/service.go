@@ -26,7 +26,7 @@ const (
 	errorRetryDelay  = 5 * time.Second
 )
 
-// Shards is custody with its records. *shard.Node implements it.
+// Shards is custody with its records. *server.Node implements it.
 type Shards interface {
 	shard.Service
 	shard.RecordStore

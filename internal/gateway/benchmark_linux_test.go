@@ -23,6 +23,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -165,14 +166,14 @@ type pacedWriters struct {
 }
 
 type pacedStream struct {
-	handle         *shard.Handle
+	handle         *client.Handle
 	written, saved uint64
 	// sampledAt is the time of the write that ended at sampledEnd, or 0.
 	sampledEnd uint64
 	sampledAt  time.Duration
 }
 
-func (w *pacedWriters) addStream(target loop.Loop, handle *shard.Handle) {
+func (w *pacedWriters) addStream(target loop.Loop, handle *client.Handle) {
 	stream := &pacedStream{handle: handle}
 	w.streams = append(w.streams, stream)
 	handle.Subscribe(func() {
@@ -221,7 +222,7 @@ func BenchmarkSmallWrites(b *testing.B) {
 					index, distribution := worker%len(cluster.cores), newSpacecraftDistribution(worker)
 					core := cluster.cores[index]
 					for range countPerCore / 100 {
-						handle := requireValue(core.Shards.OpenStream(b.Context(), cluster.buildRequest(busyCustomer, int(distribution.Uint64())))).(*shard.Handle)
+						handle := requireValue(core.Shards.OpenStream(b.Context(), cluster.buildRequest(busyCustomer, int(distribution.Uint64())))).(*client.Handle)
 						p := core.getSpacecraftPartition(handle.GetInfo().ID.Spacecraft)
 						p.loop.Post(func() { writers[index][slices.Index(core.partitions, p)].addStream(p.loop, handle) })
 					}
@@ -284,12 +285,12 @@ func BenchmarkNewStreams(b *testing.B) {
 // measureClosedLoopWrites has streams that each write one byte as soon as the previous one is saved.
 func (c *benchmarkCluster) measureClosedLoopWrites(streamCount int) {
 	const workerCount = 200
-	core, handles := c.cores[0], make([]*shard.Handle, streamCount)
+	core, handles := c.cores[0], make([]*client.Handle, streamCount)
 	var opening sync.WaitGroup
 	for worker := range workerCount {
 		opening.Go(func() {
 			for index, distribution := worker, newSpacecraftDistribution(worker); index < streamCount; index += workerCount {
-				handles[index] = requireValue(core.Shards.OpenStream(c.b.Context(), c.buildRequest(busyCustomer, int(distribution.Uint64())))).(*shard.Handle)
+				handles[index] = requireValue(core.Shards.OpenStream(c.b.Context(), c.buildRequest(busyCustomer, int(distribution.Uint64())))).(*client.Handle)
 			}
 		})
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -67,7 +67,7 @@ func readBootstrap(path string) (state startupState, err error) {
 	if err != nil {
 		return state, fmt.Errorf("%s: %w", path, err)
 	}
-	state.restoredKeys = shard.GroupKeysByShard(keys, fleet.NewRegistry(state.seed.Records))
+	state.restoredKeys = server.GroupKeysByShard(keys, fleet.NewRegistry(state.seed.Records))
 	state.seed.Records.Recovery.RestoredKeyCounts = map[fleet.GroupID]int{}
 	for group, records := range state.restoredKeys {
 		state.seed.Records.Recovery.RestoredKeyCounts[group] = len(records)
@@ -78,12 +78,12 @@ func readBootstrap(path string) (state startupState, err error) {
 	return state, nil
 }
 
-// getRestoredKeys implements shard.Config.GetRestoredKeys. It ignores a bootstrap file from which this cluster did not start.
-func (c *Core) getRestoredKeys(group fleet.GroupID) (keys shard.RestoredKeys, isKnown bool) {
+// getRestoredKeys implements server.Config.GetRestoredKeys. It ignores a bootstrap file from which this cluster did not start.
+func (c *Core) getRestoredKeys(group fleet.GroupID) (keys server.RestoredKeys, isKnown bool) {
 	return selectRestoredKeys(&c.config, c.Control.GetRegistry(), group)
 }
 
-func selectRestoredKeys(config *CoreConfig, registry *fleet.Registry, group fleet.GroupID) (keys shard.RestoredKeys, isKnown bool) {
+func selectRestoredKeys(config *CoreConfig, registry *fleet.Registry, group fleet.GroupID) (keys server.RestoredKeys, isKnown bool) {
 	keys.ExpectedCount = registry.Recovery.RestoredKeyCounts[group]
 	if fleet.GetGeneration(registry.Version) == fleet.GetGeneration(config.Seed.Records.Version) {
 		keys.Records = config.RestoredKeys[group]

@@ -18,7 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -41,7 +41,7 @@ type CoreConfig struct {
 	LinkCertificate []byte
 	// StagingLead is as in linkdriver.GroundConfig.
 	StagingLead time.Duration
-	// StreamLimit, OpenHistoryTable and MinHistoryBatchLength are as in shard.Config.
+	// StreamLimit, OpenHistoryTable and MinHistoryBatchLength are as in server.Config.
 	StreamLimit           int
 	OpenHistoryTable      func(fleet.GroupID) history.Table
 	MinHistoryBatchLength int
@@ -73,7 +73,7 @@ type Core struct {
 	Clock       *clock.Clock
 	Control     *controlplane.Service
 	Backhaul    *backhaul.Backhaul
-	Shards      *shard.Node
+	Shards      *server.Node
 	Replication *replication.Host
 
 	config     CoreConfig

@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -25,7 +25,7 @@ func (c *Config) openHistoryTable(shard fleet.GroupID) history.Table {
 
 // checkFileFormats covers the files beside the log, which checks its own.
 func checkFileFormats(directory vfs.FS, path string) error {
-	_, refusalErr := shard.ReadRefusals(getRefusalFile(directory))
+	_, refusalErr := client.ReadRefusals(getRefusalFile(directory))
 	return node.FindUnknownFormats(map[string]error{
 		"view": controlplane.CheckStoredView(getViewFile(directory)), "refusals": refusalErr, "lease": renewal.CheckStoredLease(path),
 	})

@@ -13,7 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -25,7 +25,7 @@ type partition struct {
 	handover *transport.Handover
 	router   *rpc.Router
 	links    *linkdriver.Ground
-	shards   *shard.Host
+	shards   *server.Host
 	// linkCounters has a pointer to the latest copy of links.Counters.
 	linkCounters atomic.Value
 }
@@ -39,7 +39,7 @@ func (c *Core) startPartitions() {
 		handovers[index] = &transport.Handover{Source: config.Loop, Target: config.DataLoops[index%len(config.DataLoops)]}
 	}
 	keys := session.Keys{Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), Certificate: config.LinkCertificate, Entropy: config.Entropy}
-	var hostConfigs []shard.Config
+	var hostConfigs []server.Config
 	for index, network := range transport.SplitNetwork(config.Network, handovers) {
 		p, random := &partition{loop: handovers[index].Target, handover: handovers[index]}, rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64()))
 		p.router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: p.loop, Network: network, Random: random, GetRegistry: c.Control.GetRegistry, Parent: c.Router})
@@ -50,7 +50,7 @@ func (c *Core) startPartitions() {
 		p.copyLinkCounters()
 		c.partitions, hostConfigs = append(c.partitions, p), append(hostConfigs, c.buildHostConfig(p, random))
 	}
-	c.Shards = shard.NewNode(hostConfigs...)
+	c.Shards = server.NewNode(hostConfigs...)
 	for index, p := range c.partitions {
 		p.shards = c.Shards.GetHost(fleet.GroupID(index))
 	}
@@ -59,9 +59,9 @@ func (c *Core) startPartitions() {
 	loop.StartTicker(config.Loop, loop.WatchdogInterval, c.checkDataLoops)
 }
 
-func (c *Core) buildHostConfig(p *partition, random *rand.Rand) shard.Config {
+func (c *Core) buildHostConfig(p *partition, random *rand.Rand) server.Config {
 	config := &c.config
-	return shard.Config{
+	return server.Config{
 		Name: config.Name, Loop: p.loop, Router: p.router, Clock: c.Clock, Random: random,
 		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return c.Replication.GetFreeBytes() }, Routes: routeTable{c.Backhaul, p.links},

@@ -10,13 +10,13 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 )
 
 var errRevoked = errors.New("the token is revoked")
 
 // revokingLeader is a shard whose leader knows of a revocation that this gateway has missed.
-type revokingLeader struct{ *shard.Host }
+type revokingLeader struct{ *server.Host }
 
 func (revokingLeader) GetStream(context.Context, fleet.StreamID) (custody.StreamInfo, error) {
 	return custody.StreamInfo{}, errRevoked

@@ -65,7 +65,7 @@ type Monitor interface {
 	OverrideRecovery(ctx context.Context, requestedEpoch uint64, isDryRun bool) (count int, epoch uint64, err error)
 }
 
-// Shards is custody with its reports. *shard.Node implements it.
+// Shards is custody with its reports. *server.Node implements it.
 type Shards interface {
 	shard.Service
 	shard.Reporter

@@ -1,49 +1,42 @@
 package shard
 
 import (
-	"slices"
+	"context"
+	"errors"
 
-	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// changeNotifier batches notifications, so that the link sees each batch of commands as one change.
-type changeNotifier struct {
-	onStream    func(number uint64)
-	onDatagrams func()
+type LeaderCheckKey struct{}
 
-	changed         []uint64
-	hasNewDatagrams bool
-	notifyTimer     loop.Timer
+// WithLeaderCheck makes ReadReply and ReadUndelivered fail for all bytes that were freed before the call.
+// Otherwise a follower returns them until it has applied that command, or is found stale.
+func WithLeaderCheck(ctx context.Context) context.Context {
+	return context.WithValue(ctx, LeaderCheckKey{}, true)
 }
 
-func newChangeNotifier(target loop.Loop) *changeNotifier {
-	n := &changeNotifier{onStream: func(uint64) {}, onDatagrams: func() {}}
-	n.notifyTimer = target.NewTimer(n.flushNotifications)
-	return n
+// ErrDependency rejects the retry of a stream whose dependency is neither delivered nor pending.
+var ErrDependency = errors.New("the stream that it follows was not delivered")
+
+// FilteredChanger changes a stream only while a filter selects it. It is safe for concurrent use.
+type FilteredChanger interface {
+	// CancelMatchingStream is Service.CancelStream. It fails with ErrConflict if the stream's state no longer matches.
+	CancelMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter) (custody.StreamInfo, error)
+	// RetryMatchingStream is Service.RetryStream. With ignoresDependency, the new stream waits for no other.
+	RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter, ignoresDependency bool) (custody.StreamInfo, error)
 }
 
-func (n *changeNotifier) Subscribe(onStream func(number uint64), onDatagrams func()) {
-	n.onStream, n.onDatagrams = onStream, onDatagrams
+type RequestTimeKey struct{}
+
+// WithRequestTime records when a client's request arrived. A retry or a change of priority under the returned context
+// fails with ErrUnavailable if one has been refused since, because that may have been the client's repeat at another gateway.
+func WithRequestTime(ctx context.Context, arrival fleet.Time) context.Context {
+	return context.WithValue(ctx, RequestTimeKey{}, arrival)
 }
 
-func (n *changeNotifier) notifyLink(number uint64) {
-	n.changed = append(n.changed, number)
-	armTimer(n.notifyTimer, 0)
-}
-
-func (n *changeNotifier) notifyDatagrams() {
-	n.hasNewDatagrams = true
-	armTimer(n.notifyTimer, 0)
-}
-
-func (n *changeNotifier) flushNotifications() {
-	slices.Sort(n.changed)
-	changed, hasNewDatagrams := slices.Compact(n.changed), n.hasNewDatagrams
-	n.changed, n.hasNewDatagrams = nil, false
-	for _, number := range changed {
-		n.onStream(number)
-	}
-	if hasNewDatagrams {
-		n.onDatagrams()
-	}
+// MatchesIdentity compares only the fields of stream, which may be nil, that never change.
+func (f StreamFilter) MatchesIdentity(stream *custody.Stream) bool {
+	f.State, f.IsPending, f.IsAbandoned, f.IsRetryable, f.IncludesUnused = "", false, false, false, true
+	return stream != nil && MatchesUnlessZero(f.Spacecraft, stream.ID.Spacecraft) && f.MatchesStream(stream)
 }

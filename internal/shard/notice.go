@@ -2,6 +2,7 @@ package shard
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -55,68 +56,16 @@ type Notice struct {
 	Spec *custody.Spec `cbor:",omitempty"`
 }
 
-// noticeRouter passes notices to the edges.
-type noticeRouter struct {
-	host *Host
-	// pending has the notices that wait for the lookup of their device's owner.
-	pending map[fleet.DeviceID]*pendingNotices
-}
+// This file records which gateway serves each device.
 
-type pendingNotices struct {
-	notices   []Notice
-	byteCount int
-}
-
-const (
-	// maxPendingNoticeBytes, for one device, exceeds a full queue of datagrams that fit one frame.
-	maxPendingNoticeBytes = 32 << 20
-	noticeOverheadBytes   = 256
-)
-
-func (n *noticeRouter) sendNotice(notice Notice) { n.host.sendNotice(n.host, notice) }
-
-// sendToOwner passes a notice to the gateway that owns its device.
-func (n *noticeRouter) sendToOwner(notice Notice) {
-	device := notice.Device
-	if n.host.GetDeviceHost(device) != n.host {
-		n.host.NotifyOwner(notice)
-		return
-	}
-	pending, isLookupRunning := n.pending[device]
-	if !isLookupRunning {
-		pending = &pendingNotices{}
-		n.pending[device] = pending
-	}
-	if pending.byteCount >= maxPendingNoticeBytes {
-		n.discardNotice(notice, ReasonQueueFull)
-		return
-	}
-	pending.notices, pending.byteCount = append(pending.notices, notice), pending.byteCount+noticeOverheadBytes+len(notice.Packet)
-	if isLookupRunning {
-		return
-	}
-	methodGetDevice.Call(n.host.router, n.host.findDeviceShard(device), device, n.host.getCallOptions(), func(owner custody.DeviceOwner, _ []byte, _ error) {
-		for _, notice := range pending.notices {
-			if owner.Gateway == "" || notice.Kind == NoticeDatagram && n.host.isGatewayStopped(owner.Gateway) {
-				n.discardNotice(notice, ReasonUnreachable)
-			} else {
-				noticeNotification.Send(n.host.router, owner.Gateway, notice)
-			}
-		}
-		delete(n.pending, device)
-	})
-}
-
-func (n *noticeRouter) discardNotice(notice Notice, reason string) {
-	if n.host.Counters.UndeliverableNotices.Add(1); notice.Kind == NoticeDatagram {
-		n.host.ReportDiscardedLinkPacket(notice.Packet, reason)
-	}
-}
-
-func (n *noticeRouter) deliverNotice(notice Notice) {
-	if handler := n.host.noticeHandler.Load(); handler != nil {
-		(*handler)(notice)
-	} else {
-		n.discardNotice(notice, ReasonUnreachable)
-	}
+// DeviceClaim is the argument of Service.ClaimDevice.
+type DeviceClaim struct {
+	Device   fleet.DeviceID
+	Endpoint netip.AddrPort
+	// IsFloating is as in custody.DeviceOwner.
+	IsFloating bool
+	// ExpectedEpoch, unless 0, must be the current epoch.
+	ExpectedEpoch uint64
+	// TrafficAge, unless 0, is the time since the device's latest message here. No other gateway may have claimed it on a later one.
+	TrafficAge time.Duration
 }

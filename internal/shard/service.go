@@ -137,7 +137,7 @@ type Service interface {
 // OpenRequest describes a new stream. On the ground the service authorizes the
 // two addresses and applies the customer's port rules.
 type OpenRequest struct {
-	credential rpc.Credential
+	Credential rpc.Credential
 
 	DeviceAddress, PayloadAddress netip.AddrPort
 	// Key makes the call idempotent for one engineer and spacecraft: a repeat
@@ -342,3 +342,13 @@ type CustomerUsage struct {
 	// EstimatedDrain is as in QueueInfo, for this customer's bytes.
 	EstimatedDrain fleet.Time
 }
+
+// AcknowledgeReply frees the far side's bytes below offset from custody, and returns the committed offset.
+func AcknowledgeReply(ctx context.Context, attachment Attachment, offset uint64) (uint64, error) {
+	status, _ := attachment.GetStatus()
+	return attachment.SaveDelivered(ctx, offset, status.ReadEnd == custody.EndFIN && offset == status.Readable)
+}
+
+// ResumptionKeyPrefix starts the key of a stream with which the gateways send again what a device has saved.
+// Such a stream is allowed after the device's retirement. No key of a client or of the edge has this prefix.
+const ResumptionKeyPrefix = custody.ResumptionKeyPrefix

@@ -14,7 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -43,7 +43,7 @@ type CoreConfig struct {
 
 // Core is the part of a spacecraft that runs on its loop.
 type Core struct {
-	Shards      *shard.Host
+	Shards      *server.Host
 	Link        *linkdriver.Space
 	Replication *replication.Host
 
@@ -62,7 +62,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 			Authority: loadLinkAuthority(&environment),
 		},
 	})}
-	core.Shards = shard.NewHost(shard.Config{
+	core.Shards = server.NewHost(server.Config{
 		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: core.Link, BootID: bootID,
 		Router:            rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
 		GetRegistry:       func() *fleet.Registry { return registry },

@@ -29,6 +29,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
@@ -239,7 +240,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 
 // failingService implements Cluster.OpenErrors and Cluster.Passes.
 type failingService struct {
-	*shard.Host
+	*server.Host
 	cluster *Cluster
 }
 

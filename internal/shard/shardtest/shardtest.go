@@ -14,7 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 )
 
 // GatewayName is the name of the one gateway.
@@ -22,8 +22,8 @@ const GatewayName = "gateway-1"
 
 // Cluster is the running hosts. Its methods are safe for concurrent use.
 type Cluster struct {
-	Ground *shard.Host
-	Space  map[fleet.SpacecraftID]*shard.Host
+	Ground *server.Host
+	Space  map[fleet.SpacecraftID]*server.Host
 	// Registry and Plan may be replaced while the cluster runs.
 	Registry atomic.Pointer[fleet.Registry]
 	Plan     atomic.Pointer[plan.Plan]
@@ -58,10 +58,10 @@ func NewRecords() fleet.Records {
 
 // Start runs a cluster, out of contact, until the test ends.
 func Start(t testing.TB, records fleet.Records) *Cluster {
-	cluster := &Cluster{Space: map[fleet.SpacecraftID]*shard.Host{}, loop: loop.NewReal(), links: newDirectLinks()}
+	cluster := &Cluster{Space: map[fleet.SpacecraftID]*server.Host{}, loop: loop.NewReal(), links: newDirectLinks()}
 	cluster.Registry.Store(fleet.NewRegistry(records))
 	cluster.Plan.Store(&plan.Plan{})
-	cluster.Ground = cluster.startHost(shard.Config{
+	cluster.Ground = cluster.startHost(server.Config{
 		Name: GatewayName, GetRegistry: cluster.Registry.Load, GetPlan: cluster.Plan.Load, Links: linkSide{cluster.links, groundSide},
 		IsInContact: func(fleet.SpacecraftID) bool { return cluster.links.isInContact },
 	})
@@ -71,7 +71,7 @@ func Start(t testing.TB, records fleet.Records) *Cluster {
 			onBoard.Payloads = append(onBoard.Payloads, *payload)
 		}
 		registry := fleet.NewRegistry(onBoard)
-		cluster.Space[spacecraft.ID] = cluster.startHost(shard.Config{
+		cluster.Space[spacecraft.ID] = cluster.startHost(server.Config{
 			Name: spacecraft.Name, BootID: bootID, GetRegistry: func() *fleet.Registry { return registry }, Links: linkSide{cluster.links, spaceSide},
 			GetMaxClockLag: func() time.Duration { return 0 },
 		})
@@ -83,12 +83,12 @@ func Start(t testing.TB, records fleet.Records) *Cluster {
 	return cluster
 }
 
-func (c *Cluster) startHost(config shard.Config) *shard.Host {
+func (c *Cluster) startHost(config server.Config) *server.Host {
 	config.Loop, config.Clock = c.loop, c
 	config.Random = rand.New(rand.NewPCG(1, uint64(len(c.groups))))
 	config.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: c.loop, Random: config.Random})
 	config.GetFreeBytes = func() uint64 { return 1 << 40 }
-	host := shard.NewHost(config)
+	host := server.NewHost(config)
 	for index := range config.GetRegistry().CountShards() {
 		group := &memoryGroup{loop: c.loop, payloads: map[uint64][]byte{}}
 		group.machine = host.NewStateMachine(fleet.GroupID(index+1), group)

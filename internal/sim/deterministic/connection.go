@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 type connection struct {
 	*session
 	id     fleet.StreamID
-	handle *shard.Handle
+	handle *client.Handle
 	socket *socket
 	timer  loop.Timer
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 )
 
 // This file models how package edge claims devices, and opens, dials and rebuilds connections.
@@ -148,7 +149,7 @@ func (e *session) openStream(opener *socket) {
 	request := owner.request
 	request.IsConfirmedLater = true
 	request.Key, request.Connection, request.OwnerEpoch = string(opener.record), opener.record, e.epoch
-	e.shards.GetPayloadHost(request.PayloadAddress.Addr()).StartOpen(request, func(handle *shard.Handle, err error) {
+	e.shards.GetPayloadHost(request.PayloadAddress.Addr()).StartOpen(request, func(handle *client.Handle, err error) {
 		if err == nil {
 			handle.Close()
 			e.attachStream(handle.GetInfo().ID)
@@ -178,7 +179,7 @@ func (e *session) attachStream(id fleet.StreamID) {
 	}
 	c := &connection{session: e, id: id, cancelRead: func() {}}
 	c.timer, e.connections[id] = e.loop.NewTimer(c.advanceConnection), c
-	e.shards.GetSpacecraftHost(id.Spacecraft).StartAttach(id, e.epoch, func(handle *shard.Handle, err error) {
+	e.shards.GetSpacecraftHost(id.Spacecraft).StartAttach(id, e.epoch, func(handle *client.Handle, err error) {
 		switch c.handle = handle; {
 		case errors.Is(err, shard.ErrFenced):
 			e.endSession()

@@ -20,6 +20,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/station"
@@ -81,7 +82,7 @@ type process struct {
 	dataLoops   []*loop.Virtual // nil except on a gateway
 	isPaused    bool
 	gateway     *gateway.Core
-	shards      *shard.Node       // nil on a station
+	shards      *server.Node      // nil on a station
 	replication *replication.Host // nil on a station
 	getPlan     func() *plan.Plan // nil on a spacecraft
 	// sessions has the model edge's state by device. On board, the device is 0.

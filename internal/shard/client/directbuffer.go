@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"sort"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// directRetryDelay is how long a stream goes through its leader once a segment has missed ComputeBufferDeadline.
+// In that time the leader stores the bytes of a slow client, and then withholds Status.Announced.
+const directRetryDelay = 3 * time.Second
+
+// directState is a Handle's part in the direct downlink.
+type directState struct {
+	// buffer is nil while the stream goes through its leader. It and its segments are written on the loop, under the handle's mutex.
+	buffer  *directBuffer
+	retryAt time.Duration
+	// retryRead, if not nil, answers the read in progress from the buffer, if that has its bytes.
+	retryRead func()
+}
+
+// directBuffer holds a stream's direct segments until their ACK is committed, and extends the leader's status by them.
+type directBuffer struct {
+	handle   *Handle
+	receiver *directReceiver
+	// leaderStatus is the latest from the leader.
+	leaderStatus shard.Status
+	// segments are contiguous, and end at endOffset. The leader has been handed the first handedOffCount.
+	segments       []heldSegment
+	endOffset      uint64
+	handedOffCount int
+	requestedLimit uint64
+	// progressAt is when the last ACK was committed.
+	progressAt time.Duration
+	timer      loop.Timer
+}
+
+type heldSegment struct {
+	link.DirectSegment
+	receivedAt time.Duration
+}
+
+// applyDirect follows a new status from the leader, and returns the status to publish.
+func (h *Handle) applyDirect(status shard.Status) shard.Status {
+	if h.direct.buffer == nil && status.Announced >= status.Readable+link.MinDirectBytes && h.host.config.Loop.Now() >= h.direct.retryAt {
+		h.startDirect()
+	}
+	b := h.direct.buffer
+	if b == nil {
+		return status
+	}
+	if status.Delivered > b.leaderStatus.Delivered {
+		b.progressAt = h.host.config.Loop.Now()
+	}
+	b.leaderStatus = status
+	if b.releaseSegments(b.findSegment(status.Delivered)); status.Announced == 0 {
+		h.stopDirect()
+	}
+	return b.extendStatus(status)
+}
+
+func (h *Handle) startDirect() {
+	if h.host.config.SubscribeStreams == nil {
+		return
+	}
+	receiver := h.host.ensureDirectReceiver(h.info.ID.Spacecraft)
+	if receiver.buffers[h.info.ID.Number] != nil {
+		return // An earlier attachment has yet to close.
+	}
+	b := &directBuffer{handle: h, receiver: receiver}
+	b.timer = h.host.config.Loop.NewTimer(b.checkTimeout)
+	receiver.addBuffer(h.info.ID.Number, b)
+	h.setDirectBuffer(b)
+}
+
+// stopDirect hands the buffer, if there is one, to the leader.
+func (h *Handle) stopDirect() {
+	if b := h.direct.buffer; b != nil {
+		b.releaseSegments(len(b.segments))
+		b.timer.Stop()
+		b.receiver.removeBuffer(h.info.ID.Number)
+		h.setDirectBuffer(nil)
+	}
+}
+
+func (h *Handle) setDirectBuffer(buffer *directBuffer) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.direct.buffer = buffer
+}
+
+// findSegment returns the index of the first segment that ends after offset, or the number of segments.
+func (b *directBuffer) findSegment(offset uint64) int {
+	return sort.Search(len(b.segments), func(index int) bool {
+		return b.segments[index].Offset+uint64(len(b.segments[index].Data)) > offset
+	})
+}
+
+// addSegment hands the first segment after a gap to the leader, whose receipt for it tells the spacecraft what is lost.
+func (b *directBuffer) addSegment(segment link.DirectSegment) {
+	h, hasGap := b.handle, len(segment.Data) > 0 && segment.Offset != b.endOffset
+	if hasGap {
+		b.releaseSegments(len(b.segments))
+	}
+	if len(segment.Data) == 0 {
+		segment.Offset = b.endOffset
+	}
+	b.receiver.memory.ChargeBytes(h.info.Spec.Customer, int64(len(segment.Data)))
+	h.mutex.Lock()
+	b.segments, b.endOffset = append(b.segments, heldSegment{segment, h.host.config.Loop.Now()}), segment.Offset+uint64(len(segment.Data))
+	h.mutex.Unlock()
+	if hasGap || segment.HasProbe {
+		b.handOffSegments(len(b.segments))
+	}
+}
+
+// handOffSegments gives the leader the first count segments, without the bytes of those whose ACK it has committed.
+func (b *directBuffer) handOffSegments(count int) {
+	for deliveredCount := b.findSegment(b.leaderStatus.Delivered); b.handedOffCount < count; b.handedOffCount++ {
+		segment := b.segments[b.handedOffCount]
+		if b.handedOffCount < deliveredCount {
+			segment.Plaintext = nil
+			b.handle.host.Counters.DirectBytes.Add(uint64(len(segment.Data)))
+		}
+		b.receiver.handoff.addSegment(segment.OpenedFrame)
+	}
+}
+
+// releaseSegments hands off and removes the first count segments.
+func (b *directBuffer) releaseSegments(count int) {
+	for _, segment := range b.segments[:count] {
+		b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, -int64(len(segment.Data)))
+	}
+	b.handOffSegments(count)
+	b.handle.mutex.Lock()
+	defer b.handle.mutex.Unlock()
+	clear(b.segments[:count])
+	b.segments, b.handedOffCount = b.segments[count:], b.handedOffCount-count
+}
+
+// finishBatch follows calls of addSegment. It keeps the read limit ahead of them, and wakes the reader.
+func (b *directBuffer) finishBatch() {
+	h := b.handle
+	if !b.receiver.hasMemory(h.info.Spec.Customer) {
+		b.fallBackToLeader()
+		return
+	}
+	b.raiseReadLimit(protocol.ReadLimitLeadBytes / 2)
+	loop.ArmTimer(b.timer, protocol.BufferTimeout)
+	b.publishStatus()
+}
+
+// computeLeadBytes includes what the buffer holds, so that a read limit lasts until the next record of progress at any rate.
+func (b *directBuffer) computeLeadBytes() uint64 {
+	if len(b.segments) == 0 {
+		return 0
+	}
+	return protocol.ReadLimitLeadBytes/2 + b.endOffset - b.segments[0].Offset
+}
+
+// raiseReadLimit requests a higher limit unless the last is minLeadBytes beyond the buffer.
+func (b *directBuffer) raiseReadLimit(minLeadBytes uint64) {
+	if h := b.handle; max(b.requestedLimit, b.leaderStatus.ReadLimit) < b.endOffset+minLeadBytes {
+		b.requestedLimit = b.endOffset + b.computeLeadBytes() + protocol.ReadLimitLeadBytes/2
+		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, RaiseReadLimit: b.requestedLimit}, func() {})
+	}
+}
+
+func (b *directBuffer) checkTimeout() {
+	progress, _ := b.handle.getProgress()
+	index := b.findSegment(progress.Offset)
+	if index == len(b.segments) {
+		return
+	}
+	if delay := protocol.ComputeBufferDeadline(b.segments[index].receivedAt, b.progressAt) - b.handle.host.config.Loop.Now(); delay > 0 {
+		b.timer.Reset(delay)
+	} else {
+		b.fallBackToLeader()
+	}
+}
+
+func (b *directBuffer) fallBackToLeader() {
+	b.handle.direct.retryAt = b.handle.host.config.Loop.Now() + directRetryDelay
+	b.handle.stopDirect()
+	b.publishStatus()
+}
+
+func (b *directBuffer) publishStatus() { b.handle.publishStatus(b.extendStatus(b.handle.status)) }
+
+// extendStatus sets the fields of status that depend on the buffer.
+func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
+	leader := &b.leaderStatus
+	status.Readable, status.HasMore, status.IsReadableFinal = leader.Readable, leader.HasMore, leader.IsReadableFinal
+	if end := min(b.endOffset, leader.ReadLimit); len(b.segments) > 0 && b.segments[0].Offset <= leader.Readable && end > leader.Readable {
+		status.Readable, status.HasMore, status.IsReadableFinal = end, end < leader.Announced, end >= leader.Announced && leader.IsAnnouncedFinal
+	}
+	return status
+}
+
+// ReadDirect implements Attachment.
+func (h *Handle) ReadDirect(offset, maxBytes uint64) (parts [][]byte) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	b := h.direct.buffer
+	if b == nil || len(b.segments) == 0 || offset < b.segments[0].Offset {
+		return nil
+	}
+	for index, end := b.findSegment(offset), min(b.endOffset, h.status.Readable, offset+maxBytes); offset < end; index++ {
+		data := b.segments[index].Data[offset-b.segments[index].Offset:]
+		data = data[:min(uint64(len(data)), end-offset)]
+		parts, offset = append(parts, data), offset+uint64(len(data))
+	}
+	return parts
+}
+
+// Read implements Attachment.
+func (h *Handle) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error) {
+	return loop.Await(ctx, h.host.config.Loop, func(done func([]byte, error)) func() { return h.StartRead(offset, maxBufferedBytes, done) })
+}
+
+// StartRead is Attachment.Read for code on the loop. Bytes that a leader has lost can arrive again in
+// direct segments, so a read that waits for the leader also waits for those.
+func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
+	if parts := h.ReadDirect(offset, maxBufferedBytes); len(parts) > 0 {
+		timer := h.host.config.Loop.NewTimer(func() { done(parts[0], nil) })
+		timer.Reset(0)
+		return timer.Stop
+	}
+	cancelRead := h.host.StartReadRequest(protocol.ReadRequest{Stream: h.info.ID, Offset: offset, MaxBufferedBytes: maxBufferedBytes, Customer: h.info.Spec.Customer}, func(data []byte, err error) {
+		h.direct.retryRead = nil
+		done(data, err)
+	})
+	h.direct.retryRead = func() {
+		if len(h.ReadDirect(offset, maxBufferedBytes)) > 0 {
+			cancel()
+			cancelRead = h.StartRead(offset, maxBufferedBytes, done)
+		}
+	}
+	return func() {
+		h.direct.retryRead = nil
+		cancelRead()
+	}
+}

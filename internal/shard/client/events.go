@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// ListEvents implements Service. The cursor holds the last sequence read from each shard.
+func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) ([]custody.Event, string, error) {
+	shards := s.ListShards(filter.Customer, 0)
+	if filter.Cursor == api.CursorNow {
+		cursor, err := s.findLatestCursor(ctx, shards)
+		return nil, cursor, err
+	}
+	after, err := decodeCursor(filter.Cursor)
+	if err != nil {
+		return nil, "", shard.ErrInvalidCursor
+	}
+	var notices []custody.Event
+	// A restore restarts all sequences.
+	if restoredAt := s.GetRegistry().Recovery.RestoredAt; after[protocol.RestoreCursorKey] < uint64(restoredAt) {
+		after, notices = nil, []custody.Event{protocol.BuildRestoreEvent(restoredAt)}
+	}
+	request := protocol.EventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, After: after, Limit: cmp.Or(max(filter.Limit, 0), shard.DefaultListLimit)}
+	pages, err := gatherFromShards(ctx, s.hostSet, shards, protocol.MethodListEvents, request)
+	events := s.LocalEvents.listEvents(request)
+	for _, page := range pages {
+		events = append(events, page.Events...)
+	}
+	events = append(notices, interleaveEvents(events)...)
+	events = events[:min(len(events), request.Limit)]
+	return events, encodeCursor(after, events, pages), err
+}
+
+func (s queryService) findLatestCursor(ctx context.Context, shards []fleet.GroupID) (string, error) {
+	request := protocol.EventsRequest{After: map[fleet.GroupID]uint64{}}
+	for _, shard := range shards {
+		request.After[shard] = math.MaxUint64
+	}
+	pages, err := gatherFromShards(ctx, s.hostSet, shards, protocol.MethodListEvents, request)
+	after := map[fleet.GroupID]uint64{0: s.LocalEvents.getLastSequence(), protocol.RestoreCursorKey: uint64(s.GetRegistry().Recovery.RestoredAt)}
+	return encodeCursor(after, nil, pages), err
+}
+
+// interleaveEvents sorts by time, but keeps each shard's events in sequence so that any prefix has a cursor.
+func interleaveEvents(events []custody.Event) []custody.Event {
+	sortTimes, order := make([]fleet.Time, len(events)), make([]int, len(events))
+	latestTimes := map[fleet.GroupID]fleet.Time{}
+	for index := range events {
+		shard := events[index].Shard
+		latestTimes[shard] = max(latestTimes[shard], events[index].Time)
+		sortTimes[index], order[index] = latestTimes[shard], index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(sortTimes[a], sortTimes[b]), a-b) })
+	sorted := make([]custody.Event, len(events))
+	for position, index := range order {
+		sorted[position] = events[index]
+	}
+	return sorted
+}
+
+// encodeCursor also skips the events of other readers, so that an idle follower reads no archived ones.
+func encodeCursor(after map[fleet.GroupID]uint64, events []custody.Event, pages []protocol.EventPage) string {
+	next := map[fleet.GroupID]uint64{}
+	maps.Copy(next, after)
+	for index := range events {
+		next[events[index].Shard] = events[index].Sequence
+	}
+	for _, page := range pages {
+		if len(page.Events) == 0 || page.Events[len(page.Events)-1].Sequence == next[page.Shard] {
+			next[page.Shard] = max(next[page.Shard], page.LastSequence)
+		}
+	}
+	return base64.RawURLEncoding.EncodeToString(wire.Encode(next))
+}
+
+func decodeCursor(cursor string) (after map[fleet.GroupID]uint64, err error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err == nil && cursor != "" {
+		_, err = wire.Decode(encoded, &after)
+	}
+	return after, err
+}

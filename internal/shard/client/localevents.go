@@ -1,0 +1,226 @@
+package client
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+const (
+	// Events beyond maxLocalEventCount are listed only once committed, so that repeats of any age and port can be counted in them.
+	maxLocalEventCount       = 16384
+	localRepeatWindow        = 10 * time.Second
+	LocalEventCommitInterval = time.Second
+	maxCommittedEventCount   = 1024
+	noQuorumRetryDelay       = 5 * time.Second
+	// RefusalSaveTimeout is how long a refusal waits for a stalled disk.
+	RefusalSaveTimeout = 2 * time.Second
+)
+
+// localEvents holds the events that this gateway recorded without a quorum, until
+// they can be committed. Such an event has Shard 0, and a Sequence derived from its time.
+// It is safe for concurrent use.
+type localEvents struct {
+	// host runs the timer and starts the writes.
+	host   *Host
+	mutex  sync.Mutex
+	Events []custody.LocalEvent
+	// unlisted has the index in events of the latest event of each kind that no reader has seen.
+	unlisted     map[custody.RepeatKey]int
+	lastSequence uint64
+	// committing has the one command in flight for each spacecraft, so that sequences reach the log in order.
+	committing        map[fleet.SpacecraftID][]custody.LocalEvent
+	timer             loop.Timer
+	isDirty, isSaving bool
+	// saveWaiters are called after the next write that starts.
+	saveWaiters []func()
+	fragments   reportedFragments
+}
+
+func openLocalEvents(host *Host) *localEvents {
+	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
+	l.timer = host.config.Loop.NewTimer(l.commitLocalEvents)
+	l.loadLocalEvents()
+	return l
+}
+
+// RefuseLocally records the refusal of traffic that can never be committed.
+func (l *localEvents) RefuseLocally(spacecraft fleet.SpacecraftID, event custody.Event, reason string) *shard.RefusalError {
+	event.Reason, event.RetryAt = reason, l.host.config.Clock.Now().Add(noQuorumRetryDelay)
+	l.AddLocalEvent(spacecraft, event)
+	l.host.Counters.Refusals.Add(1)
+	return &shard.RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
+}
+
+// RefuseWithoutQuorum is refuseLocally that calls done, on the host's loop, once the event would survive a crash.
+func (h *Host) RefuseWithoutQuorum(spacecraft fleet.SpacecraftID, event custody.Event, done func(*shard.RefusalError)) {
+	l := h.LocalEvents
+	refusal := l.RefuseLocally(spacecraft, event, shard.ReasonNoQuorum)
+	if l.host.config.RefusalFile.FS == nil {
+		done(refusal)
+		return
+	}
+	finish := sync.OnceFunc(func() { done(refusal) })
+	timeout := h.config.Loop.NewTimer(finish)
+	timeout.Reset(RefusalSaveTimeout)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scheduleSave()
+	l.saveWaiters = append(l.saveWaiters, func() {
+		h.config.Loop.Post(func() {
+			timeout.Stop()
+			finish()
+		})
+	})
+}
+
+// reportUnknownOutcome records traffic that was sent to a leader without an answer, and may still be committed.
+func (l *localEvents) reportUnknownOutcome(spacecraft fleet.SpacecraftID, event custody.Event) error {
+	event.Kind, event.Reason = custody.EventOutcomeUnknown, shard.ReasonNoQuorum
+	l.AddLocalEvent(spacecraft, event)
+	return shard.ErrOutcomeUnknown
+}
+
+func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody.Event) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scheduleSave()
+	event.Stream.Spacecraft, event.Time, event.Count = spacecraft, l.host.config.Clock.Now(), 1
+	isFull := len(l.Events) >= maxLocalEventCount
+	if isFull {
+		event.RemovePort()
+	}
+	if index, isRepeat := l.unlisted[event.BuildRepeatKey()]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
+		l.Events[index].CountRepeat(&event)
+		return
+	}
+	l.lastSequence = max(l.lastSequence, uint64(event.Time)) + 1
+	event.Sequence, l.unlisted[event.BuildRepeatKey()] = l.lastSequence, len(l.Events)
+	l.Events = append(l.Events, custody.LocalEvent{Event: event, Incarnation: l.host.Incarnation})
+}
+
+// listEvents returns the events that a reader cannot get from the shards for lack of a quorum.
+func (l *localEvents) listEvents(request protocol.EventsRequest) (events []custody.Event) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range min(len(l.Events), maxLocalEventCount) {
+		event := &l.Events[index].Event
+		if event.Sequence > request.After[0] && event.Reason == shard.ReasonNoQuorum && len(events) < request.Limit &&
+			shard.MatchesUnlessZero(request.Customer, event.Customer) && shard.MatchesUnlessZero(request.Engineer, event.Engineer) {
+			events = append(events, *event)
+			if key := event.BuildRepeatKey(); l.unlisted[key] == index {
+				delete(l.unlisted, key)
+			}
+		}
+	}
+	return events
+}
+
+func (l *localEvents) getLastSequence() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastSequence
+}
+
+func (l *localEvents) commitLocalEvents() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batches := map[fleet.SpacecraftID][]custody.LocalEvent{}
+	l.Events = slices.DeleteFunc(l.Events, func(event custody.LocalEvent) bool {
+		spacecraft := event.Stream.Spacecraft
+		shard := l.host.FindShard(spacecraft)
+		if shard != 0 && l.host.GetHost(shard).router.GetLeader(shard) == "" || l.committing[spacecraft] != nil || len(batches[spacecraft]) == maxCommittedEventCount {
+			loop.ArmTimer(l.timer, LocalEventCommitInterval)
+			return false
+		}
+		batches[spacecraft] = append(batches[spacecraft], event)
+		return true
+	})
+	for _, spacecraft := range slices.Sorted(maps.Keys(batches)) {
+		clear(l.unlisted)
+		l.committing[spacecraft] = batches[spacecraft]
+		host := l.host.GetSpacecraftHost(spacecraft)
+		host.config.Loop.Post(func() {
+			command := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, AddLocalEvents: batches[spacecraft]}
+			host.SendCommand(command, rpc.Options{}, func(protocol.StreamReply, error) { l.finishCommit(spacecraft) })
+		})
+	}
+}
+
+func (l *localEvents) finishCommit(spacecraft fleet.SpacecraftID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.committing, spacecraft)
+	l.scheduleSave()
+}
+
+// scheduleSave runs with the mutex held.
+func (l *localEvents) scheduleSave() {
+	if l.isDirty = true; !l.isSaving {
+		l.isSaving = true
+		l.host.config.Loop.Post(l.saveLocalEvents)
+	}
+}
+
+// saveLocalEvents writes a CRC-32 and the uncommitted events in the background, one write at a time.
+func (l *localEvents) saveLocalEvents() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	loop.ArmTimer(l.timer, LocalEventCommitInterval)
+	if l.isDirty, l.isSaving = false, l.host.config.RefusalFile.FS != nil; !l.isSaving {
+		return
+	}
+	var events []custody.LocalEvent
+	for _, key := range slices.Sorted(maps.Keys(l.committing)) {
+		events = append(events, l.committing[key]...)
+	}
+	events = append(events, l.Events...)
+	waiters := l.saveWaiters
+	l.saveWaiters = nil
+	l.host.config.Loop.RunInBackground(func() {
+		if err := l.host.config.RefusalFile.Save(wire.EncodeCheckedFile(events)); err != nil {
+			slog.Debug("cannot save uncommitted refusals", "error", err)
+		}
+	}, func() {
+		for _, waiter := range waiters {
+			waiter()
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.isSaving = false; l.isDirty {
+			l.scheduleSave()
+		}
+	})
+}
+
+// loadLocalEvents ignores a missing or damaged file, since those clients were refused all the same.
+func (l *localEvents) loadLocalEvents() {
+	if l.host.config.RefusalFile.FS == nil {
+		return
+	}
+	if events, err := ReadRefusals(l.host.config.RefusalFile); err == nil && len(events) > 0 {
+		l.Events = events
+		l.timer.Reset(LocalEventCommitInterval)
+	}
+}
+
+// ReadRefusals returns the events in a Config.RefusalFile.
+func ReadRefusals(file vfs.AtomicFile) (events []custody.LocalEvent, err error) {
+	data, err := file.Load()
+	if err != nil {
+		return nil, err
+	}
+	err = wire.DecodeCheckedFile(data, &events)
+	return events, err
+}

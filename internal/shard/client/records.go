@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// PutRecord implements RecordStore.
+func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) error {
+	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: put.Record.Spacecraft}, PutRecord: &put}, s.getCallOptions()
+	options.Credential = rpc.GetCredential(ctx)
+	host := s.GetSpacecraftHost(put.Record.Spacecraft)
+	_, err := loop.Await(ctx, host.config.Loop, func(done func(struct{}, error)) func() {
+		return protocol.MethodCommand.Call(host.router, s.FindShard(put.Record.Spacecraft), command, options, func(reply protocol.StreamReply, _ []byte, err error) {
+			done(struct{}{}, reply.GetError(err))
+		})
+	})
+	return err
+}
+
+// ListRecords implements RecordStore.
+func (s recordService) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+	return gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListRecords, filter)
+}

@@ -1,0 +1,67 @@
+// Package estimate computes when the planned contacts will have carried queued bytes. Its values are immutable.
+package estimate
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
+)
+
+// Forecast has the contacts of one spacecraft that are expected to carry traffic. It is immutable.
+type Forecast struct {
+	Plan       *plan.Plan
+	Spacecraft string
+	Now        fleet.Time
+	// Stations that are cut off are expected to deliver autonomousBytes from their spools. Of those,
+	// UnreportedBytes were in passes that have ended, and the rest are in the contacts of autonomousPlan from autonomousStart on.
+	AutonomousBytes, UnreportedBytes uint64
+	AutonomousPlan                   *plan.Plan
+	AutonomousStart                  fleet.Time
+	// IsLowerBound omits the time that the report of a delivery needs before LOS.
+	IsLowerBound bool
+}
+
+// EstimateDelivery returns when the contacts have carried and confirmed byteCount more uplink bytes, or zeros.
+func (f Forecast) EstimateDelivery(byteCount uint64) (arrival, passEnd fleet.Time) {
+	if f.IsLowerBound {
+		return f.Plan.EstimateDelivery(f.Spacecraft, f.Now, max(byteCount, 1))
+	}
+	return f.Plan.EstimateOutcome(f.Spacecraft, f.Now, max(byteCount, 1))
+}
+
+// EstimateQueued is estimateDelivery for the first byteCount bytes of the queue, of which unreleasedBytes are in no spool.
+func (f Forecast) EstimateQueued(byteCount, unreleasedBytes uint64) (arrival, passEnd fleet.Time) {
+	if unreleasedBytes > 0 || byteCount > f.AutonomousBytes || byteCount <= f.UnreportedBytes {
+		return f.EstimateDelivery(max(byteCount-min(byteCount, f.AutonomousBytes), min(byteCount, unreleasedBytes)))
+	}
+	arrival, passEnd = f.AutonomousPlan.EstimateDelivery(f.Spacecraft, f.AutonomousStart, byteCount-f.UnreportedBytes)
+	if arrival != 0 {
+		arrival = max(arrival, f.Now)
+	}
+	return arrival, passEnd
+}
+
+// A dependent is released only after a downlink has reported the delivery of its dependency. This file applies that to estimates and admission.
+
+// estimateAfterReport is estimateDelivery for bytes that wait for the report of a delivery at deliveredAt, which is 0 if there is none.
+func (f Forecast) estimateAfterReport(deliveredAt fleet.Time, byteCount uint64) (arrival, passEnd fleet.Time) {
+	if deliveredAt == 0 {
+		return 0, 0
+	}
+	if f.Now = f.Plan.FindDownlinkTime(f.Spacecraft, deliveredAt); f.Now == plan.MaxTime {
+		return 0, 0
+	}
+	return f.EstimateDelivery(byteCount)
+}
+
+// EstimateWait returns when the FinalBytes of wait arrive if no independent stream delays them, or zeros.
+func (p OneWayProgress) EstimateWait(current Forecast, wait custody.DependencyWait) (arrival, passEnd fleet.Time) {
+	arrival = current.Now
+	if byteCount := p.countRemainingBytes(wait.Root, wait.RootBytes, current.Now); byteCount > 0 || wait.RootUnreleasedBytes > 0 {
+		arrival, _ = current.EstimateQueued(byteCount, wait.RootUnreleasedBytes)
+	}
+	if wait.ChainBytes > 0 {
+		arrival, _ = current.estimateAfterReport(arrival, wait.ChainBytes)
+	}
+	return current.estimateAfterReport(arrival, wait.FinalBytes)
+}

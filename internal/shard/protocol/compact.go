@@ -1,0 +1,155 @@
+package protocol
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file implements rpc.Compact for the messages that every write causes.
+
+func packFlags(flags ...*bool) (packed uint64) {
+	for index, isSet := range flags {
+		if *isSet {
+			packed |= 1 << index
+		}
+	}
+	return packed
+}
+
+func unpackFlags(packed uint64, flags ...*bool) {
+	for index, isSet := range flags {
+		*isSet = packed&(1<<index) != 0
+	}
+}
+
+func readNumber(reader *wire.Reader) uint64 { return wire.ReadUnsigned[uint64](reader) }
+
+func (k *AttachmentKey) appendFields(buffer []byte) []byte {
+	return wire.AppendVarints(buffer, uint64(k.Stream.Spacecraft), k.Stream.Number, k.OwnerEpoch, k.Credit, k.HandleID)
+}
+
+func readAttachmentKey(reader *wire.Reader) AttachmentKey {
+	stream := fleet.StreamID{Spacecraft: wire.ReadUnsigned[fleet.SpacecraftID](reader), Number: readNumber(reader)}
+	return AttachmentKey{stream, readNumber(reader), readNumber(reader), readNumber(reader)}
+}
+
+func (v *StatusVersion) appendFields(buffer []byte) []byte {
+	return wire.AppendVarints(buffer, v.Fence.Epoch, v.Fence.Term, v.Counter)
+}
+
+func readStatusVersion(reader *wire.Reader) StatusVersion {
+	return StatusVersion{Fence: fleet.Fence{Epoch: readNumber(reader), Term: readNumber(reader)}, Counter: readNumber(reader)}
+}
+
+func (b *AppendBatch) AppendFields(buffer []byte) []byte {
+	buffer = wire.AppendVarints(buffer, uint64(len(*b)))
+	for index := range *b {
+		request, write := &(*b)[index], &(*b)[index].Append
+		buffer = wire.AppendVarints(request.Attachment.appendFields(buffer),
+			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused)|uint64(request.WriterDevice)<<32)
+	}
+	return buffer
+}
+
+func (b *AppendBatch) ReadFields(reader *wire.Reader) {
+	*b = make(AppendBatch, reader.ReadVarint(MaxBatchLength))
+	for index := range *b {
+		request, write := &(*b)[index], &(*b)[index].Append
+		request.Attachment, request.ByteCount = readAttachmentKey(reader), wire.ReadUnsigned[uint32](reader)
+		write.Offset, write.StartHash, write.EndHash = readNumber(reader), readNumber(reader), readNumber(reader)
+		flags := readNumber(reader)
+		request.WriterDevice = fleet.DeviceID(flags >> 32)
+		unpackFlags(flags, &write.IsFIN, &write.IsRefused)
+	}
+}
+
+func (r *AppendReplies) AppendFields(buffer []byte) []byte {
+	buffer = wire.AppendVarints(buffer, uint64(len(*r)))
+	for index := range *r {
+		reply := &(*r)[index]
+		buffer = appendStatus(reply.Version.appendFields(wire.AppendVarints(buffer, uint64(reply.Failure))), &reply.Status)
+	}
+	return buffer
+}
+
+func (r *AppendReplies) ReadFields(reader *wire.Reader) {
+	*r = make(AppendReplies, reader.ReadVarint(MaxBatchLength))
+	for index := range *r {
+		(*r)[index] = AppendReply{wire.ReadUnsigned[Failure](reader), readStatusVersion(reader), readStatus(reader)}
+	}
+}
+
+func (r *WatchRequest) AppendFields(buffer []byte) []byte {
+	return wire.AppendVarints(r.Known.appendFields(r.Attachment.appendFields(buffer)), r.BlockedEnd)
+}
+
+func (r *WatchRequest) ReadFields(reader *wire.Reader) {
+	r.Attachment, r.Known = readAttachmentKey(reader), readStatusVersion(reader)
+	r.BlockedEnd = readNumber(reader)
+}
+
+func listStatusFlags(s *shard.Status) [12]*bool {
+	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectOverdue, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused, &s.IsReadPostponed, &s.MayTrickle}
+}
+
+func appendStatus(buffer []byte, s *shard.Status) []byte {
+	flags := listStatusFlags(s)
+	buffer = wire.AppendVarints(buffer, s.Saved, s.Credit, s.Readable, uint64(s.ReadEnd), s.ReadLimit, s.Delivered, s.Announced, packFlags(flags[:]...))
+	marks := s.ReadDeadlines[:]
+	for len(marks) > 0 && marks[len(marks)-1] == (custody.DeadlineMark{}) {
+		marks = marks[:len(marks)-1]
+	}
+	buffer = wire.AppendVarints(buffer, uint64(s.OverdueAt), uint64(len(marks)))
+	for _, mark := range marks {
+		buffer = wire.AppendVarints(buffer, mark.End, uint64(mark.Deadline))
+	}
+	return appendOptional(buffer, s.Refusal)
+}
+
+func readStatus(reader *wire.Reader) shard.Status {
+	status := shard.Status{
+		Saved: readNumber(reader), Credit: readNumber(reader), Readable: readNumber(reader), ReadEnd: wire.ReadUnsigned[custody.End](reader),
+		ReadLimit: readNumber(reader), Delivered: readNumber(reader), Announced: readNumber(reader),
+	}
+	flags := listStatusFlags(&status)
+	unpackFlags(readNumber(reader), flags[:]...)
+	status.OverdueAt = fleet.Time(readNumber(reader))
+	for index := range reader.ReadVarint(uint64(len(status.ReadDeadlines))) {
+		status.ReadDeadlines[index] = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
+	}
+	status.Refusal = readOptional[shard.RefusalError](reader)
+	return status
+}
+
+func appendOptional[T any](buffer []byte, value *T) []byte {
+	if value == nil {
+		return append(buffer, 0)
+	}
+	return wire.AppendEncoded(append(buffer, 1), value)
+}
+
+func readOptional[T any](reader *wire.Reader) (value *T) {
+	if reader.ReadVarint(1) == 1 {
+		value = new(T)
+		reader.ReadEncoded(value)
+	}
+	return value
+}
+
+func (r *StreamReply) AppendFields(buffer []byte) []byte {
+	buffer = appendOptional(appendOptional(r.Version.appendFields(wire.AppendVarints(buffer, uint64(r.Failure))), r.Refusal), r.Info)
+	if buffer = appendOptional(buffer, r.KeyLoss); r.Status == nil {
+		return append(buffer, 0)
+	}
+	return appendStatus(append(buffer, 1), r.Status)
+}
+
+func (r *StreamReply) ReadFields(reader *wire.Reader) {
+	r.Failure, r.Version = wire.ReadUnsigned[Failure](reader), readStatusVersion(reader)
+	r.Refusal, r.Info, r.KeyLoss = readOptional[shard.RefusalError](reader), readOptional[custody.StreamInfo](reader), readOptional[shard.KeyLossError](reader)
+	if reader.ReadVarint(1) == 1 {
+		r.Status = new(readStatus(reader))
+	}
+}

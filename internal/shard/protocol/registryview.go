@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// RegistryView answers questions from the current registry. It is safe for concurrent use.
+type RegistryView struct{ GetRegistry func() *fleet.Registry }
+
+// FindShard returns a spacecraft's shard, or 0 if the spacecraft is unknown.
+func (v RegistryView) FindShard(id fleet.SpacecraftID) fleet.GroupID {
+	if spacecraft := v.GetRegistry().GetSpacecraft(id); spacecraft != nil {
+		return spacecraft.Shard
+	}
+	return v.GetRegistry().GetTombstone(fleet.TombstoneKey{Spacecraft: id}).Shard
+}
+
+// FindDeviceShard returns the shard that records a device's owner.
+func (v RegistryView) FindDeviceShard(device fleet.DeviceID) fleet.GroupID {
+	return fleet.GroupID(int(device)%max(v.GetRegistry().CountOriginalShards(), 1) + 1)
+}
+
+// ListShards returns the shard of spacecraft unless that is 0, else the shards
+// of customer's spacecraft unless that is 0, else all shards.
+func (v RegistryView) ListShards(customer fleet.CustomerID, spacecraft fleet.SpacecraftID) []fleet.GroupID {
+	var shards []fleet.GroupID
+	switch registry := v.GetRegistry(); {
+	case spacecraft != 0:
+		shards = append(shards, v.FindShard(spacecraft))
+	case customer != 0:
+		if record := registry.GetCustomer(customer); record != nil {
+			shards = append(shards, record.FormerShards...)
+		}
+		for _, payload := range registry.ListCustomerPayloads(customer) {
+			shards = append(shards, v.FindShard(payload.Spacecraft))
+		}
+	default:
+		for index := range registry.CountShards() {
+			shards = append(shards, fleet.GroupID(index+1))
+		}
+	}
+	slices.Sort(shards)
+	return slices.DeleteFunc(slices.Compact(shards), func(shard fleet.GroupID) bool { return shard == 0 })
+}
+
+// FindDeviceCustomer returns 0 for an unknown device.
+func (v RegistryView) FindDeviceCustomer(device fleet.DeviceID) (customer fleet.CustomerID) {
+	registry := v.GetRegistry()
+	if record := registry.GetDevice(device); record != nil && registry.GetEngineer(record.Engineer) != nil {
+		customer = registry.GetEngineer(record.Engineer).Customer
+	}
+	return customer
+}
+
+// IsRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation.
+func (v RegistryView) IsRevoked(deviceAddress netip.AddrPort) bool {
+	device := v.GetRegistry().GetDeviceByAddress(deviceAddress.Addr())
+	return device != nil && device.IsRevoked
+}
+
+func (v RegistryView) IsCompromised(id fleet.DeviceID) bool {
+	device := v.GetRegistry().GetDevice(id)
+	return device != nil && device.IsCompromised
+}
+
+func (v RegistryView) HasOtherOwner(payloadAddress netip.Addr, customer fleet.CustomerID) bool {
+	payload := v.GetRegistry().GetPayloadByAddress(payloadAddress)
+	return payload != nil && payload.Customer != customer
+}
+
+// IsStreamRevoked is isRevoked for a stream with key.
+func (v RegistryView) IsStreamRevoked(deviceAddress netip.AddrPort, device fleet.DeviceID, key string) bool {
+	return v.IsRevoked(deviceAddress) && (!strings.HasPrefix(key, shard.ResumptionKeyPrefix) || v.IsCompromised(device))
+}
+
+func (v RegistryView) HasCompromisedDevice(stream *custody.Stream) bool {
+	return v.IsCompromised(stream.Device) || slices.ContainsFunc(stream.OtherDevices, v.IsCompromised)
+}
+
+// IsWriterRevoked reads a writer of 0 as the stream's own device.
+func (v RegistryView) IsWriterRevoked(stream *custody.Stream, writer fleet.DeviceID) bool {
+	if writer == 0 {
+		return v.IsStreamRevoked(stream.Spec.DeviceAddress, stream.Device, stream.Key)
+	}
+	device := v.GetRegistry().GetDevice(writer)
+	return device != nil && device.IsRevoked
+}

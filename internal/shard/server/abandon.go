@@ -1,0 +1,53 @@
+package server
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// abandonCheckInterval exceeds the time that an attachment takes to renew its watch.
+const abandonCheckInterval = 250 * time.Millisecond
+
+// hasAttachment ignores those that the client left for the sender of command, whose RequestID is a HandleID.
+// A gateway notices such a departure only at a timeout, if the client's path to it has failed.
+func (r *replica) hasAttachment(command *custody.Command) bool {
+	q := r.queues[command.Stream.Spacecraft]
+	if q == nil {
+		return false
+	}
+	w := q.writers.byStream[command.Stream.Number]
+	return w != nil && (w.lastAppenderID == 0 || w.lastAppenderID != command.RequestID)
+}
+
+func (w *writer) recordAppend(handleID uint64, hasAppended bool) {
+	if hasAppended {
+		w.lastAppenderID = handleID
+	} else if handleID != w.lastAppenderID {
+		w.lastAppenderID = 0
+	}
+}
+
+func (r *replica) handleAbandon(call *rpc.Incoming[custody.Command, protocol.StreamReply]) {
+	command := call.Request
+	timer := r.host.config.Loop.NewTimer(func() {
+		if r.hasAttachment(&command) {
+			r.handleAbandon(call)
+			return
+		}
+		r.proposeCommand(command, nil, func(*custody.Result) {
+			if !r.hasAttachment(&command) {
+				call.Reply(protocol.StreamReply{}, nil)
+				return
+			}
+			// An Attach was in the log ahead of the command.
+			r.proposeCommand(custody.Command{Stream: command.Stream, Resume: true}, nil, func(*custody.Result) { r.handleAbandon(call) })
+		})
+	})
+	if call.IsPending() {
+		timer.Reset(abandonCheckInterval)
+		call.OnCancel(timer.Stop)
+	}
+}

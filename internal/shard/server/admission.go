@@ -1,0 +1,203 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+const (
+	defaultRetryDelay = 10 * time.Minute
+	minRetryDelay     = time.Second
+)
+
+// admitter decides how much new traffic a queue takes, and records the refusals.
+type admitter struct {
+	*queueContext
+	estimates *estimator
+
+	// creditedBytes sums the credit that writers have not used.
+	creditedBytes map[fleet.CustomerID]int64
+	// reserved sums the reservations, including those of the streams and datagrams whose command is in flight.
+	reserved map[fleet.CustomerID]admission.Usage
+	// certainUsage is the buffer of sumCertainUsage.
+	certainUsage map[fleet.CustomerID]*admission.Usage
+	inherited    inheritedCredit
+}
+
+func newAdmitter(context *queueContext, estimates *estimator) *admitter {
+	return &admitter{
+		context, estimates, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
+	}
+}
+
+func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
+	if record := a.host.config.GetRegistry().GetCustomer(customer); record != nil {
+		return record.Quota.ApplyDefaults()
+	}
+	return fleet.Quota{}.ApplyDefaults()
+}
+
+// countAdmissibleBytes returns how many bytes may follow offset in a stream or
+// datagram described by spec, and the refusal reason for any more.
+func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int64, string) {
+	smallBytes := countSmallBytes(offset)
+	freeBytes, reason := a.countFreeQueueBytes(spec, smallBytes, a.countUsedBytes), shard.ReasonQueueFull
+	if diskBytes := max(a.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
+		freeBytes, reason = diskBytes, shard.ReasonDiskFull
+	}
+	if volumeBytes, isKnown := a.side.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
+		freeBytes, reason = volumeBytes, shard.ReasonContactVolume
+	}
+	return freeBytes, reason
+}
+
+// countSmallBytes returns how many bytes after offset still count as those of a small stream.
+func countSmallBytes(offset uint64) int64 {
+	return smallCreditBytes - int64(min(offset, smallCreditBytes))
+}
+
+// getFreeBytes returns the disk space that new payloads of the shard may use.
+func (r *replica) getFreeBytes() int64 {
+	return int64(min(r.host.config.GetShardFreeBytes(r.id), 1<<62))
+}
+
+func (a *admitter) countFreeDiskBytes() int64 {
+	return max(a.shard.getFreeBytes()-a.host.totals.reservedBytes.Load(), 0)
+}
+
+// countUnpromisedDiskBytes returns the disk space that the customer may add to its credit and reservations.
+func (a *admitter) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
+	totals := a.host.totals
+	promisedBytes, own := totals.reservedBytes.Load()+totals.uncreditedBytes.Load(), totals.getCustomerTotals(customer)
+	return a.describeDisk(a.shard.getFreeBytes(), promisedBytes).CountFreeBytes(own.heldBytes.Load() + own.promisedBytes.Load())
+}
+
+// describeDisk returns the state of a disk on which promisedBytes of freeBytes count as used.
+func (c *queueContext) describeDisk(freeBytes, promisedBytes int64) admission.Disk {
+	return admission.Disk{
+		FreeBytes: freeBytes - promisedBytes, UsedBytes: c.host.totals.heldBytes.Load() + promisedBytes,
+		CustomerCount: len(c.host.config.GetRegistry().Customers),
+	}
+}
+
+// countUsedBytes returns the bytes that a customer holds, has credit for, or has reserved.
+func (a *admitter) countUsedBytes(customer fleet.CustomerID) int64 {
+	return a.queue.GetCustomerUsage(customer).OutboundBytes + a.creditedBytes[customer] + a.reserved[customer].OutboundBytes
+}
+
+// countFreeQueueBytes applies the queue's limit and the customer's quota. Up to smallBytes of normal priority may use the reserve.
+func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, countUsedBytes func(fleet.CustomerID) int64) int64 {
+	sizes := admission.Queue{LimitBytes: a.side.getLimitBytes(), UsedBytes: map[fleet.CustomerID]int64{}}
+	for _, payload := range a.host.config.GetRegistry().ListSpacecraftPayloads(a.spacecraft.ID) {
+		sizes.UsedBytes[payload.Customer] = countUsedBytes(payload.Customer)
+	}
+	freeBytes := sizes.CountFreeBytes(spec.Customer, spec.Priority == fleet.PriorityExpedited)
+	if spec.Priority == fleet.PriorityNormal {
+		freeBytes = max(freeBytes, min(smallBytes, sizes.CountFreeBytes(spec.Customer, true)))
+	}
+	if quotaBytes := a.getQuota(spec.Customer).QueueBytes; quotaBytes > 0 {
+		freeBytes = min(freeBytes, max(int64(min(quotaBytes, 1<<62))-sizes.UsedBytes[spec.Customer], 0))
+	}
+	return freeBytes
+}
+
+// findEventQuotaEnd returns when a customer's count of events next falls, or 0 if it is below its quota.
+func (a *admitter) findEventQuotaEnd(customer fleet.CustomerID) fleet.Time {
+	count, decreasesAt := a.shard.machine.CountEvents(a.spacecraft.ID, customer, a.host.config.Clock.Now())
+	if count < uint64(a.getQuota(customer).EventCount) {
+		return 0
+	}
+	return decreasesAt
+}
+
+// buildRefusal estimates when more bytes are admitted.
+func (a *admitter) buildRefusal(customer fleet.CustomerID, reason string) *shard.RefusalError {
+	if reason == shard.ReasonEventQuota {
+		return &shard.RefusalError{Reason: reason, RetryAt: a.findEventQuotaEnd(customer)}
+	}
+	now := a.host.config.Clock.Now()
+	if reason == shard.ReasonStreamLimit && a.queue.GetCustomerUsage(customer).SumPending() == 0 { // No pass ends those streams.
+		return &shard.RefusalError{Reason: reason, RetryAt: now.Add(defaultRetryDelay)}
+	}
+	retryAt, _ := a.estimates.forecaster.estimateDelivery(guaranteedWindowBytes)
+	return &shard.RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
+}
+
+// buildOpenRefusal gives no retry time to a length that even an empty queue would refuse, at any time of the plan.
+func (a *admitter) buildOpenRefusal(open *custody.Open, reason string) *shard.RefusalError {
+	refusal := a.buildRefusal(open.Spec.Customer, reason)
+	if open.ExpectedBytes > uint64(a.countFreeQueueBytes(&open.Spec, smallCreditBytes, func(fleet.CustomerID) int64 { return 0 })) {
+		return &shard.RefusalError{Reason: shard.ReasonQueueFull}
+	}
+	if reason == shard.ReasonContactVolume && open.ExpectedBytes > 0 {
+		windowStart := a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), open.Spec.Lifetime, open.ExpectedBytes)
+		if refusal.RetryAt = max(refusal.RetryAt, windowStart, a.estimateVolumeRetry(open)); windowStart == 0 {
+			refusal.RetryAt = 0
+		}
+	}
+	return refusal
+}
+
+// logRefusal logs a refusal's event, and calls done, if not nil, once it is committed.
+func (a *admitter) logRefusal(event custody.Event, reason string, done func(*shard.RefusalError)) *shard.RefusalError {
+	return a.commitRefusal(event, a.buildRefusal(event.Customer, reason), done)
+}
+
+// completeRefusalEvent returns event with the fields of refusal.
+func (a *admitter) completeRefusalEvent(event custody.Event, refusal *shard.RefusalError) *custody.Event {
+	event.Kind, event.Reason, event.RetryAt, event.Stream.Spacecraft = custody.EventRefused, refusal.Reason, refusal.RetryAt, a.spacecraft.ID
+	if refusal.Reason == shard.ReasonEventQuota {
+		event.RemovePort()
+	}
+	return &event
+}
+
+func (a *admitter) commitRefusal(event custody.Event, refusal *shard.RefusalError, done func(*shard.RefusalError)) *shard.RefusalError {
+	a.host.Counters.Refusals.Add(1)
+	a.proposeCommand(0, custody.Command{AddEvent: a.completeRefusalEvent(event, refusal)}, nil, func(*custody.Result) {
+		if done != nil {
+			done(refusal)
+		}
+	})
+	return refusal
+}
+
+// findRefusalReason returns why a new stream of expectedBytes, 0 if unknown, cannot be admitted, or "".
+func (a *admitter) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
+	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
+}
+
+// findDatagramRefusalReason is findRefusalReason for a datagram.
+func (a *admitter) findDatagramRefusalReason(spec *custody.Spec, length uint64, isLiveOnly bool) string {
+	return a.findTrafficRefusalReason(spec, length, isLiveOnly, a.isAtDatagramLimit(spec.Customer))
+}
+
+func (a *admitter) findTrafficRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly, isIndexFull bool) string {
+	if isLiveOnly && a.side.isOutOfContact() {
+		return shard.ReasonNotInContact
+	}
+	if a.findEventQuotaEnd(spec.Customer) != 0 {
+		return shard.ReasonEventQuota
+	}
+	if isIndexFull {
+		return shard.ReasonQueueFull
+	}
+	if freeBytes, reason := a.countAdmissibleBytes(spec, 0); uint64(freeBytes) < max(expectedBytes, 1) {
+		return reason
+	}
+	return ""
+}
+
+// refuseIfLiveOnly logs and returns a refusal if a port rule forbids saving further bytes of a stream now.
+func (a *admitter) refuseIfLiveOnly(stream *custody.Stream) *shard.RefusalError {
+	customer := a.host.config.GetRegistry().GetCustomer(stream.Spec.Customer)
+	if customer == nil || !customer.GetPortRule(stream.Spec.PayloadAddress.Port()).IsLiveOnly || !a.side.isOutOfContact() {
+		return nil
+	}
+	return a.logRefusal(stream.BuildEvent(custody.EventRefused), shard.ReasonNotInContact, nil)
+}

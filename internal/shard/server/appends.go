@@ -1,0 +1,183 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// This file handles, on a leader, the writes and the watch of an attachment.
+
+func (t *writerTable) buildStatusReply(w *writer) protocol.StreamReply {
+	if w.isRefusalPending() {
+		return protocol.StreamReply{}
+	}
+	return protocol.StreamReply{Status: new(w.status), Version: protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}}
+}
+
+// appendCall is answered once each of its appends has a reply.
+type appendCall struct {
+	*rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]
+	replies      protocol.AppendReplies
+	pendingCount int
+}
+
+// pendingAppend is one element of an appendCall.
+type pendingAppend struct {
+	protocol.AppendRequest
+	payload []byte
+	call    *appendCall
+	index   int
+	// table and writer are set once the stream is found.
+	table  *writerTable
+	writer *writer
+}
+
+func (p *pendingAppend) sendReply(reply protocol.AppendReply) {
+	p.call.replies[p.index] = reply
+	if p.call.pendingCount--; p.call.pendingCount == 0 {
+		p.call.Reply(p.call.replies, nil)
+	}
+}
+
+func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]) {
+	count, payload := len(incoming.Request), incoming.Payload
+	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), count}, make([]pendingAppend, count)
+	call.OnCancel(func() {
+		for index := range appends {
+			if w := appends[index].writer; w != nil {
+				w.parked = slices.DeleteFunc(w.parked, func(parked *pendingAppend) bool { return parked.call == call })
+			}
+		}
+	})
+	for index, request := range incoming.Request {
+		length := min(uint64(request.ByteCount), uint64(len(payload)))
+		appends[index], payload = pendingAppend{AppendRequest: request, payload: payload[:length], call: call, index: index}, payload[length:]
+		r.handleAppend(&appends[index])
+	}
+}
+
+func (r *replica) handleAppend(p *pendingAppend) {
+	q, stream := r.findStream(p.Attachment.Stream)
+	if stream == nil {
+		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendReply(protocol.AppendReply{Failure: protocol.ReplyNotFound.Failure}) })
+		return
+	}
+	if r.host.IsWriterRevoked(stream, p.WriterDevice) {
+		p.sendReply(protocol.AppendReply{Failure: protocol.FailureRevoked})
+		return
+	}
+	w := q.writers.findOrAttachWriter(stream, p.Attachment.Credit)
+	p.table, p.writer, w.parked = q.writers, w, append(w.parked, p)
+	slices.SortStableFunc(w.parked, func(a, b *pendingAppend) int { return cmp.Compare(a.Append.Offset, b.Append.Offset) })
+	q.writers.proposeContiguousAppends(stream, w)
+}
+
+func (t *writerTable) proposeContiguousAppends(stream *custody.Stream, w *writer) {
+	for len(w.parked) > 0 && (w.parked[0].Append.Offset <= w.proposedEnd || w.status.IsWriteCut) {
+		next := w.parked[0]
+		w.parked = slices.Delete(w.parked, 0, 1)
+		if end := next.Append.Offset + uint64(len(next.payload)); end > w.proposedEnd {
+			w.proposedEnd = end
+			if !w.status.IsWriteCut && w.finalRefusal == nil {
+				w.finalRefusal = t.admission.refuseIfLiveOnly(stream)
+			}
+			next.Append.IsRefused = w.finalRefusal != nil
+		}
+		command := custody.Command{Append: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch, WriterDevice: next.WriterDevice}
+		t.bulk.proposePayload(stream.ID.Number, next.Append.Offset, command, next.payload, next.finishAppend)
+	}
+}
+
+func (p *pendingAppend) finishAppend(result *custody.Result) {
+	if result.Failure != custody.FailureNone {
+		p.sendReply(protocol.AppendReply{Failure: protocol.Failure(result.Failure)})
+		return
+	}
+	t, stream, offset := p.table, result.Stream, p.Append.Offset
+	w := t.findOrAttachWriter(stream, p.Attachment.Credit)
+	w.recordAppend(p.Attachment.HandleID, result.HasAppended)
+	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.payload))
+	if isOverlapping {
+		savedBytes := int(w.status.Saved - offset) // Without them, the state machine can compare their hash.
+		p.Append, p.payload = sliceAppend(p.Append, p.payload, savedBytes, len(p.payload), true), p.payload[savedBytes:]
+	}
+	// With a gap, the bytes before the append came from an edge that was fenced before they applied.
+	if hasGap := w.status.Saved < offset; isOverlapping || hasGap && !w.status.IsWriteCut && !w.status.IsFINSaved {
+		w.proposedEnd = w.status.Saved
+		t.shard.handleAppend(p)
+		return
+	}
+	var reply protocol.AppendReply
+	if !w.isRefusalPending() {
+		reply.Status, reply.Version = w.status, protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}
+		// The caller ignores the reply to a repeated call if it has received an earlier one.
+		if result.HasAppended && p.call.IsPending() {
+			w.repliedID, w.repliedVersion = p.Attachment.HandleID, w.version
+		}
+	}
+	p.sendReply(reply)
+	t.proposeContiguousAppends(stream, w)
+}
+
+func (r *replica) handleWatch(call *rpc.Incoming[protocol.WatchRequest, protocol.StreamReply]) {
+	key := call.Request.Attachment
+	q, stream := r.findStream(key.Stream)
+	if stream == nil {
+		recallStream(r, call, key.Stream, r.handleWatch)
+		return
+	}
+	// Replies to appends raise the credit without ending a watch, so one that was made for an earlier leader may report too little.
+	if call.Request.Known.Fence == r.fence {
+		q.admission.inherited.removeStream(stream)
+	} else if q.admission.needsCreditReport(stream) {
+		call.Reply(protocol.StreamReply{Version: protocol.StatusVersion{Fence: r.fence}}, nil)
+		return
+	}
+	w := q.writers.attachWriter(stream, key.Credit)
+	w.holders.addHandle(key.HandleID)
+	if w.watchCount++; call.Request.BlockedEnd > w.blockedEnd {
+		w.blockedEnd = call.Request.BlockedEnd
+		q.writers.refreshWriter(key.Stream.Number)
+	}
+	stopWaiting := r.WaitForStream(key.Stream, func() bool {
+		var reply protocol.StreamReply
+		switch {
+		case r.machine.GetStream(key.Stream) == nil, r.IsServing() && r.queues[key.Stream.Spacecraft] == nil:
+			reply = protocol.ReplyNotFound
+		case stream.IsFenced(key.OwnerEpoch):
+			reply = protocol.StreamReply{Failure: protocol.Failure(custody.FailureFenced)}
+		case w.isRefusalPending(), call.Request.Known == protocol.StatusVersion{Fence: r.fence, Counter: w.version}, w.repliedID == key.HandleID && w.repliedVersion == w.version:
+			return false
+		default:
+			reply = q.writers.buildStatusReply(w)
+		}
+		w.watchCount, w.lastSeenAt = w.watchCount-1, r.host.config.Loop.Now()
+		q.writers.unwatched.Add(key.Stream.Number)
+		call.Reply(reply, nil)
+		return true
+	})
+	call.OnCancel(func() {
+		stopWaiting()
+		if w.watchCount--; w.watchCount == 0 {
+			q.writers.removeWriter(key.Stream.Number)
+		}
+	})
+}
+
+// sliceAppend returns the append of payload[start:end], given that of the whole payload.
+func sliceAppend(whole custody.Append, payload []byte, start, end int, isHashed bool) custody.Append {
+	part, hash := whole, api.ContentHash(whole.StartHash)
+	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(payload)
+	if isHashed {
+		_, _ = hash.Write(payload[:start])
+		part.StartHash = uint64(hash)
+		_, _ = hash.Write(payload[start:end])
+		part.EndHash = uint64(hash)
+	}
+	return part
+}

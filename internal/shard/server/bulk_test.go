@@ -1,0 +1,177 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/credit"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
+)
+
+func newBulkHost(scheduler *loop.Scheduler) *Host {
+	return newManualHost(scheduler, Config{Clock: fleet.ClockFunc(func() fleet.Time { return 1 })})
+}
+
+// newManualHost completes config with a loop and a router.
+func newManualHost(scheduler *loop.Scheduler, config Config) *Host {
+	config.Loop, config.Random = scheduler.NewLoop(), scheduler.Random
+	config.Router = rpc.NewRouter(rpc.Config{Loop: config.Loop, Random: config.Random})
+	return NewHost(config)
+}
+
+// windowCount is the number of full payloads for which a single customer has credit.
+const windowCount = replicationBytes * 2 / 3 / protocol.MaxAppendBytes
+
+func TestStalledShardsDoNotStopAnother(t *testing.T) {
+	const shardCount, backlogCount = 8, 100
+	scheduler := loop.NewScheduler(1)
+	host, appliedCount := newBulkHost(scheduler), 0
+	var groups []*manualGroup
+	for range shardCount {
+		q, group := addManualShard(host)
+		groups = append(groups, group)
+		for range backlogCount {
+			q.bulk.proposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { appliedCount++ })
+		}
+	}
+	scheduler.RunFor(credit.LeaseTime)
+	if count := groups[shardCount-1].countProposals(); count == 0 {
+		t.Fatal("the last shard has no payload in flight after LeaseTime")
+	}
+	for index, group := range slices.Backward(groups) {
+		scheduler.RunFor(credit.LeaseTime)
+		for appliedCount = 0; group.countProposals() > 0; {
+			group.commitNext()
+		}
+		if appliedCount != backlogCount {
+			t.Fatalf("shard %d applied %d payloads, expected %d", index, appliedCount, backlogCount)
+		}
+	}
+	host.budgets.writeReplication.ExtendCapacity(0, host.config.Loop.Now()+time.Hour)
+	if freeBytes := host.budgets.writeReplication.CountFreeBytes(); freeBytes != replicationBytes {
+		t.Fatalf("%d bytes are free, expected %d", freeBytes, replicationBytes)
+	}
+}
+
+func TestBulkWindow(t *testing.T) {
+	const bulkCount = 20
+	host := newBulkHost(loop.NewScheduler(1))
+	q, group := addManualShard(host)
+	var applied []int
+	proposeBytes := func(number uint64, byteCount, label int) {
+		q.receiver.bulk.proposePayload(number, 0, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })
+	}
+	proposeBacklog := func() {
+		for label := range bulkCount {
+			proposeBytes(1, protocol.MaxAppendBytes, label)
+		}
+	}
+	finishProposals := func(err error) {
+		if err != nil {
+			q.shard.log.StopLeading()
+		}
+		for group.countProposals() > 0 {
+			group.commitNext()
+		}
+		if window := q.shard.receiveWindow; window.CountFreeBytes() != replicationBytes || window.HasBacklog() || len(q.receiver.bulk.waiting) != 0 {
+			t.Fatalf("after error %v the window is %+v, expected it empty", err, window)
+		}
+	}
+
+	proposeBacklog()
+	proposeBytes(1, 1, bulkCount)
+	proposeBytes(2, protocol.MaxAppendBytes, -2)
+	proposeBytes(3, 1, -3)
+	finishProposals(nil)
+	if applied[windowCount] != -3 || applied[windowCount+2] != -2 {
+		t.Fatalf("the order is %v, expected the other streams right after the window", applied)
+	}
+	if first := slices.DeleteFunc(applied, func(label int) bool { return label < 0 }); len(first) != bulkCount+1 || !slices.IsSorted(first) {
+		t.Fatalf("the order within the stream is %v", first)
+	}
+
+	proposeBacklog()
+	if q.store.StartSession(custody.PeerBoot{}); group.countProposals() != bulkCount {
+		t.Fatalf("%d payloads precede a new session, expected %d", group.countProposals(), bulkCount)
+	}
+	proposeBacklog()
+	q.receiver.releaseMemory()
+	finishProposals(replication.ErrNotLeader)
+}
+
+func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
+	d := startDownload(t, nil)
+	group := d.host.replicas[1].group.(*postingGroup)
+	group.isThrottled = true
+	d.receiveChunks(3)
+	d.requireCounts(1, 1, 0) // the start of the stream
+	isCommitted := false
+	d.getLeader().proposeCommand(0, custody.Command{Expire: true}, nil, func(*custody.Result) { isCommitted = true })
+	if d.scheduler.RunFor(time.Millisecond); !isCommitted {
+		t.Fatal("a command without a payload waited for the follower")
+	}
+
+	group.isThrottled = false
+	d.scheduler.RunFor(2 * deferralInterval)
+	d.requireCounts(3, 3, 0)
+
+	group.isThrottled = true
+	d.getLeader().queue.GetStream(d.handle.GetInfo().ID.Number).Spec.Priority = fleet.PriorityExpedited
+	d.receiveChunks(2)
+	d.requireCounts(5, 5, 0)
+}
+
+func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
+	d := startDownload(t, nil)
+	d.host.replicas[1].group.(*postingGroup).delay = time.Second
+	d.receiveChunks(2 * replicationBytes / testChunkBytes)
+	isCommitted := false
+	d.getLeader().bulk.proposePayload(1<<20, 0, custody.Command{Append: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
+	if d.scheduler.RunFor(time.Second + time.Millisecond); !isCommitted {
+		t.Fatal("the append waited for the window of the received bytes")
+	}
+}
+
+func TestLaggingFollowerDoesNotStarveAnUpload(t *testing.T) {
+	for _, isHashed := range []bool{false, true} {
+		d := startDownload(t, nil)
+		group, stream := d.host.replicas[1].group.(*postingGroup), d.getLeader().queue.GetStream(d.handle.GetInfo().ID.Number)
+		group.isThrottled, stream.Out.IsHashed = true, isHashed
+		d.handle.Close()
+		d.host.StartAttach(stream.ID, 0, func(handle *client.Handle, _ error) { d.handle = handle })
+		d.scheduler.RunFor(time.Millisecond)
+		content := fuzzinput.GenerateSeed(1, 5*protocol.MaxAppendBytes)
+		d.handle.Write(0, content)
+		d.handle.CloseWrite(uint64(len(content)))
+		if d.scheduler.RunFor(2500 * time.Millisecond); d.handle.PeekStatus().Saved != protocol.MaxAppendBytes+2*progressPieceBytes {
+			t.Fatalf("%d bytes were saved in 2.5 s, expected the first append and 2 pieces", d.handle.PeekStatus().Saved)
+		}
+		var saved []byte
+		group.isThrottled = false
+		d.scheduler.RunFor(time.Second)
+		d.host.replicas[1].ReadExtents(stream.ID, stream.Out.Extents, 0, func(data []byte) { saved = data })
+		if d.scheduler.RunFor(0); !d.handle.PeekStatus().IsFINSaved || !slices.Equal(saved, content) {
+			t.Errorf("with isHashed %t, the status is %+v, or the saved bytes differ", isHashed, d.handle.PeekStatus())
+		}
+	}
+}
+
+func TestSmallPiecesOfAnUploadWaitForALaggingFollower(t *testing.T) {
+	for byteCount, isExpected := range map[int]bool{100: true, 1400: false} {
+		d, isCommitted := startDownload(t, nil), false
+		d.host.replicas[1].group.(*postingGroup).isThrottled = true
+		command := custody.Command{Append: &custody.Append{Offset: protocol.MaxAppendBytes}}
+		d.getLeader().bulk.proposePayload(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
+		if d.scheduler.RunFor(time.Second); isCommitted != isExpected {
+			t.Errorf("isCommitted is %t for %d bytes, expected %t", isCommitted, byteCount, isExpected)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package server
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+)
+
+const (
+	minReadAheadBytes   = 32 << 10
+	maxReadAheadBytes   = 4 << 20
+	maxReadAheadExtents = 256
+	cacheSweepInterval  = 2 * time.Second
+	readRetryDelay      = 100 * time.Millisecond
+)
+
+// extentCache holds the outbound bytes that the link is about to transmit.
+type extentCache struct {
+	*queueContext
+	changes *changeNotifier
+
+	streams map[uint64]*streamCache
+	sweeps  *loop.WorkQueue[uint64]
+}
+
+type streamCache struct {
+	// ranges are sorted, and do not overlap.
+	ranges  []*cachedRange
+	wasUsed bool
+	// isUnreadable says that a read has failed since ReadStream last returned bytes.
+	isUnreadable bool
+}
+
+// cachedRange is part of one extent, or a run of small ones.
+type cachedRange struct {
+	start, end uint64
+	data       []byte // nil while loading
+	// hasReadAhead says that the ranges after it were requested.
+	hasReadAhead bool
+}
+
+func newExtentCache(context *queueContext, changes *changeNotifier) *extentCache {
+	e := &extentCache{queueContext: context, changes: changes, streams: map[uint64]*streamCache{}}
+	e.sweeps = loop.NewWorkQueue(e.loop, cacheSweepInterval, e.sweepStream)
+	return e
+}
+
+// findRange returns the index of the range that holds offset, or else of the first one after it.
+func (c *streamCache) findRange(offset uint64) (index int, isFound bool) {
+	index = sort.Search(len(c.ranges), func(index int) bool { return c.ranges[index].end > offset })
+	return index, index < len(c.ranges) && c.ranges[index].start <= offset
+}
+
+func (c *streamCache) removeRange(removed *cachedRange) {
+	c.ranges = slices.DeleteFunc(c.ranges, func(cached *cachedRange) bool { return cached == removed })
+}
+
+// ReadStream implements link.Store.
+func (e *extentCache) ReadStream(number, offset uint64, maxBytes int) []byte {
+	stream := e.queue.GetStream(number)
+	if stream == nil || offset < stream.Out.Start || offset >= stream.Out.Saved || !e.side.mayTransmit(stream) {
+		return nil
+	}
+	cache := e.loadRanges(stream, offset, offset+1)
+	index, _ := cache.findRange(offset)
+	current := cache.ranges[index]
+	if !current.hasReadAhead {
+		current.hasReadAhead = true
+		// Other ranges behind it stay, since another spool may be waiting for them.
+		cache.ranges = slices.DeleteFunc(cache.ranges, func(cached *cachedRange) bool { return cached.end <= min(stream.Out.Durable, offset) })
+		e.loadRanges(stream, current.end, max(stream.Out.SendLimit, current.end+minReadAheadBytes))
+	}
+	if current.data == nil {
+		return nil
+	}
+	cache.isUnreadable = false
+	data := current.data[offset-current.start:]
+	if len(data) <= maxBytes {
+		cache.removeRange(current)
+	}
+	return slices.Clip(data[:min(len(data), maxBytes)])
+}
+
+// loadRanges starts to read the bytes from start to end.
+func (e *extentCache) loadRanges(stream *custody.Stream, start, end uint64) *streamCache {
+	number := stream.ID.Number
+	cache := e.streams[number]
+	if cache == nil {
+		cache = &streamCache{}
+		e.streams[number] = cache
+		e.sweeps.Add(number)
+	}
+	cache.wasUsed = true
+	for offset, count := start, 0; offset < min(end, start+maxReadAheadBytes) && count < maxReadAheadExtents; {
+		index, isFound := cache.findRange(offset)
+		if isFound {
+			offset, count = cache.ranges[index].end, count+1
+			continue
+		}
+		extents := selectRead(stream.Out.FindExtents(offset), offset)
+		if extents == nil {
+			break
+		}
+		cached := &cachedRange{start: offset, end: extents[len(extents)-1].End}
+		if index < len(cache.ranges) {
+			cached.end = min(cached.end, cache.ranges[index].start)
+		}
+		cache.ranges, offset, count = slices.Insert(cache.ranges, index, cached), cached.end, count+len(extents)
+		e.readRange(number, cache, cached, extents)
+	}
+	return cache
+}
+
+func (e *extentCache) readRange(number uint64, cache *streamCache, cached *cachedRange, extents []custody.Extent) {
+	e.shard.ReadExtents(e.buildID(number), extents, cached.start, func(data []byte) {
+		if data != nil {
+			cached.data = data[:cached.end-cached.start]
+			e.changes.notifyLink(number)
+			return
+		}
+		e.host.config.Loop.NewTimer(func() {
+			cache.removeRange(cached)
+			cache.isUnreadable = true
+			e.changes.notifyLink(number)
+		}).Reset(readRetryDelay)
+	})
+}
+
+func (e *extentCache) isUnreadable(number uint64) bool {
+	cache := e.streams[number]
+	return cache != nil && cache.isUnreadable
+}
+
+func (e *extentCache) sweepStream(number uint64) {
+	if cache := e.streams[number]; cache.wasUsed {
+		cache.wasUsed = false
+		e.sweeps.Add(number)
+	} else {
+		delete(e.streams, number)
+	}
+}

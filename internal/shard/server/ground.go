@@ -1,0 +1,220 @@
+package server
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// groundSide is the queueSide of a gateway.
+type groundSide struct {
+	*queueContext
+	admission *admitter
+	changes   *changeNotifier
+	isolation *isolator
+
+	estimates *estimator
+	onboard   *onboardEstimator
+	passes    *passObserver
+	orphans   *orphanFinder
+	// deferredCloses has the streams for which deferClose was true.
+	deferredCloses *loop.WorkQueue[uint64]
+}
+
+func newGroundSide(q *queueLeader) *groundSide {
+	g := &groundSide{
+		queueContext: q.queueContext, admission: q.admission, changes: q.changes, isolation: q.isolation, estimates: q.estimates,
+		onboard: newOnboardEstimator(q.queueContext), passes: newPassObserver(q.queueContext), orphans: newOrphanFinder(q.queueContext, q.writers),
+	}
+	g.deferredCloses = loop.NewWorkQueue(g.loop, fullGatewayTimeout, g.retryDeferredClose)
+	return g
+}
+
+func (g *groundSide) startSide() {
+	g.observeContacts()
+	g.estimates.scheduleUpdate()
+}
+
+func (g *groundSide) observeResult(command *custody.Command, result *custody.Result) {
+	if len(result.Changed)+len(result.FreedPayloads) > 0 || command.SaveDatagram != nil {
+		g.estimates.isCurrent = false
+	}
+	if command.WriterDevice != 0 && result.Stream != nil { // The scan after a revocation may have preceded this command.
+		g.isolation.cutIfForbidden(result.Stream)
+	}
+	if command.Append != nil {
+		g.estimates.scheduleUpdate()
+	}
+}
+
+func (g *groundSide) observeWaiting(_ uint64, stream *custody.Stream, _ bool) {
+	if stream != nil && stream.IsEstablished {
+		// The edge that dialled may have lost the device to one that has already listed its connections.
+		g.host.Notices.SendNotice(shard.Notice{Kind: shard.NoticeStream, Stream: stream.ID, Device: stream.Device})
+	}
+}
+
+func (g *groundSide) observeContacts() {
+	g.passes.observePasses()
+	g.onboard.scheduleUpdate()
+}
+
+func (g *groundSide) observeWriterRemoval(number uint64) { g.orphans.trackOrphan(number) }
+
+func (*groundSide) observeRelease(uint64) {}
+
+func (g *groundSide) getLimitBytes() int64 {
+	return int64(cmp.Or(g.spacecraft.QueueLimitBytes, fleet.DefaultQueueLimitBytes))
+}
+
+func (g *groundSide) getReceiveShareBytes(customerCount int) int64 {
+	return g.getDownlinkLimitBytes() / int64(max(customerCount, 1))
+}
+
+func (g *groundSide) isOutOfContact() bool { return !g.host.config.IsInContact(g.spacecraft.ID) }
+
+func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return grant }
+
+func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
+	switch registry := g.host.config.GetRegistry(); {
+	case registry.IsSpacecraftRemoved(g.spacecraft.ID):
+		if !stream.IsLinkDone || !stream.State.IsOutcome() {
+			return endLinkCommand
+		}
+	case !stream.Out.MaySend() && !stream.In.IsReceiving():
+	case registry.Version < stream.RegistryVersion: // Only a later registry can tell.
+		g.isolation.requireScan()
+	case g.host.HasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
+		return cancelRevokedCommand
+	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
+		// An override raises registry.Version before it has replayed the lost changes, which may add the payload.
+		if registry.Recovery.Suspension != fleet.SuspensionReplaying || registry.GetLastChange().Version >= stream.RegistryVersion {
+			return forbidCommand
+		}
+		g.isolation.requireScan()
+	case g.host.IsCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
+		return forbidDeviceCommand
+	}
+	return nil
+}
+
+func (g *groundSide) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64, bool) {
+	return g.admission.countFreeVolume(spec, smallBytes)
+}
+
+func (g *groundSide) countDependentVolume(stream *custody.Stream) (uint64, bool) {
+	return g.estimates.countDependentVolume(stream)
+}
+
+func (*groundSide) isAtPayloadStreamLimit(fleet.CustomerID) bool { return false }
+
+func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
+	if !awaitsDelivery(stream) {
+		return 0
+	}
+	position := g.estimates.buildPosition(stream)
+	estimate, _ := g.estimates.getProgress().EstimatePosition(g.estimates.forecaster.getForecast(), position)
+	return estimate
+}
+
+// mayTransmit covers a new leader, which can resend released bytes before its first Expire command cuts the stream.
+func (g *groundSide) mayTransmit(stream *custody.Stream) bool {
+	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now())
+}
+
+func (*groundSide) passesThrough() bool { return true }
+
+func (*groundSide) isIncoming(id fleet.StreamID) bool { return id.IsFromSpace() }
+
+func (*groundSide) mayAccept(*custody.Stream) bool { return true }
+
+func (*groundSide) mustDelayOffer(*custody.Stream) bool { return false }
+
+// sendOffer includes an attached stream, because that edge may not know that it has lost the device.
+func (g *groundSide) sendOffer(stream *custody.Stream, _ bool) bool {
+	g.host.Notices.SendNotice(buildOfferNotice(stream))
+	return false
+}
+
+func (*groundSide) identifyBoot(peer custody.PeerBoot) custody.PeerBoot { return peer }
+
+func (*groundSide) buildUnknownReport(number uint64) custody.Report {
+	return custody.Report{Number: number, IsUnknown: true, IsClosed: true}
+}
+
+func (g *groundSide) completeReport(stream *custody.Stream, report custody.Report) custody.Report {
+	report.IsClosed = report.IsClosed && !g.deferClose(stream)
+	return report
+}
+
+// deferClose reports whether the spacecraft must keep its record of a payload's stream, whose bytes are unread on a full gateway
+// or whose customer has used its event quota. The ground cannot refuse such streams, but the spacecraft does so once it has admission.MaxPayloadStreamCount records.
+func (g *groundSide) deferClose(stream *custody.Stream) bool {
+	if !stream.ID.IsFromSpace() {
+		return false
+	}
+	isUnreadAtLimit := stream.In.CountHeldBytes() > 0 && g.admission.isUnreadStreamAtLimit(stream)
+	if !isUnreadAtLimit && g.admission.findEventQuotaEnd(stream.Spec.Customer) == 0 {
+		return false
+	}
+	g.deferredCloses.Add(stream.ID.Number)
+	return true
+}
+
+func (g *groundSide) retryDeferredClose(number uint64) {
+	if stream := g.queue.GetStream(number); stream == nil || !g.deferClose(stream) {
+		g.changes.notifyLink(number)
+	}
+}
+
+func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
+	result := custody.PeerReport{Report: report}
+	if report.Spec == nil {
+		return result
+	}
+	spec := *report.Spec
+	spec.Lifetime = min(max(spec.Lifetime, time.Second), fleet.MaxLifetime)
+	registry := g.host.config.GetRegistry()
+	result.Spec, result.RegistryVersion = &spec, registry.Version
+	if flow, isAllowed := g.authorizeFromSpace(spec.DeviceAddress.Addr(), spec.PayloadAddress.Addr()); isAllowed && spec.Customer == flow.Customer.ID {
+		if flow.Device.ID == fleet.InboxDevice {
+			spec.Lifetime = fleet.InboxRetention
+		}
+		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
+		return result
+	}
+	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.spacecraft.ID {
+		result.Spec = nil
+		return result
+	}
+	// The spacecraft has acknowledged the stream's bytes, so its customer gets an outcome.
+	result.IsDeviceForbidden, result.IsPayloadForbidden = true, !registry.IsPayloadOfCustomer(spec.PayloadAddress.Addr(), spec.Customer)
+	if device := registry.GetDeviceByAddress(spec.DeviceAddress.Addr()); device != nil {
+		if engineer := registry.GetEngineer(device.Engineer); engineer != nil && engineer.Customer == spec.Customer {
+			result.Engineer, result.Device = engineer.ID, device.ID
+		}
+	}
+	return result
+}
+
+func (g *groundSide) authorizeFromSpace(deviceAddress, payloadAddress netip.Addr) (fleet.Flow, bool) {
+	flow, isAllowed := g.host.config.GetRegistry().AuthorizeFlow(deviceAddress, payloadAddress)
+	if !isAllowed || flow.Payload.Spacecraft != g.spacecraft.ID {
+		g.host.Counters.ForbiddenFromSpace.Add(1)
+		return fleet.Flow{}, false
+	}
+	return flow, true
+}
+
+func (g *groundSide) authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr) (fleet.DeviceID, bool) {
+	flow, isAllowed := g.authorizeFromSpace(destination, source)
+	if !isAllowed {
+		return 0, false
+	}
+	return flow.Device.ID, g.host.checkDatagramOwner(source, customer)
+}

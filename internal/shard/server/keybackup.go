@@ -1,0 +1,78 @@
+package server
+
+import (
+	"iter"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/history"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// This file takes idempotency keys into a backup and out of it.
+
+const keyPageLength = 2048
+
+func appendKeyRecords(records []custody.KeyRecord, streams iter.Seq[*custody.Stream]) []custody.KeyRecord {
+	for stream := range streams {
+		if custody.IsDurableKey(stream.Key) {
+			records = append(records, stream.BuildKeyRecord())
+		}
+	}
+	return records
+}
+
+func (r *replica) handleListRecentKeys(call *rpc.Incoming[struct{}, []custody.KeyRecord]) {
+	newJob := func(*queueLeader) func(*custody.View) []custody.KeyRecord {
+		return func(view *custody.View) []custody.KeyRecord { return appendKeyRecords(nil, view.IterateStreams()) }
+	}
+	call.OnCancel(scanQueues(r, 0, 0, newJob, func(records []custody.KeyRecord) {
+		recent := r.machine.GetRecentHistory()
+		call.ReplyInBackground(func() []custody.KeyRecord { return appendKeyRecords(records, recent.IterateStreams) })
+	}))
+}
+
+func (r *replica) handleListArchivedKeys(call *rpc.Incoming[custody.KeyRecord, []custody.KeyRecord]) {
+	replyFromHistory(r, call, func(reader history.Reader) ([]custody.KeyRecord, error) {
+		return reader.ListKeys(call.Request, keyPageLength)
+	})
+}
+
+// RestoredKeys is a shard's part of the backup that the cluster was restored from.
+type RestoredKeys struct {
+	// Records come from this gateway's bootstrap file, and ExpectedCount from the one that started the cluster.
+	Records       []custody.KeyRecord
+	ExpectedCount int
+}
+
+// restoreKeys reports whether the shard's RestoredKeys are committed. If not, it commits the next slice or waits, and runs startServing again.
+func (r *replica) restoreKeys() bool {
+	if r.host.config.GetRestoredKeys == nil {
+		return true
+	}
+	keys, isKnown := r.host.config.GetRestoredKeys(r.id)
+	records, offset := keys.Records, r.machine.CountRestoredKeys()
+	if !isKnown || max(offset, len(records)) < keys.ExpectedCount {
+		r.startTimer.Reset(clockPollInterval)
+		return false
+	}
+	if offset >= len(records) {
+		return true
+	}
+	command := &custody.RestoreKeys{Offset: offset, Records: records[offset:min(offset+loop.SliceLength, len(records))]}
+	r.proposeCommand(custody.Command{RestoreKeys: command}, nil, func(*custody.Result) { r.startServing() })
+	return false
+}
+
+// GroupKeysByShard returns each shard's RestoredKeys.Records for the result of ExportKeys and the registry of the same backup.
+func GroupKeysByShard(records []custody.KeyRecord, registry *fleet.Registry) map[fleet.GroupID][]custody.KeyRecord {
+	groups, view := map[fleet.GroupID][]custody.KeyRecord{}, protocol.RegistryView{GetRegistry: func() *fleet.Registry { return registry }}
+	for _, record := range records {
+		if shard := view.FindShard(record.Stream.ID.Spacecraft); shard != 0 {
+			groups[shard] = append(groups[shard], record)
+		}
+	}
+	return groups
+}

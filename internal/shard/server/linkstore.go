@@ -1,0 +1,178 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+)
+
+const (
+	maxUnknownCount      = admission.MaxStreamCount
+	maxPendingTallyCount = 1024
+)
+
+// linkStore is a queue as its link uses it.
+type linkStore struct {
+	*queueContext
+	*changeNotifier
+	*extentCache
+	*datagramStore
+	*receiver
+
+	peer           custody.PeerBoot
+	downlink       sharedDownlink
+	downlinkSource fleet.ContactID
+	// unknown has the latest streams that only the peer knows. They stay until
+	// they are displaced, because the report may have to wait for the next pass.
+	unknown         recentSet
+	requestedLimits map[uint64]uint64
+	// tallies and segmentEnd wait for the next SaveReports.
+	tallies    []custody.Tally
+	segmentEnd uint64
+}
+
+var _ link.Store = (*linkStore)(nil)
+
+func newLinkStore(context *queueContext, changes *changeNotifier, receiver *receiver) *linkStore {
+	return &linkStore{
+		queueContext: context, changeNotifier: changes, extentCache: newExtentCache(context, changes), receiver: receiver,
+		datagramStore: &datagramStore{queueContext: context, taken: map[custody.Class]*takenDatagrams{}},
+		peer:          context.queue.GetLastBoot().GetPeer(), unknown: recentSet{capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
+	}
+}
+
+func (s *linkStore) reportUnknown(number uint64) {
+	if evicted := s.unknown.addNumber(number); evicted != 0 {
+		s.changes.notifyLink(evicted)
+	}
+	s.changes.notifyLink(number)
+}
+
+func (s *linkStore) StartSession(peer custody.PeerBoot) {
+	s.flushBuffers()
+	s.bulk.proposeAll()      // The reports of a new boot must be compared with all bytes of the previous one.
+	clear(s.requestedLimits) // A release that is still being committed may predate this boot.
+	s.peer, s.unknown = s.side.identifyBoot(peer), recentSet{capacity: maxUnknownCount}
+}
+
+func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
+	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, nil)
+}
+
+func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }
+
+func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
+	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
+	s.proposeCommand(0, custody.Command{SaveOneWayProgress: &positions}, nil, nil)
+}
+
+func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.queue.GetOneWayProgress() }
+
+func (s *linkStore) CountUnheardBytes() uint64 { return s.queue.CountUnheardBytes() }
+
+func (s *linkStore) OpenCursor() link.StreamCursor {
+	readStreams := s.queue.OpenCursor()
+	return func(limit int) (numbers []uint64, isLast bool) {
+		streams, isLast := readStreams(limit)
+		for _, stream := range streams {
+			if stream.NeedsLink() {
+				numbers = append(numbers, stream.ID.Number)
+			}
+		}
+		return numbers, isLast
+	}
+}
+
+func (s *linkStore) GetStream(number uint64) (custody.LinkStream, bool) {
+	if stream := s.queue.GetStream(number); stream != nil && stream.NeedsLink() {
+		view := s.shard.machine.BuildLinkStream(stream, s.peer)
+		view.Report = s.side.completeReport(stream, view.Report)
+		view.Report.IsPaused = view.IsReceiving && s.pressure.isPaused(stream)
+		view.IsUnreadable = s.isUnreadable(number)
+		return view, true
+	}
+	report := s.side.buildUnknownReport(number)
+	return custody.LinkStream{IsReleased: true, Report: report}, s.unknown.containsNumber(number)
+}
+
+func (s *linkStore) ReleaseStream(number, limit uint64) { s.StageStream(number, limit, 0) }
+
+func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
+	stream := s.queue.GetStream(number)
+	if stream == nil {
+		return
+	}
+	limit = min(limit, stream.Out.Saved)
+	if requested, isPending := s.requestedLimits[number]; isPending && requested >= limit {
+		return
+	}
+	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
+	s.requestedLimits[number] = limit
+	s.loadRanges(stream, stream.Out.SendLimit, limit)
+	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
+		if s.requestedLimits[number] == limit {
+			delete(s.requestedLimits, number)
+		}
+	})
+}
+
+func (s *linkStore) SaveTallies(tallies []custody.Tally) {
+	for _, tally := range tallies {
+		tally.Unobserved = s.findUnobservedContact(tally)
+		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
+			s.tallies = append(s.tallies, tally)
+		}
+	}
+}
+
+func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
+	if contact != s.downlinkSource {
+		s.downlinkSource = contact
+		s.proposeCommand(0, custody.Command{SetDownlinkSource: contact}, nil, nil)
+	}
+}
+
+func (s *linkStore) SetSegmentEnd(end uint64) { s.segmentEnd = end }
+
+func (s *linkStore) SaveReports(reports []custody.Report) {
+	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies, SegmentEnd: s.segmentEnd}
+	s.tallies = nil
+	for index, report := range reports {
+		command.Reports[index] = s.side.authorizeReport(report)
+	}
+	s.proposeCommand(0, custody.Command{SaveReports: command}, nil, nil)
+}
+
+func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
+	if stream := s.queue.GetStream(number); stream != nil {
+		return stream.ListOutboundDeadlines(start, end)
+	}
+	return nil
+}
+
+func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
+	stream := s.queue.GetStream(number)
+	isMissing := func(mark custody.DeadlineMark) bool {
+		return stream.In.LacksPeerDeadline(mark)
+	}
+	if stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, isMissing) {
+		s.proposeCommand(number, custody.Command{SaveDeadlines: marks}, nil, nil)
+	}
+}
+
+func (s *linkStore) IsBufferFull() bool { return s.memory.CountFreeBytes() < -maxOverdraftBytes }
+
+func (s *linkStore) HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
+	return s.pressure.hasSpace(customer, precedingBytes, isSmall)
+}
+
+func (s *linkStore) GetCongestionDelay() time.Duration {
+	if !s.host.IsCongested() {
+		return 0
+	}
+	return s.host.flusher.GetCommitDelay()
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/credit"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+type absentLinks struct{}
+
+func (absentLinks) Start(*fleet.Spacecraft, fleet.Fence, link.Store) {}
+func (absentLinks) Stop(fleet.SpacecraftID)                          {}
+
+// startIndexFixture runs one gateway in virtual time. Customers 1 and 2 each have an open stream.
+func startIndexFixture(t *testing.T) (scheduler *loop.Scheduler, q *queueLeader, streams []*custody.Stream) {
+	scheduler = loop.NewScheduler(1)
+	records := fleet.Records{Groups: []fleet.Placement{{Group: 1, Epoch: 1, Replicas: []string{"gateway"}}}, Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}}
+	for id := byte(1); id <= 2; id++ {
+		records.Customers = append(records.Customers, fleet.Customer{ID: fleet.CustomerID(id)})
+		records.Payloads = append(records.Payloads, fleet.Payload{Spacecraft: 1, Customer: fleet.CustomerID(id), Address: netip.AddrFrom4([4]byte{10, 128, 1, id})})
+	}
+	nodeLoop, random, registry := scheduler.NewLoop(), rand.New(rand.NewPCG(1, 2)), fleet.NewRegistry(records)
+	host := NewHost(Config{
+		Loop: nodeLoop, Random: random, Links: absentLinks{}, Router: rpc.NewRouter(rpc.Config{Name: "gateway", Loop: nodeLoop, Random: random}),
+		Clock:       fleet.ClockFunc(func() fleet.Time { return fleet.Time(1e18).Add(scheduler.Now()) }),
+		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 40 },
+		GetPlan: func() *plan.Plan { return &plan.Plan{} },
+	})
+	replicas, err := replication.Open(replication.Config{
+		Name: "gateway", Loop: nodeLoop, FS: vfs.NewMemory(), Random: random, Logger: slog.New(slog.DiscardHandler), NewStateMachine: host.NewStateMachine,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	replicas.SetPlacements(records.Groups, true)
+	scheduler.RunFor(time.Second)
+	q = host.replicas[1].queues[1]
+	for _, payload := range records.Payloads {
+		open := &custody.Open{Spec: custody.Spec{Customer: payload.Customer, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
+		q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+	}
+	scheduler.RunFor(time.Second)
+	return scheduler, q, streams
+}
+
+func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
+	const writeBytes, writeCount = 1000, 1000
+	scheduler, q, streams := startIndexFixture(t)
+	stream, content := streams[0], make([]byte, writeBytes*writeCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for offset := uint64(0); offset < uint64(len(content)); offset += writeBytes {
+		q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
+		q.receiver.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
+		scheduler.RunFor(5 * time.Millisecond)
+	}
+	scheduler.RunFor(3 * mergeDelay)
+	for _, isInbound := range []bool{false, true} {
+		var stored []byte
+		extents := stream.GetBuffer(isInbound).Extents
+		q.shard.ReadExtents(stream.ID, extents, 0, func(data []byte) { stored = data })
+		if scheduler.RunFor(time.Second); len(extents) > 16 || !bytes.Equal(stored, content) {
+			t.Errorf("with isInbound %t, %d extents hold %d bytes; expected at most 16 with the written content", isInbound, len(extents), len(stored))
+		}
+	}
+	if state := q.host.index; len(state.scheduled) != 0 || state.activeBytes != 0 || state.timer.IsArmed() {
+		t.Errorf("the merge state is %+v, expected it idle", state)
+	}
+}
+
+func TestFullIndexRefusesOnlyCustomersAboveTheGuarantee(t *testing.T) {
+	scheduler, q, streams := startIndexFixture(t)
+	usage := q.queue.GetCustomerUsage(1)
+	for _, extentCount := range []int{10_000, 400_000, 10_000} {
+		usage.OutboundExtentCount, usage.InboundExtentCount = extentCount, extentCount
+		q.queue.GetCustomerUsage(2).OutboundExtentCount = 100
+		q.host.usage.scheduleUpdate()
+		scheduler.RunFor(usageUpdateInterval)
+		q.receiver.pressure.updatePressure()
+		for _, stream := range streams {
+			isRefused, isPaused := q.admission.findRefusalReason(&stream.Spec, 1, false) == shard.ReasonQueueFull, q.receiver.pressure.byCustomer[stream.Spec.Customer].storage == admission.PressureFull
+			if expected := extentCount == 400_000 && stream.Spec.Customer == 1; isRefused != expected || isPaused != expected {
+				t.Errorf("with %d extents, customer %d has isRefused %t and isPaused %t, expected %t", extentCount, stream.Spec.Customer, isRefused, isPaused, expected)
+			}
+		}
+	}
+}
+
+func TestSlowWritersDoNotFillTheIndex(t *testing.T) {
+	const streamCount, writeCount = 4000, 170 // Unmerged, that is above admission.MaxIndexBytes.
+	scheduler, q, streams := startIndexFixture(t)
+	spec := streams[0].Spec
+	for range streamCount {
+		q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+	}
+	for offset := range uint64(writeCount) {
+		if scheduler.RunFor(time.Second); q.admission.findRefusalReason(&spec, 1, false) != "" {
+			t.Fatalf("a new stream is refused after %d writes to each, with %d extents", offset, q.host.totals.extentCount.Load())
+		}
+		for _, stream := range streams {
+			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, []byte{byte(offset)}, nil)
+		}
+	}
+}
+
+func TestSlowWritersAreMergedWithoutNetworkCredit(t *testing.T) {
+	const streamCount, writeCount, writeBytes = 200, 400, 100
+	scheduler, q, streams := startIndexFixture(t)
+	spec := streams[0].Spec
+	spec.Lifetime = 24 * time.Hour
+	for range streamCount {
+		q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+	}
+	q.queue.GetCustomerUsage(2).OutboundExtentCount = largeIndexExtentCount
+	for range 2 {
+		q.shard.receiveWindow.AddTransfer(&credit.Transfer{ByteCount: 1 << 30, OnStart: func() {}})
+	}
+	for index := range uint64(writeCount) {
+		scheduler.RunFor(time.Second)
+		for _, stream := range streams {
+			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
+		}
+	}
+	for _, stream := range streams {
+		if count := len(stream.Out.Extents); count > 30 || stream.Out.Saved < (writeCount-1)*writeBytes {
+			t.Fatalf("a stream has %d bytes in %d extents, expected all its writes in at most 30", stream.Out.Saved, count)
+		}
+	}
+}
+
+func TestSkippedRunsAreMergedLater(t *testing.T) {
+	for _, hasLeaderChanged := range []bool{false, true} {
+		scheduler, q, streams := startIndexFixture(t)
+		freeBytes := uint64(0)
+		q.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return freeBytes }
+		for offset := range uint64(100) {
+			q.proposeCommand(streams[0].ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, []byte{1}, nil)
+		}
+		if scheduler.RunFor(3 * mergeDelay); hasLeaderChanged {
+			q.stop()
+			scheduler.RunFor(3 * mergeDelay)
+			q.shard.queues[1] = startQueueLeader(q.shard, q.spacecraft)
+		}
+		freeBytes = 1 << 40
+		if scheduler.RunFor(3 * mergeDelay); len(streams[0].Out.Extents) != 1 {
+			t.Errorf("with hasLeaderChanged %t, the stream has %d extents, expected 1", hasLeaderChanged, len(streams[0].Out.Extents))
+		}
+	}
+}
+
+func TestFullIndexAdmitsAnExpeditedCommand(t *testing.T) {
+	scheduler, q, _ := startIndexFixture(t)
+	q.queue.GetCustomerUsage(1).OutboundExtentCount = 1_000_000
+	q.host.usage.scheduleUpdate()
+	scheduler.RunFor(usageUpdateInterval)
+	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1, Priority: fleet.PriorityExpedited}, 0, false); reason != "" {
+		t.Errorf("the command is refused with %s", reason)
+	}
+}

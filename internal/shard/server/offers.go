@@ -1,0 +1,198 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+const (
+	offerRepeatInterval = time.Second
+	maxOrderedCount     = 1 << 16
+)
+
+// offerer decides when the edge is asked to connect the streams that the far side opened.
+type offerer struct {
+	*queueContext
+	writers  *writerTable
+	pressure *backpressure
+
+	waiting map[uint64]*offer
+	// ordered has the streams that this boot offered after all of their predecessors.
+	ordered recentSet
+	// successors has, by stream, the waiting streams that a change of that one may unblock.
+	successors map[uint64][]uint64
+	// candidates has the streams that may be ready for their first offer, and repeats those that have had it.
+	candidates, repeats *loop.WorkQueue[uint64]
+}
+
+type offer struct {
+	wasSent bool
+	// awaitsTrickle says that only lacksTrickle delays the offer, so that a successor ends the delay.
+	awaitsTrickle bool
+	// blockers lists the keys of offerer.successors that have this stream.
+	blockers []uint64
+}
+
+func newOfferer(context *queueContext, writers *writerTable, pressure *backpressure) *offerer {
+	o := &offerer{
+		queueContext: context, writers: writers, pressure: pressure, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxOrderedCount}, successors: map[uint64][]uint64{},
+	}
+	o.candidates = loop.NewWorkQueue(o.loop, 0, func(number uint64) { o.sendOffer(number, false) })
+	o.repeats = loop.NewWorkQueue(o.loop, offerRepeatInterval, func(number uint64) { o.sendOffer(number, true) })
+	return o
+}
+
+// restoreOffer must run for all streams before the first updateOffer, so that listBlockers knows every waiting one.
+func (o *offerer) restoreOffer(stream *custody.Stream) {
+	if o.waiting[stream.ID.Number] == nil && o.needsConnection(stream) {
+		o.waiting[stream.ID.Number] = &offer{}
+	}
+}
+
+func (o *offerer) needsConnection(stream *custody.Stream) bool {
+	return o.side.isIncoming(stream.ID) && !stream.IsEstablished && !stream.IsDetached &&
+		stream.In.Stop == custody.StopNone && stream.Device != fleet.InboxDevice && o.side.mayAccept(stream)
+}
+
+// updateOffer follows a change of a stream, which is nil if it was deleted.
+func (o *offerer) updateOffer(number uint64, stream *custody.Stream) {
+	switch entry := o.waiting[number]; {
+	case stream != nil && o.needsConnection(stream):
+		if entry == nil {
+			entry = &offer{}
+			o.waiting[number] = entry
+		}
+		if !entry.wasSent {
+			o.candidates.Add(number)
+		}
+		o.side.observeWaiting(number, stream, true)
+	case entry != nil:
+		o.setBlockers(number, nil)
+		delete(o.waiting, number)
+		o.side.observeWaiting(number, stream, false)
+	}
+	o.wakeSuccessors(number)
+}
+
+func (o *offerer) wakeSuccessors(number uint64) {
+	for _, successor := range o.successors[number] {
+		o.candidates.Add(successor)
+	}
+}
+
+func (o *offerer) setBlockers(number uint64, blockers []uint64) {
+	entry := o.waiting[number]
+	for _, blocker := range entry.blockers {
+		o.successors[blocker] = slices.DeleteFunc(o.successors[blocker], func(successor uint64) bool { return successor == number })
+		if len(o.successors[blocker]) == 0 {
+			delete(o.successors, blocker)
+		}
+	}
+	for _, blocker := range blockers {
+		o.successors[blocker] = append(o.successors[blocker], number)
+		if earlier := o.waiting[blocker]; earlier != nil && earlier.awaitsTrickle {
+			o.candidates.Add(blocker)
+		}
+	}
+	entry.blockers = blockers
+}
+
+// listBlockers returns nil if the edge has stream number and all of its predecessors, and otherwise the streams on which that depends.
+// ConnectAfter is also 0 for a stream that has left the ground's order. Its successor then waits for the ground to name another predecessor.
+func (o *offerer) listBlockers(number uint64) (chain []uint64) {
+	for number != 0 && !o.ordered.containsNumber(number) {
+		stream, entry := o.queue.GetStream(number), o.waiting[number]
+		if entry != nil && entry.wasSent && stream != nil && !stream.In.IsCut {
+			return nil
+		}
+		chain = append(chain, number)
+		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || stream.IsEstablished && !o.hasUnsentOfferBefore(stream))
+		if entry != nil || !isChainKnown {
+			return chain
+		}
+		predecessor := o.getPredecessor(stream)
+		if predecessor >= number && slices.Contains(chain, predecessor) {
+			return chain
+		}
+		number = predecessor
+	}
+	return nil
+}
+
+// getPredecessor skips the streams that were never transmitted, and can no longer be connected.
+func (o *offerer) getPredecessor(stream *custody.Stream) uint64 {
+	if fallback := stream.ConnectFallback; fallback.Deadline != 0 && o.host.config.Clock.Now() > fallback.Deadline && o.queue.GetStream(stream.ConnectAfter) == nil {
+		return fallback.After
+	}
+	return stream.ConnectAfter
+}
+
+// hasPendingFallback reports whether the time alone may still change the predecessor of stream number.
+func (o *offerer) hasPendingFallback(number uint64) bool {
+	stream, now := o.queue.GetStream(number), o.host.config.Clock.Now()
+	return stream != nil && stream.ConnectFallback.Deadline >= max(now, 1)
+}
+
+// hasUnsentOfferBefore reports whether an older stream of the same payload, engineer and priority has yet to be offered.
+func (o *offerer) hasUnsentOfferBefore(stream *custody.Stream) bool {
+	for number, entry := range o.waiting {
+		if entry.wasSent || number >= stream.ID.Number {
+			continue
+		}
+		if older := o.queue.GetStream(number); older != nil && older.Spec.Engineer == stream.Spec.Engineer &&
+			older.Spec.Priority == stream.Spec.Priority && older.Spec.PayloadAddress.Addr() == stream.Spec.PayloadAddress.Addr() {
+			return true
+		}
+	}
+	return false
+}
+
+// isUnusedConnection reports whether stream is established, but has carried no byte, and so remains in the ground's order.
+func isUnusedConnection(stream *custody.Stream) bool {
+	return stream.IsEstablished && stream.In.Delivered == 0 && stream.Out.Saved == 0 &&
+		!stream.In.IsCut && stream.In.Stop == custody.StopNone
+}
+
+func (o *offerer) sendOffer(number uint64, isRepeat bool) {
+	entry, stream := o.waiting[number], o.queue.GetStream(number)
+	if entry == nil || stream == nil || entry.wasSent && !isRepeat {
+		return
+	}
+	isDelayed := o.side.mustDelayOffer(stream)
+	entry.awaitsTrickle = !isDelayed && !entry.wasSent && len(o.successors[number]) == 0 && o.lacksTrickle(stream)
+	if isDelayed = isDelayed || entry.awaitsTrickle; entry.wasSent || isDelayed {
+		o.repeats.Add(number)
+	}
+	if isDelayed || !o.mayConnectStream(stream) {
+		return
+	}
+	if o.setBlockers(number, o.listBlockers(o.getPredecessor(stream))); entry.blockers != nil {
+		// A blocker that waits itself repeats its own offer, and wakes this one.
+		if o.hasPendingFallback(number) || slices.ContainsFunc(entry.blockers, func(blocker uint64) bool { return o.waiting[blocker] == nil && o.hasPendingFallback(blocker) }) {
+			o.repeats.Add(number)
+		}
+		return
+	}
+	// An edge that has retracted the handshake of an earlier process is attached, but waits for its first offer.
+	if entry.wasSent = true; o.side.sendOffer(stream, o.writers.byStream[number] != nil && o.ordered.containsNumber(number)) {
+		o.ordered.addNumber(number)
+	}
+	o.repeats.Add(number)
+	o.wakeSuccessors(number)
+}
+
+// lacksTrickle reports whether a connected server could time out before the rest of an upload arrives, as after a missed pass.
+// A stream that storage has paused gets no more bytes without its connection.
+func (o *offerer) lacksTrickle(stream *custody.Stream) bool {
+	in, heldBytes := &stream.In, o.shard.machine.GetHoldBackBytes(stream)
+	return heldBytes > 0 && in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes-custody.HoldBackBytes+heldBytes) && !o.pressure.isPausedForStorage(stream)
+}
+
+func buildOfferNotice(stream *custody.Stream) shard.Notice {
+	return shard.Notice{Kind: shard.NoticeStream, Stream: stream.ID, Device: stream.Device, Spec: new(stream.Spec)}
+}

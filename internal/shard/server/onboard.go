@@ -1,0 +1,162 @@
+package server
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+const (
+	// With this much waiting for the downlink, a spacecraft saves its payloads'
+	// bulk output at a limited rate, so that the disk stays fast for small commits.
+	ingestThrottleBytes  = 64 << 20
+	releaseDecayTime     = 2 * time.Second
+	ingestBytesPerSecond = 10 << 20
+	// minUploadFreeBytes holds the bytes that are in flight when an upload pauses, and the commits of their delivery.
+	minUploadFreeBytes = 1 << 20
+)
+
+// onboardSide is the queueSide of a spacecraft.
+type onboardSide struct {
+	*queueContext
+	datagrams *datagramStore
+	admission *admitter
+	pressure  *backpressure
+
+	// tombstones has the streams deleted in this boot, which neither a delayed frame nor the ground after a recovery override may create again.
+	tombstones closedSet
+	// ingestReadyAt is when the throttled bytes granted so far are paid for.
+	ingestReadyAt time.Duration
+	// releasedBytes is about what the link took in the releaseDecayTime before releasedAt.
+	// On a fast link these alone exceed ingestThrottleBytes, although they no longer wait.
+	releasedBytes float64
+	releasedAt    time.Duration
+}
+
+func newOnboardSide(q *queueLeader) *onboardSide {
+	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, pressure: q.receiver.pressure}
+}
+
+func (o *onboardSide) startSide() {
+	if o.queue.MarkRestart(); o.host.flusher.Counter != nil {
+		o.host.flusher.Counter.RaiseMark(o.queue.FindHighestGroundNumber())
+	}
+	o.datagrams.resumeDatagrams()
+	if o.queue.HasSavedUptime() {
+		o.saveUptime()
+	}
+}
+
+func (*onboardSide) observeResult(*custody.Command, *custody.Result) {}
+
+func (*onboardSide) observeWaiting(uint64, *custody.Stream, bool) {}
+
+func (*onboardSide) observeContacts() {}
+
+func (*onboardSide) observeWriterRemoval(uint64) {}
+
+func (o *onboardSide) observeRelease(byteCount uint64) {
+	now := o.loop.Now()
+	o.releasedBytes, o.releasedAt = o.releasedBytes*math.Exp(float64(o.releasedAt-now)/float64(releaseDecayTime))+float64(byteCount), now
+}
+
+func (o *onboardSide) getLimitBytes() int64 { return o.getDownlinkLimitBytes() }
+
+// getReceiveShareBytes is unlimited, because the ground's queue limit already bounds and divides the undelivered bytes.
+func (*onboardSide) getReceiveShareBytes(int) int64 { return 1 << 60 }
+
+func (*onboardSide) isOutOfContact() bool { return false }
+
+func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
+	// The link is about to run out of this stream's bytes, however many more wait for the ground's report.
+	if out := &stream.Out; out.Saved-out.SendLimit < min(out.SendLimit-out.Durable, ingestThrottleBytes) {
+		return grant
+	}
+	if o.observeRelease(0); o.queue.GetCustomerUsage(stream.Spec.Customer).SumPending() < ingestThrottleBytes+int64(o.releasedBytes) {
+		return grant
+	}
+	now := o.loop.Now()
+	if o.ingestReadyAt > now+creditRetryInterval {
+		return 0
+	}
+	grant = min(grant, ingestBytesPerSecond/10)
+	o.ingestReadyAt = max(o.ingestReadyAt, now) + time.Duration(grant)*time.Second/ingestBytesPerSecond
+	return grant
+}
+
+func (o *onboardSide) findIsolationCut(stream *custody.Stream) *custody.Command {
+	if stream.IsDetached || o.mayAccept(stream) {
+		return nil
+	}
+	return &custody.Command{Detach: &custody.Detach{Stop: custody.StopForbidden}}
+}
+
+func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return 0, false }
+
+func (*onboardSide) countDependentVolume(*custody.Stream) (uint64, bool) { return 0, false }
+
+func (o *onboardSide) isAtPayloadStreamLimit(customer fleet.CustomerID) bool {
+	return o.queue.GetCustomerUsage(customer).PayloadStreamCount+o.admission.reserved[customer].StreamCount >= admission.MaxPayloadStreamCount
+}
+
+func (*onboardSide) estimateDelivery(*custody.Stream) fleet.Time { return 0 }
+
+func (*onboardSide) mayTransmit(*custody.Stream) bool { return true }
+
+func (*onboardSide) passesThrough() bool { return false }
+
+func (*onboardSide) isIncoming(id fleet.StreamID) bool { return !id.IsFromSpace() }
+
+// mayAccept refuses a stream that the ground sent to another customer's payload.
+func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
+	return !o.isIncoming(stream.ID) || !o.host.HasOtherOwner(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer)
+}
+
+// mustDelayOffer covers the time from a reboot until the next pass, when a spacecraft cannot tell whether a deadline has passed.
+// It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out.
+func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
+	in := &stream.In
+	needsReader := in.Saved == 0 && o.pressure.isPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
+	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
+	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
+	lacksSpace := in.IsReceiving() && !isCommand && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
+	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0
+}
+
+func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {
+	if !isAttached {
+		o.host.Notices.SendNotice(buildOfferNotice(stream))
+	}
+	return !stream.In.IsCut
+}
+
+func (o *onboardSide) identifyBoot(peer custody.PeerBoot) custody.PeerBoot {
+	peer.ID = o.host.config.BootID
+	return peer
+}
+
+func (o *onboardSide) buildUnknownReport(number uint64) custody.Report {
+	return o.queue.BuildUnknownReport(number)
+}
+
+func (*onboardSide) completeReport(_ *custody.Stream, report custody.Report) custody.Report {
+	return report
+}
+
+func (o *onboardSide) authorizeReport(report custody.Report) custody.PeerReport {
+	if report.IsClosed {
+		o.tombstones.addNumber(report.Number)
+	}
+	if o.tombstones.containsNumber(report.Number) {
+		report.Spec = nil
+	}
+	return custody.PeerReport{Report: report}
+}
+
+func (o *onboardSide) authorizeDatagram(customer fleet.CustomerID, _, destination netip.Addr) (fleet.DeviceID, bool) {
+	return 0, o.host.checkDatagramOwner(destination, customer)
+}

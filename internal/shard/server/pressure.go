@@ -1,0 +1,233 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+)
+
+const (
+	pressurePollInterval = 250 * time.Millisecond
+	// Receiving pauses this far before the disk is full, which leaves room for the bytes in flight.
+	receiveHeadroomBytes = 32 << 20
+	// Small streams may use that room, and exceed a customer's share by 1/smallOverdraftDivisor.
+	smallOverdraftDivisor = 32
+	// A customer that holds less than this receives small streams on any disk, so that a command can free space.
+	guaranteedReceiveBytes = 4 * admission.SmallStreamBytes
+	// A customer without credit for memory has its streams with over minPausedBacklogBytes to come paused.
+	// The backlog then stays with the sender, and is neither buffered nor retransmitted.
+	minPausedBacklogBytes = 256 << 10
+	// On a saturated network a pause takes seconds to act, so beyond this overdraft the frames of paused streams are dropped.
+	maxOverdraftBytes = 16 << 20
+	// A gateway is congested while its commits take this much longer than their shard's shortest one, on average.
+	congestedCommitDelay = 40 * time.Millisecond
+)
+
+// IsCongested reports whether the commits of the shards that this gateway leads are delayed. Call it on the loop.
+func (h *Host) IsCongested() bool {
+	return h.isCongested(h.flusher.GetCommitDelay())
+}
+
+// backpressure decides which of the peer's streams are paused.
+type backpressure struct {
+	*queueContext
+	receiver *receiver
+	changes  *changeNotifier
+	late     lateClients
+
+	byCustomer map[fleet.CustomerID]customerPressure
+	timer      loop.Timer
+	// shareBytes is each customer's part of the limit, as of the last update, and 0 before the first.
+	shareBytes int64
+	// readOffsets has the highest offset that was requested of each receiving stream. A reader need not free the bytes below it.
+	readOffsets map[uint64]uint64
+	// trickleBytes has countTrickleBytes of each customer at PressureFull, as of the last update.
+	trickleBytes map[fleet.CustomerID]int64
+}
+
+type customerPressure struct {
+	storage     admission.Pressure
+	lacksCredit bool
+	// lacksReserve says, at PressureFull, that even the bytes of a small stream would be discarded.
+	lacksReserve bool
+	// lacksReaderReserve says the same of a long stream that has a reader.
+	lacksReaderReserve bool
+}
+
+func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
+	p := &backpressure{queueContext: receiver.queueContext, receiver: receiver, changes: changes, byCustomer: map[fleet.CustomerID]customerPressure{}, readOffsets: map[uint64]uint64{}}
+	p.trickleBytes = map[fleet.CustomerID]int64{}
+	p.timer, p.late = p.loop.NewTimer(p.updatePressure), lateClients{receiver: receiver, streams: map[uint64]time.Duration{}}
+	return p
+}
+
+func (p *backpressure) scheduleUpdate() { loop.ArmTimer(p.timer, pressurePollInterval) }
+
+func (p *backpressure) isPaused(stream *custody.Stream) bool {
+	pressure := p.byCustomer[stream.Spec.Customer]
+	return pressure.lacksCredit && hasBacklog(stream) || p.isPausedForStorage(stream)
+}
+
+// isPausedForStorage keeps the last part of a customer's share for the streams that are being read.
+func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
+	in, pressure := &stream.In, p.byCustomer[stream.Spec.Customer]
+	switch pressure.storage {
+	case admission.PressureNone:
+		return false
+	case admission.PressureHigh:
+		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
+	default:
+		return pressure.lacksReserve || pressure.lacksReaderReserve && in.PeerSaved > admission.SmallStreamBytes || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes(stream) || !p.hasReader(stream)
+	}
+}
+
+func (p *backpressure) hasReader(stream *custody.Stream) bool {
+	_, wasRequested := p.readOffsets[stream.ID.Number]
+	return stream.Device != fleet.InboxDevice && (wasRequested || stream.IsEstablished && !stream.IsDetached)
+}
+
+// observeRead follows a request for the stream's received bytes at offset. A reader that has reached their end always asks the leader.
+func (p *backpressure) observeRead(stream *custody.Stream, offset uint64) {
+	if number := stream.ID.Number; stream.In.IsReceiving() {
+		wasPaused := p.isPausedForStorage(stream)
+		if p.readOffsets[number] = max(p.readOffsets[number], offset); wasPaused && !p.isPausedForStorage(stream) {
+			p.changes.notifyLink(number)
+		}
+	}
+}
+
+// observeStream follows a change of a stream, which is nil if it was deleted.
+func (p *backpressure) observeStream(number uint64, stream *custody.Stream) {
+	if stream == nil || !stream.In.IsReceiving() {
+		delete(p.readOffsets, number)
+	}
+}
+
+// GetStorageClass implements link.Store.
+func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass {
+	p := s.pressure
+	if p.byCustomer[customer].storage == admission.PressureNone {
+		return admission.StorageDefault
+	}
+	switch stream := p.queue.GetStream(number); {
+	case isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice:
+		return admission.StorageNone
+	case stream != nil && p.hasReader(stream) && p.hasReaderReserve(customer, p.receiver.customerPendingBytes[customer]) &&
+		stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
+		return admission.StorageReserve
+	default:
+		return admission.StorageDefault
+	}
+}
+
+// hasSpace is as link.Store.HasSpace. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
+// The pressure lags by up to pressurePollInterval, in which one stream could also fill the reserve.
+func (p *backpressure) hasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
+	freeBytes := p.shareBytes - p.queue.GetCustomerUsage(customer).InboundBytes - p.receiver.customerPendingBytes[customer]
+	fitsShare := p.shareBytes == 0 || precedingBytes < uint64(max(freeBytes, 0))
+	if fitsShare && p.shard.getFreeBytes() > 0 && p.byCustomer[customer].storage != admission.PressureFull {
+		return true
+	}
+	p.scheduleUpdate()
+	return isSmall && p.hasReserve(customer, p.receiver.pendingBytes)
+}
+
+func (p *backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
+	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(pendingBytes)
+	return heldBytes-p.trickleBytes[customer] < guaranteedReceiveBytes || p.shard.getFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
+}
+
+// hasReaderReserve keeps half of the overdraft for small streams, because any number of long ones can have a reader that frees nothing.
+func (p *backpressure) hasReaderReserve(customer fleet.CustomerID, pendingBytes int64) bool {
+	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + pendingBytes
+	return heldBytes < max(guaranteedReceiveBytes+p.trickleBytes[customer], p.shareBytes+p.shareBytes/(2*smallOverdraftDivisor))
+}
+
+// countTrickleBytes returns what the edge holds back of the customer's uploads, beyond custody.HoldBackBytes each.
+// No server can read those bytes, so they do not count toward guaranteedReceiveBytes.
+func (p *backpressure) countTrickleBytes(customer fleet.CustomerID) (byteCount int64) {
+	countBytes := func(stream *custody.Stream) int64 {
+		return int64(min(stream.In.CountHeldBytes(), p.shard.machine.GetHoldBackBytes(stream))) - custody.HoldBackBytes
+	}
+	for _, stream := range p.queue.ListStreams(func(stream *custody.Stream) bool { return stream.Spec.Customer == customer && countBytes(stream) > 0 }) {
+		byteCount += countBytes(stream)
+	}
+	return byteCount
+}
+
+func hasBacklog(stream *custody.Stream) bool {
+	return stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
+}
+
+// countReceivableDiskBytes returns the disk space that the customer's received bytes may take before its streams are paused.
+func (p *backpressure) countReceivableDiskBytes(customer fleet.CustomerID) int64 {
+	disk := p.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
+	return disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load())
+}
+
+// IsDiskFull implements link.DiskStore.
+func (s *linkStore) IsDiskFull() bool {
+	for _, payload := range s.host.config.GetRegistry().ListSpacecraftPayloads(s.spacecraft.ID) {
+		if s.pressure.countReceivableDiskBytes(payload.Customer) == 0 {
+			return true
+		}
+	}
+	return s.host.flusher.Counter != nil && s.host.flusher.Counter.IsDiskFull()
+}
+
+// updatePressure pauses and resumes the peer's streams as each customer's received bytes reach its share, or it runs out of credit.
+func (p *backpressure) updatePressure() {
+	customers := map[fleet.CustomerID]struct{}{}
+	for _, payload := range p.host.config.GetRegistry().ListSpacecraftPayloads(p.spacecraft.ID) {
+		customers[payload.Customer] = struct{}{}
+	}
+	p.shareBytes = p.side.getReceiveShareBytes(len(customers))
+	if p.receiver.pendingBytes > 0 || len(p.receiver.buffers) > 0 {
+		p.receiver.memory.ExtendCapacity(int64(p.host.ComputeBurstBytes(p.spacecraft)), p.loop.Now())
+		p.scheduleUpdate()
+	}
+	lateCustomers := p.late.updateCustomers()
+	for _, customer := range slices.Sorted(maps.Keys(customers)) {
+		usage := p.queue.GetCustomerUsage(customer)
+		limitBytes := min(p.shareBytes, usage.InboundBytes+p.countReceivableDiskBytes(customer))
+		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
+		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
+			pressure.storage = admission.PressureFull
+		}
+		if delete(p.trickleBytes, customer); pressure.storage == admission.PressureFull && !p.side.passesThrough() {
+			p.trickleBytes[customer] = p.countTrickleBytes(customer)
+		}
+		pressure.lacksReserve = pressure.storage == admission.PressureFull && !p.hasReserve(customer, 0)
+		pressure.lacksReaderReserve = pressure.storage == admission.PressureFull && !p.hasReaderReserve(customer, 0)
+		if pressure != (customerPressure{}) {
+			p.scheduleUpdate()
+		}
+		if pressure == p.byCustomer[customer] {
+			continue
+		}
+		p.byCustomer[customer] = pressure
+		p.notifyReceivers(customer)
+	}
+}
+
+// notifyReceivers has the link report again on the customer's streams that the peer may know.
+func (p *backpressure) notifyReceivers(customer fleet.CustomerID) {
+	p.maintenance.addJob(func(view *custody.View) func() {
+		var numbers []uint64
+		for stream := range view.IterateStreams() {
+			if stream.Spec.Customer == customer && stream.NeedsLink() && stream.IsReleased {
+				numbers = append(numbers, stream.ID.Number)
+			}
+		}
+		return func() {
+			for _, number := range numbers {
+				p.changes.notifyLink(number)
+			}
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/history"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+func (r *replica) handleGetStream(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
+	call.OnCancel(r.WaitForStream(call.Request.Stream, func() bool {
+		switch _, stream := r.findStream(call.Request.Stream); {
+		case !call.Request.AwaitsOutcome:
+			r.host.describeCurrentStream(r, call)
+		case stream == nil:
+			r.describeAfterBarrier(call)
+		case !stream.State.IsOutcome():
+			return false
+		default: // An outcome is final, so a deposed leader may report it.
+			call.Reply(r.describeStream(stream), nil)
+		}
+		return true
+	}))
+}
+
+func (r *replica) describeAfterBarrier(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
+	lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) { call.Reply(r.describeStream(stream), nil) })
+}
+
+func (r *replica) describeStream(stream *custody.Stream) protocol.StreamReply {
+	if stream == nil || r.queues[stream.ID.Spacecraft] == nil {
+		return protocol.ReplyNotFound
+	}
+	q := r.queues[stream.ID.Spacecraft]
+	info := q.estimates.describeStream(stream)
+	info.IsReplyPaused = stream.In.IsReceiving() && stream.In.PeerSaved > stream.In.Saved && q.receiver.pressure.isPausedForStorage(stream)
+	info.IsNearStreamLimit = q.admission.isNearStreamLimit(stream.Spec.Customer)
+	return protocol.StreamReply{Info: &info}
+}
+
+func (r *replica) handleListConnections(call *rpc.Incoming[shard.StreamFilter, []custody.StreamInfo]) {
+	if r.machine.CountConnections(call.Request.Device) > loop.SliceLength {
+		call.ReplyInBackground(r.machine.CaptureConnections(call.Request.Spacecraft, call.Request.Device))
+		return
+	}
+	var infos []custody.StreamInfo
+	for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
+		infos = append(infos, stream.BuildInfo())
+	}
+	call.Reply(infos, nil)
+}
+
+func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []custody.StreamInfo]) {
+	filter := call.Request
+	newJob := func(q *queueLeader) func(*custody.View) []custody.StreamInfo {
+		if filter.Customer != 0 && q.queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
+			return nil
+		}
+		forecast, progress := q.estimates.forecaster.getForecast(), q.estimates.getProgress()
+		return func(view *custody.View) []custody.StreamInfo {
+			return describeStreams(filter, view, forecast, progress)
+		}
+	}
+	var isCancelled atomic.Bool
+	cancelScans := scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
+		if filter.IsPending || filter.IsUnfinished {
+			call.ReplyInBackground(func() []custody.StreamInfo { return filter.KeepNewest(infos) })
+			return
+		}
+		registry := r.host.config.GetRegistry()
+		replyFromHistoryScan(r, call, filter.Customer, func(reader history.Reader) ([]custody.StreamInfo, error) {
+			reader.IsCancelled = &isCancelled
+			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Label: filter.Label}
+			scope.Summary = history.StreamSummary{State: filter.State, IsAbandoned: filter.IsAbandoned, Port: filter.Port, Device: filter.Device, Payload: filter.Payload}
+			finished, err := reader.ListStreams(scope, filter.GetLimit(), func(stream *custody.Stream) bool {
+				return filter.MatchesStream(stream) && (registry.GetSpacecraft(stream.ID.Spacecraft) != nil || registry.IsSpacecraftRemoved(stream.ID.Spacecraft))
+			})
+			return filter.KeepNewest(slices.Concat(infos, finished)), err
+		})
+	})
+	call.OnCancel(func() {
+		cancelScans()
+		isCancelled.Store(true)
+	})
+}
+
+func describeStreams(f shard.StreamFilter, view *custody.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo) {
+	getPositions := sync.OnceValue(func() map[uint64]custody.Position { return estimate.IndexPositions(view.ListPositions()) })
+	for stream := range view.IterateStreams() {
+		if !f.MatchesStream(stream) {
+			continue
+		}
+		info := stream.BuildInfo()
+		if awaitsDelivery(stream) {
+			position, isPending := getPositions()[stream.ID.Number]
+			if position.Number, position.UnreleasedBytes = stream.ID.Number, stream.CountUnreleasedBytes(); !isPending && stream.Dependency != 0 {
+				dependency := getPositions()[stream.Dependency]
+				dependency.Number = stream.Dependency
+				position.Wait = dependency.BuildDependentPosition(0).Wait
+			}
+			info.EstimatedDelivery, _ = progress.EstimatePosition(forecast, position)
+		}
+		infos = append(infos, info)
+	}
+	return f.KeepNewest(infos)
+}
+
+func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []shard.QueueInfo]) {
+	var queues []shard.QueueInfo
+	isOfCustomer := func(payload *fleet.Payload) bool { return payload.Customer == call.Request }
+	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
+		if r.host.config.GetRegistry().IsSpacecraftRemoved(id) || call.Request != 0 && !slices.ContainsFunc(r.host.config.GetRegistry().ListSpacecraftPayloads(id), isOfCustomer) {
+			continue
+		}
+		if info := r.queues[id].estimates.describeQueue(); len(info.Customers)+len(info.SilentContacts) > 0 {
+			queues = append(queues, info)
+		}
+	}
+	call.Reply(queues, nil)
+}

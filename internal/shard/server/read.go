@@ -1,0 +1,157 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+const (
+	// Small extents are joined until a read has this many bytes, or this many extents.
+	minReadBytes       = 64 << 10
+	maxReadExtentCount = 64
+	lostExtentTimeout  = 5 * time.Second
+)
+
+// findReadable returns the extents for one read, or the reason why there will
+// never be any. With neither, the reader has to wait.
+func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]custody.Extent, protocol.Failure) {
+	if stream == nil {
+		return nil, protocol.Failure(custody.FailureNotFound)
+	}
+	buffer := &stream.In.Buffer
+	if request.IsOutbound {
+		buffer = &stream.Out.Buffer
+	}
+	if extents := selectRead(buffer.FindExtents(request.Offset), request.Offset); extents != nil {
+		return extents, 0
+	}
+	switch {
+	case request.Offset < buffer.Start:
+		return nil, protocol.FailureFreed
+	case request.IsOutbound || buffer.End == custody.EndFIN:
+		return nil, protocol.FailureEOF
+	case buffer.End == custody.EndReset || stream.In.IsCut || stream.In.Stop != custody.StopNone:
+		return nil, protocol.Failure(custody.FailureCut)
+	default:
+		return nil, 0
+	}
+}
+
+// selectRead returns the first of extents, which hold the bytes from offset on, that make one read. Without extents it returns nil.
+func selectRead(extents []custody.Extent, offset uint64) []custody.Extent {
+	for index, extent := range extents {
+		if extent.End-offset >= minReadBytes || index+1 == min(len(extents), maxReadExtentCount) {
+			return extents[:index+1]
+		}
+	}
+	return nil
+}
+
+// isReadOverdue reports whether the oldest byte of the requested reply has reached its deadline. The read must then wait for
+// the log, in which an acknowledgement of that byte or a clock correction may still precede the expiry.
+func (r *replica) isReadOverdue(request *protocol.ReadRequest) bool {
+	stream := r.machine.GetStream(request.Stream)
+	return stream != nil && !request.IsOutbound && stream.In.IsOverdue(r.host.config.Clock.Now())
+}
+
+// ReadExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
+func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte)) {
+	payloads := make([]commandlog.Payload, len(extents))
+	for position, extent := range extents {
+		payloads[position] = commandlog.Payload{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
+	}
+	r.log.ReadPayloads(payloads, func(parts [][]byte, mayRetry bool) {
+		if mayRetry {
+			done(nil)
+			return
+		}
+		for position, extent := range extents {
+			if r.observeRead(id, extent.Index, parts[position] != nil); parts[position] == nil {
+				done(nil)
+				return
+			}
+			parts[position], offset = parts[position][offset-extent.Offset:], extent.End
+		}
+		done(protocol.JoinParts(parts))
+	})
+}
+
+// observeRead fails a stream once one of its extents has been unreadable on every replica for lostExtentTimeout.
+func (r *replica) observeRead(id fleet.StreamID, index uint64, hasSucceeded bool) {
+	if hasSucceeded {
+		delete(r.unreadableSince, index)
+		return
+	}
+	now := r.host.config.Loop.Now()
+	if r.unreadableSince[index] = cmp.Or(r.unreadableSince[index], now); now-r.unreadableSince[index] >= lostExtentTimeout {
+		delete(r.unreadableSince, index)
+		r.proposeCommand(r.host.buildLossCommand(id, index), nil, nil)
+	}
+	// An extent that was freed during its read is never read again.
+	maps.DeleteFunc(r.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })
+}
+
+func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.Failure]) {
+	if q, stream := r.findStream(call.Request.Stream); stream != nil && !call.Request.IsOutbound {
+		q.receiver.pressure.observeRead(stream, call.Request.Offset)
+	}
+	isCancelled := false
+	retryRead := func() {
+		if !isCancelled {
+			r.handleRead(call)
+		}
+	}
+	stopWaiting := r.WaitForStream(call.Request.Stream, func() bool {
+		extents, reason := findReadable(r.machine.GetStream(call.Request.Stream), &call.Request)
+		switch {
+		case extents != nil && r.isReadOverdue(&call.Request):
+			r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
+		case reason == 0 && extents == nil:
+			parts := r.readBuffer(&call.Request)
+			if parts == nil {
+				return false
+			}
+			call.ReplyWithPrefix(0, parts)
+		case reason == protocol.Failure(custody.FailureNotFound):
+			lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) {
+				if _, reason := findReadable(stream, &call.Request); reason != 0 {
+					call.Reply(reason, nil)
+				} else {
+					retryRead()
+				}
+			})
+		case reason != 0 || call.Request.IsProbe:
+			call.Reply(reason, nil)
+		default:
+			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {
+				if data == nil {
+					r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
+				} else {
+					call.Reply(0, data)
+				}
+			})
+		}
+		return true
+	})
+	call.OnCancel(func() {
+		isCancelled = true
+		stopWaiting()
+	})
+}
+
+func (r *replica) HasStream(id fleet.StreamID) bool { return r.machine.GetStream(id) != nil }
+
+func (r *replica) FindLocalExtents(request *protocol.ReadRequest) []custody.Extent {
+	extents, _ := findReadable(r.machine.GetStream(request.Stream), request)
+	if isStale := r.host.config.IsReplicaStale; r.isReadOverdue(request) || !r.IsServing() && isStale != nil && isStale(r.id) {
+		return nil
+	}
+	return extents
+}

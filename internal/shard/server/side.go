@@ -1,0 +1,97 @@
+package server
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// nodeSide is the part of a Node that differs between a gateway (groundNode) and a spacecraft (onboardNode).
+type nodeSide interface {
+	isOnBoard() bool
+	// hasHistory reports whether finished streams and events are archived.
+	hasHistory() bool
+	mayServe(shard *replica) bool
+	newQueueSide(q *queueLeader) queueSide
+	// describeCurrentStream answers a call with a stream's state as of the call or later.
+	describeCurrentStream(shard *replica, call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply])
+	// buildLossCommand fails a stream whose extent with a log index is unreadable on every replica.
+	buildLossCommand(id fleet.StreamID, index uint64) custody.Command
+
+	// getMaxClockLag and getUptime return the fields of a custody.Command.
+	getMaxClockLag() time.Duration
+	getUptime() time.Duration
+	// getDeferralInterval returns how long a command waits if isDeferrable, and no client or radio waits for it.
+	getDeferralInterval() time.Duration
+	isDeferrable(command *custody.Command) bool
+	isCongested(commitDelay time.Duration) bool
+}
+
+// queueSide is the part of a queue's leader that differs between a gateway (groundSide) and a spacecraft (onboardSide).
+type queueSide interface {
+	// startSide runs before the leader reads the queue.
+	startSide()
+	// observeResult follows each applied command.
+	observeResult(command *custody.Command, result *custody.Result)
+	// observeWaiting follows a change of a stream that waits for its connection, or has just ceased to. stream is nil if it was deleted.
+	observeWaiting(number uint64, stream *custody.Stream, isWaiting bool)
+	// observeContacts follows a change of the plan or of the spacecraft's routes.
+	observeContacts()
+	// observeWriterRemoval follows the loss of a stream's attachment, which a change of leader causes too.
+	observeWriterRemoval(number uint64)
+	// observeRelease follows the link's request for byteCount more bytes.
+	observeRelease(byteCount uint64)
+
+	// getLimitBytes returns the size of the outbound queue.
+	getLimitBytes() int64
+	// getReceiveShareBytes returns how many received bytes each of customerCount customers may hold.
+	getReceiveShareBytes(customerCount int) int64
+	isOutOfContact() bool
+	// limitGrant returns the part of a credit grant for a long stream that may be given now.
+	limitGrant(stream *custody.Stream, grant int64) int64
+	// findIsolationCut returns the command that cuts a stream that its customer may not have, or nil.
+	findIsolationCut(stream *custody.Stream) *custody.Command
+
+	// countFreeVolume returns the contact volume left for new bytes before their deadline.
+	// Up to smallBytes of them overtake the backlog of their own priority.
+	countFreeVolume(spec *custody.Spec, smallBytes int64) (byteCount int64, isKnown bool)
+	// countDependentVolume returns the contact volume that the stream's dependency leaves for it.
+	countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool)
+	// isAtPayloadStreamLimit reports whether customer's payloads have so many streams that this side may open none.
+	isAtPayloadStreamLimit(customer fleet.CustomerID) bool
+	// estimateDelivery returns 0 if it has no estimate.
+	estimateDelivery(stream *custody.Stream) fleet.Time
+	mayTransmit(stream *custody.Stream) bool
+	// passesThrough reports whether received bytes may reach their reader without being stored.
+	passesThrough() bool
+
+	// isIncoming reports whether the far side opened the stream.
+	isIncoming(id fleet.StreamID) bool
+	// mayAccept reports whether an incoming stream may ever be connected, and mustDelayOffer whether it may not be yet.
+	mayAccept(stream *custody.Stream) bool
+	mustDelayOffer(stream *custody.Stream) bool
+	// sendOffer asks the edge to connect stream, and reports whether its successors may then follow for the rest of the leadership.
+	sendOffer(stream *custody.Stream, isAttached bool) (isOrderSettled bool)
+
+	// identifyBoot returns the spacecraft's boot in a session with peer.
+	identifyBoot(peer custody.PeerBoot) custody.PeerBoot
+	// buildUnknownReport returns the report on a stream that the queue does not have.
+	buildUnknownReport(number uint64) custody.Report
+	// completeReport adds volatile state to this side's report on a stream.
+	completeReport(stream *custody.Stream, report custody.Report) custody.Report
+	// authorizeReport removes a Spec that must not create a stream, and finds the recipient of one that may.
+	authorizeReport(report custody.Report) custody.PeerReport
+	// authorizeDatagram returns the recipient of a received datagram of customer.
+	authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr) (device fleet.DeviceID, isAllowed bool)
+}
+
+func newNodeSide(config *Config) nodeSide {
+	if config.BootID == 0 {
+		return groundNode{}
+	}
+	return &onboardNode{config: config, startedAt: config.Loop.Now()}
+}

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, protocol.StreamReply]) {
+	command := call.Request.Command
+	q, stream := r.findStream(command.Stream)
+	if stream == nil {
+		lookUpStream(r, call, command.Stream, func(archived *custody.Stream) {
+			if call.Request.Filter.MatchesIdentity(archived) {
+				recallStream(r, call, command.Stream, r.handleChangeStream)
+			} else {
+				call.Reply(protocol.ReplyNotFound, nil)
+			}
+		})
+		return
+	}
+	if !call.Request.Filter.MatchesIdentity(stream) {
+		call.Reply(protocol.ReplyNotFound, nil)
+		return
+	}
+	if command.Retry && stream.RetriedAs == 0 && r.host.HasCompromisedDevice(stream) { // The retry would take the bytes, and be cancelled.
+		call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureConflict)}, nil)
+		return
+	}
+	if number := findArchivedAttempt(q.queue, stream); command.Retry && number != 0 {
+		restoreStream(r, call, q.buildID(number), func() { r.handleChangeStream(call) }, func() {
+			call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureDependency)}, nil)
+		})
+		return
+	}
+	reason := q.admission.findChangeRefusalReason(stream, &command)
+	if reason == "" && q.estimates.isRetryLate(stream, &command) {
+		reason = shard.ReasonContactVolume
+	}
+	if reason != "" {
+		r.proposeCommand(custody.Command{Stream: command.Stream, RefuseChange: true}, nil, nil)
+		_ = q.admission.logRefusal(protocol.BuildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *shard.RefusalError) {
+			if command.Retry && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
+				call.Request.Command.RequestedAt = 0
+				r.handleChangeStream(call)
+				return
+			}
+			call.Reply(protocol.StreamReply{Refusal: refusal}, nil)
+		})
+		return
+	}
+	free := q.writers.reservations.reserveForChange(stream, &command)
+	r.proposeCommand(command, nil, func(result *custody.Result) {
+		free()
+		r.sendCommandReply(result, false, call.Reply)
+	})
+}
+
+// findArchivedAttempt returns a stream that a Retry of failed reads and that is not in memory, or 0.
+func findArchivedAttempt(queue *custody.Queue, failed *custody.Stream) uint64 {
+	number := queue.FindRetry(failed)
+	if number == 0 {
+		number, _ = queue.FindLastAttempt(failed.Dependency)
+	}
+	if queue.GetStream(number) != nil {
+		return 0
+	}
+	return number
+}
+
+// findChangeRefusalReason admits a retry or a lower priority like an open, except that the bytes already have their space.
+func (a *admitter) findChangeRefusalReason(stream *custody.Stream, command *custody.Command) string {
+	spec := &stream.Spec
+	if priority := command.SetPriority; priority != nil && *priority < spec.Priority && !a.fitsVolume(stream, *priority, stream.Out.CountPendingBytes()) {
+		return shard.ReasonContactVolume
+	}
+	if !command.Retry || !stream.IsRetryable() || stream.RetriedAs != 0 {
+		return ""
+	}
+	switch customer := a.host.config.GetRegistry().GetCustomer(spec.Customer); {
+	case customer != nil && customer.GetPortRule(spec.PayloadAddress.Port()).IsLiveOnly && a.side.isOutOfContact():
+		return shard.ReasonNotInContact
+	case a.findEventQuotaEnd(spec.Customer) != 0:
+		return shard.ReasonEventQuota
+	case !a.fitsVolume(stream, spec.Priority, stream.Out.Saved):
+		return shard.ReasonContactVolume
+	default:
+		return ""
+	}
+}
