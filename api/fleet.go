@@ -9,6 +9,7 @@ import (
 type Fleet struct {
 	Version    uint64       `json:"version"`
 	Stations   []Station    `json:"stations"`
+	Recorders  []Recorder   `json:"recorders"`
 	Spacecraft []Spacecraft `json:"spacecraft"`
 	Payloads   []Payload    `json:"payloads"`
 	Customers  []Customer   `json:"customers"`
@@ -25,6 +26,19 @@ type Station struct {
 	IsDraining bool    `json:"is_draining,omitempty"`
 	// AntennaCount limits the contacts that a plan may give the station at once. 0 is unlimited.
 	AntennaCount int `json:"antenna_count,omitempty"`
+}
+
+// Recorder is the disk cache of a ground site. Only operators see it.
+type Recorder struct {
+	Name string `json:"name"`
+	// Address is the host:port that Stations dial.
+	Address  string   `json:"address"`
+	Stations []string `json:"stations"`
+}
+
+// RecorderStations sets the Stations of a Recorder.
+type RecorderStations struct {
+	Stations []string `json:"stations"`
 }
 
 // Antennas sets the AntennaCount of a Station.

@@ -22,6 +22,16 @@ func (c *Client) AddStation(ctx context.Context, station api.Station) (api.Stati
 	return callJSON[api.Station](ctx, c, http.MethodPost, "/v1/fleet/stations", station)
 }
 
+// AddRecorder registers the recorder of a ground site.
+func (c *Client) AddRecorder(ctx context.Context, recorder api.Recorder) (api.Recorder, error) {
+	return callJSON[api.Recorder](ctx, c, http.MethodPost, "/v1/fleet/recorders", recorder)
+}
+
+// SetRecorderStations replaces the stations that use a recorder.
+func (c *Client) SetRecorderStations(ctx context.Context, recorder string, stations api.RecorderStations) (api.Recorder, error) {
+	return callJSON[api.Recorder](ctx, c, http.MethodPost, "/v1/fleet/recorders/"+escapeSegment(recorder)+"/stations", stations)
+}
+
 // AddSpacecraft registers a spacecraft.
 func (c *Client) AddSpacecraft(ctx context.Context, spacecraft api.Spacecraft) (api.Spacecraft, error) {
 	return callJSON[api.Spacecraft](ctx, c, http.MethodPost, "/v1/fleet/spacecraft", spacecraft)

@@ -16,7 +16,7 @@ import (
 var layers = [][]string{
 	{"cmd", "client", "cli", "connect", "filetransfer", "agent", "demo", "bench", "sim", "examples", "guest"},
 	{"deploy"},
-	{"gateway", "station", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
+	{"gateway", "station", "recorder", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
 	{"edge", "shard", "history", "fileservice"},
 	{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "tunnel", "tcp", "radio", "transport", "clock"},

@@ -28,7 +28,7 @@ func newClusterCommand() *cobra.Command {
 		newClientCommand("undrain NAME", "Return a drained gateway or station to service", undrainNode),
 		removal.addFlags(newDeploymentCommand("remove-gateway NAME", "Move a gateway's replicas away, unregister it, and rotate the keys that it shared", removal.removeGateway)),
 		removal.addFlags(newGatewayCommand("replace-gateway OLD NEW HOST", "Add a gateway, wait until it runs, then remove another", removal.replaceGateway)),
-		newSafeToStopCommand(), newAddStationCommand(), newAddSpacecraftCommand(),
+		newSafeToStopCommand(), newAddStationCommand(), newAddRecorderCommand(), newAddSpacecraftCommand(),
 		newDeploymentCommand("add-radio NAME HOST:PORT", "Write the identity of a real radio", addRadio),
 		newWriteConfigCommand(),
 		newRotateWireGuardKeyCommand(), newRotateLinkKeyCommand(),

@@ -72,7 +72,7 @@ func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command
 func newFleetCommand() *cobra.Command {
 	return newParentCommand("fleet", "Manage customers, accounts, spacecraft and stations",
 		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(),
-		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand(), newAuditCommand())
+		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand(), newFleetRecorderCommand(), newAuditCommand())
 }
 
 func newFleetStationCommand() *cobra.Command {

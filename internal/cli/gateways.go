@@ -190,7 +190,7 @@ func (o *removalOptions) completeRemoval(d *deploymentSession, name string) erro
 		d.printNotice("the removal of %s is already complete", name)
 		return nil
 	}
-	if err := d.directory.UpdateStations(); err != nil {
+	if err := d.directory.UpdateSiteNodes(); err != nil {
 		return err
 	}
 	if err := d.replaceSharedKeys(o.keepsWireGuardKey); err != nil {

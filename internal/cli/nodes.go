@@ -13,13 +13,17 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/modem"
+	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 func newNodeCommands() []*cobra.Command {
+	recorderCommand := newNodeCommand(fleet.RoleRecorder, "Run the disk cache of a ground site", adaptRunFunction(recorder.Run))
+	recorderCommand.Hidden = true
 	return []*cobra.Command{
+		recorderCommand,
 		newNodeCommand(fleet.RoleGateway, "Run a gateway", gateway.RunFromFile),
 		newNodeCommand(fleet.RoleSpacecraft, "Run the process on board a spacecraft", adaptRunFunction(spacecraft.Run)),
 		newNodeCommand(fleet.RoleStation, "Run a ground station", adaptRunFunction(station.Run)),

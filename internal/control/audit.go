@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -81,6 +82,9 @@ func describeRecords(registry *fleet.Registry, records *fleet.Records, report fu
 	}
 	for _, row := range records.Stations {
 		report("station", 0, addFlag(row.Name, row.IsDraining, "draining"))
+	}
+	for _, row := range records.Recorders {
+		report("recorder", 0, addFlag(row.Name, len(row.Stations) > 0, "for "+strings.Join(row.Stations, " and ")))
 	}
 	for _, row := range records.Spacecraft {
 		report("spacecraft", 0, row.Name)

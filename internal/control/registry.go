@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
 
-// RegistryChange is one atomic change of the registry. Gateways, stations and
+// RegistryChange is one atomic change of the registry. Gateways, stations, recorders and
 // payloads are keyed by Name, placements by Group, tokens by Hash, the rest by ID.
 type RegistryChange struct {
 	// ExpectedVersion, if not 0, must be the registry's version.
@@ -28,7 +28,7 @@ type RegistryChange struct {
 	Update fleet.Records
 	// Remove deletes records; only their keys are read. Removing an engineer
 	// revokes their devices and removes their tokens. Removing a spacecraft removes
-	// its payloads. Removing a device revokes it, so its address is never reused.
+	// its payloads, and removing a station takes it from its recorder. Removing a device revokes it, so its address is never reused.
 	Remove fleet.Records
 	// CancelsStreams marks the devices that the change revokes as compromised.
 	CancelsStreams bool `cbor:",omitempty"`
@@ -102,7 +102,7 @@ func cloneRecords(r fleet.Records) fleet.Records {
 		Gateways: slices.Clone(r.Gateways), Groups: slices.Clone(r.Groups), Stations: slices.Clone(r.Stations),
 		Spacecraft: slices.Clone(r.Spacecraft), Payloads: slices.Clone(r.Payloads), Customers: slices.Clone(r.Customers),
 		Engineers: slices.Clone(r.Engineers), Devices: slices.Clone(r.Devices), Tokens: slices.Clone(r.Tokens),
-		RetiredNames: slices.Clone(r.RetiredNames), Tombstones: slices.Clone(r.Tombstones),
+		Recorders: slices.Clone(r.Recorders), RetiredNames: slices.Clone(r.RetiredNames), Tombstones: slices.Clone(r.Tombstones),
 	}
 }
 
@@ -169,6 +169,15 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 			change.Remove.Payloads = append(change.Remove.Payloads, *payload)
 		}
 	}
+	for _, row := range current.Recorders {
+		remaining := slices.DeleteFunc(slices.Clone(row.Stations), func(name string) bool {
+			return slices.ContainsFunc(change.Remove.Stations, func(removed fleet.Station) bool { return removed.Name == name })
+		})
+		if len(remaining) < len(row.Stations) {
+			row.Stations = remaining
+			change.Update.Recorders = append(change.Update.Recorders, row)
+		}
+	}
 	isEngineerRemoved, isDeviceRevoked := map[fleet.EngineerID]bool{}, map[fleet.DeviceID]bool{}
 	for _, row := range change.Remove.Engineers {
 		isEngineerRemoved[row.ID] = true
@@ -196,7 +205,7 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 	}
 }
 
-// retireNodeNames records the name of each removed gateway, station and spacecraft.
+// retireNodeNames records the name of each removed gateway, station, recorder and spacecraft.
 func retireNodeNames(current *fleet.Registry, records *fleet.Records, removed fleet.Records) {
 	retireName := func(name string) {
 		if !slices.Contains(records.RetiredNames, name) {
@@ -207,6 +216,9 @@ func retireNodeNames(current *fleet.Registry, records *fleet.Records, removed fl
 		retireName(row.Name)
 	}
 	for _, row := range removed.Stations {
+		retireName(row.Name)
+	}
+	for _, row := range removed.Recorders {
 		retireName(row.Name)
 	}
 	for _, row := range removed.Spacecraft {

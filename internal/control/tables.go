@@ -32,6 +32,7 @@ var tables = []table{
 	newTable("gateway", func(r *fleet.Records) *[]fleet.Gateway { return &r.Gateways }, func(row *fleet.Gateway) string { return row.Name }, isShallowEqual),
 	newTable("group", func(r *fleet.Records) *[]fleet.Placement { return &r.Groups }, func(row *fleet.Placement) fleet.GroupID { return row.Group }, isDeepEqual),
 	newTable("station", func(r *fleet.Records) *[]fleet.Station { return &r.Stations }, func(row *fleet.Station) string { return row.Name }, isShallowEqual),
+	newTable("recorder", func(r *fleet.Records) *[]fleet.Recorder { return &r.Recorders }, func(row *fleet.Recorder) string { return row.Name }, isDeepEqual),
 	newTable("spacecraft", func(r *fleet.Records) *[]fleet.Spacecraft { return &r.Spacecraft }, func(row *fleet.Spacecraft) fleet.SpacecraftID { return row.ID }, isDeepEqual),
 	newTable("payload", func(r *fleet.Records) *[]fleet.Payload { return &r.Payloads }, func(row *fleet.Payload) string { return row.Name }, isShallowEqual),
 	newTable("customer", func(r *fleet.Records) *[]fleet.Customer { return &r.Customers }, func(row *fleet.Customer) fleet.CustomerID { return row.ID }, isDeepEqual),

@@ -22,7 +22,7 @@ func ComputeUpdate(base, target View) Update {
 	return buildUpdate(&base.Registry.Records, &target.Registry.Records, plan.ComputeDiff(base.Plan, target.Plan))
 }
 
-// ComputeStationUpdate is ComputeUpdate for what a station may know: its own record and
+// ComputeStationUpdate is ComputeUpdate for what a station may know: its own record, recorder and
 // contacts, the gateways, the retired names, the placement, the spacecraft and the sealed change log. It reveals nothing about customers.
 func ComputeStationUpdate(base, target View, station string) Update {
 	diff := plan.ComputeStationDiff(base.Plan, target.Plan, station)
@@ -33,11 +33,29 @@ func ComputeStationUpdate(base, target View, station string) Update {
 	return buildUpdate(selectStationRecords(base.Registry, station), records, diff)
 }
 
+// ComputeRecorderUpdate is ComputeStationUpdate for a recorder, which gets no contacts and no change log.
+func ComputeRecorderUpdate(base, target View, recorder string) Update {
+	selectRecords := func(view View) *fleet.Records {
+		return selectSiteRecords(view.Registry, view.Registry.GetRecorder(recorder))
+	}
+	return buildUpdate(selectRecords(base), selectRecords(target), plan.ComputeStationDiff(base.Plan, target.Plan, recorder))
+}
+
 func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records {
-	records := &fleet.Records{Version: registry.Version, Gateways: registry.Gateways, Groups: registry.Groups, Spacecraft: registry.Spacecraft, ChangeLog: registry.ChangeLog}
-	records.RetiredNames, records.UTCOffset = registry.RetiredNames, registry.UTCOffset
+	records := selectSiteRecords(registry, registry.GetStationRecorder(name))
+	records.ChangeLog = registry.ChangeLog
 	if station := registry.GetStation(name); station != nil {
 		records.Stations = []fleet.Station{*station}
+	}
+	return records
+}
+
+// selectSiteRecords returns what every node at a site knows. recorder is that of the site, or nil.
+func selectSiteRecords(registry *fleet.Registry, recorder *fleet.Recorder) *fleet.Records {
+	records := &fleet.Records{Version: registry.Version, Gateways: registry.Gateways, Groups: registry.Groups, Spacecraft: registry.Spacecraft}
+	records.RetiredNames, records.UTCOffset = registry.RetiredNames, registry.UTCOffset
+	if recorder != nil {
+		records.Recorders = []fleet.Recorder{*recorder}
 	}
 	return records
 }

@@ -45,8 +45,10 @@ func validateRegistry(previous, registry *fleet.Registry) error {
 	v.checkGroups()
 	hasSameSpacecraft := fleet.IsSameSlice(previous.Spacecraft, registry.Spacecraft)
 	if !hasSameSpacecraft || !fleet.IsSameSlice(previous.Gateways, registry.Gateways) ||
-		!fleet.IsSameSlice(previous.Stations, registry.Stations) || !fleet.IsSameSlice(previous.RetiredNames, registry.RetiredNames) {
+		!fleet.IsSameSlice(previous.Stations, registry.Stations) || !fleet.IsSameSlice(previous.RetiredNames, registry.RetiredNames) ||
+		!fleet.IsSameSlice(previous.Recorders, registry.Recorders) {
 		v.checkStations()
+		v.checkRecorders()
 		v.checkSpacecraft()
 	}
 	if !fleet.IsSameSlice(previous.Customers, registry.Customers) {
@@ -164,6 +166,24 @@ func (v *validator) checkStations() {
 		}
 		if row.AntennaCount < 0 || row.AntennaCount > fleet.MaxAntennaCount {
 			v.reportError(ErrInvalid, "antenna_count is %d, expected 0 to %d", row.AntennaCount, fleet.MaxAntennaCount)
+		}
+	}
+}
+
+func (v *validator) checkRecorders() {
+	recorderByStation := map[string]string{}
+	for _, row := range v.registry.Recorders {
+		v.checkNodeName("recorder", row.Name)
+		if v.checkHostPort("address", row.Address); row.Address == "" {
+			v.reportError(ErrInvalid, "address is missing")
+		}
+		for _, station := range row.Stations {
+			if other := recorderByStation[station]; other != "" {
+				v.reportError(ErrConflict, "station %q already has recorder %q", station, other)
+			} else if v.registry.GetStation(station) == nil {
+				v.reportError(ErrConflict, "refers to station %q, which would not be registered", station)
+			}
+			recorderByStation[station] = row.Name
 		}
 	}
 }

@@ -83,7 +83,7 @@ func listStationNames(records *fleet.Records) (names []string) {
 }
 
 // RestoreBackup writes gateway directories that seed an empty cluster from the backup at path.
-// gateways, unless nil, replaces the backup's, also in the stations' directories.
+// gateways, unless nil, replaces the backup's, also in the directories of the stations and recorders.
 func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	content, err := d.readBackup(path)
 	if err != nil {
@@ -128,11 +128,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 		err = errors.Join(err, d.writeGateway(&record, content))
 	}
 	if gateways != nil {
-		for _, station := range records.Stations {
-			if d.RadiosByNode[station.Name] != nil { // Otherwise the station has no directory.
-				err = errors.Join(err, d.writeStation(station.Name))
-			}
-		}
+		err = errors.Join(err, d.UpdateSiteNodes())
 	}
 	return errors.Join(err, d.UpdateOperatorProfile())
 }

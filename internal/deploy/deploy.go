@@ -19,6 +19,7 @@ type Description struct {
 	Gateways   []fleet.Gateway  `json:"gateways"`
 	ShardCount int              `json:"shard_count"`
 	Stations   []fleet.Station  `json:"stations"`
+	Recorders  []fleet.Recorder `json:"recorders,omitempty"`
 	Spacecraft []Spacecraft     `json:"spacecraft"`
 	Customers  []fleet.Customer `json:"customers"`
 	Accounts   []Account        `json:"accounts"`
@@ -84,7 +85,7 @@ func Generate(description Description) (*Deployment, error) {
 	deployment.FirstLinkPublicKey = pki.DerivePublicKey(deployment.LinkPrivateKey)
 	records := &deployment.Records
 	records.Gateways, records.Groups = description.Gateways, control.BuildZonedPlacement(description.Gateways, description.ShardCount)
-	records.Stations = description.Stations
+	records.Stations, records.Recorders = description.Stations, description.Recorders
 	customerIDs := map[string]fleet.CustomerID{}
 	for index, customer := range description.Customers {
 		customer.ID = fleet.CustomerID(index + 1)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -78,7 +79,12 @@ func InitializeDirectory(path string, file *FleetFile) (*Directory, error) {
 	writers.SetLimit(nodeWriterCount)
 	registry := fleet.NewRegistry(d.Records)
 	for _, name := range d.ListNodeNames() {
-		writers.Go(func() error { return d.writeNode(registry, name, control.Bootstrap{Records: d.Records}) })
+		writers.Go(func() error {
+			if index := slices.IndexFunc(file.Recorders, func(entry RecorderEntry) bool { return entry.Name == name }); index >= 0 {
+				return d.WriteRecorder(registry.GetRecorder(name), file.Recorders[index].LimitBytes)
+			}
+			return d.writeNode(registry, name, control.Bootstrap{Records: d.Records})
+		})
 	}
 	for _, account := range description.Accounts {
 		writers.Go(func() error { return d.writeProfiles(account) })
@@ -119,7 +125,7 @@ func (d *Directory) GetProfilePath(name string) string {
 	return filepath.Join(d.path, "profiles", name+".json")
 }
 
-// ListNodeNames returns the gateways, radios, stations and spacecraft.
+// ListNodeNames returns the gateways, radios, stations, recorders and spacecraft.
 func (d *Directory) ListNodeNames() (names []string) {
 	for _, record := range d.Records.Gateways {
 		names = append(names, record.Name)
@@ -128,6 +134,9 @@ func (d *Directory) ListNodeNames() (names []string) {
 		names = append(names, radio.Name)
 	}
 	for _, record := range d.Records.Stations {
+		names = append(names, record.Name)
+	}
+	for _, record := range d.Records.Recorders {
 		names = append(names, record.Name)
 	}
 	for _, record := range d.Records.Spacecraft {

@@ -56,6 +56,8 @@ func TestInvalidFleetFileWritesNothing(t *testing.T) {
 		{"{", `{"accounts": [{"name": "engineer"}],`, "not in customers"},
 		{"{", `{"accounts": [{"name": "engineer", "customer": "acme", "devices": ["../x"]}],`, "has device"},
 		{"{", `{"shard_count": -1,`, "shard_count"},
+		{`"spacecraft": [`, `"recorders": [{"name": "site"}], "spacecraft": [`, "has no stations"},
+		{`"spacecraft": [`, `"recorders": [{"name": "site", "stations": ["gs-99"]}], "spacecraft": [`, "would not be registered"},
 		{"{", `{"data_root": "data",`, "absolute"},
 		{"/mnt/nvram/passvpn", "", "counter_on_data_device"},
 		{"/mnt/nvram/passvpn", "counters", "absolute"},
@@ -201,7 +203,7 @@ func TestUpdatedStationKeepsItsKeyAndNamesOnlyRegisteredGateways(t *testing.T) {
 	}
 	key, removed := readKey(), directory.Records.Gateways[0].Name
 	directory.Records.Gateways[0].Name = "replacement"
-	requireSuccess(t, directory.UpdateStations())
+	requireSuccess(t, directory.UpdateSiteNodes())
 	var config struct{ Peers map[string]string }
 	content, err := os.ReadFile(filepath.Join(directory.GetNodePath("gs-01"), "config.json"))
 	requireSuccess(t, errors.Join(err, json.Unmarshal(content, &config)))

@@ -58,10 +58,9 @@ func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, host
 	)
 }
 
-// issueCertificates gives no lease to a spacecraft or a radio, which has no connection on which to renew it.
 func (d *Deployment) issueCertificates(previous pki.KeyPair, name string, role fleet.Role, hosts []string) (pki.KeyPair, error) {
 	pair, err := d.Authority.ReissueCertificate(previous, name, role, hosts...)
-	if err != nil || role != fleet.RoleGateway && role != fleet.RoleStation {
+	if err != nil || !role.HasLease() {
 		return pair, err
 	}
 	return d.Authority.AppendLease(pair, time.Now().Add(d.ClockOffset), cmp.Or(d.certificateLifetime, pki.DefaultLifetime))

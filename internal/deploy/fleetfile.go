@@ -39,6 +39,7 @@ type FleetFile struct {
 	ShardCount int               `json:"shard_count,omitempty"`
 	Gateways   []GatewayEntry    `json:"gateways"`
 	Stations   []StationEntry    `json:"stations,omitempty"`
+	Recorders  []RecorderEntry   `json:"recorders,omitempty"`
 	Spacecraft []SpacecraftEntry `json:"spacecraft,omitempty"`
 	Customers  []fleet.Customer  `json:"customers,omitempty"`
 	Accounts   []Account         `json:"accounts,omitempty"`
@@ -203,6 +204,13 @@ func (f *FleetFile) buildDescription() (description Description, err error) {
 			Name: entry.Name, Latitude: entry.Latitude.Degrees, Longitude: entry.Longitude.Degrees, IsDraining: entry.IsDraining,
 			AntennaCount: *cmp.Or(entry.AntennaCount, new(fleet.DefaultAntennaCount)),
 		})
+	}
+	for _, entry := range f.Recorders {
+		record, err := entry.BuildRecord(description.Recorders)
+		if err != nil {
+			return description, err
+		}
+		description.Recorders = append(description.Recorders, record)
 	}
 	for _, entry := range f.Spacecraft {
 		if _, err := orbit.ParseTLE(entry.TLE); entry.TLE != "" && err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/node/site"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/station"
@@ -63,8 +64,13 @@ func (d *Directory) WriteNodeOffline(name string) error {
 	return d.writeNode(fleet.NewRegistry(d.Records), name, existing)
 }
 
-// UpdateStations writes the directories of the stations again, so that one which is installed from its directory finds a registered gateway.
-func (d *Directory) UpdateStations() error {
+// UpdateSiteNodes writes the directories of the stations and recorders again, so that one which is installed from its directory finds a registered gateway.
+func (d *Directory) UpdateSiteNodes() error {
+	for _, record := range d.Records.Recorders {
+		if err := d.WriteRecorder(&record, 0); err != nil {
+			return err
+		}
+	}
 	for _, record := range d.Records.Stations {
 		if d.checkRadios(record.Name) != nil { // It was not added from this deployment directory.
 			continue
@@ -82,12 +88,14 @@ func (d *Directory) writeNode(registry *fleet.Registry, name string, bootstrap c
 		return d.writeGateway(registry.GetGateway(name), bootstrap)
 	case registry.GetStation(name) != nil:
 		return d.writeStation(name)
+	case registry.GetRecorder(name) != nil:
+		return d.WriteRecorder(registry.GetRecorder(name), 0)
 	case registry.GetSpacecraftByName(name) != nil:
 		return d.writeSpacecraft(registry, registry.GetSpacecraftByName(name))
 	case d.findRadio(name) != nil:
 		return d.writeRadio(d.findRadio(name))
 	}
-	return fmt.Errorf("no gateway, station, spacecraft or radio has the name %q", name)
+	return fmt.Errorf("no gateway, station, recorder, spacecraft or radio has the name %q", name)
 }
 
 // writeNodeFiles writes the identity, the configuration and the systemd unit.
@@ -145,14 +153,19 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 	})
 }
 
+func (d *Directory) writeRestoredGeneration(name string) error {
+	if generation := fleet.GetGeneration(d.RestoredVersion); generation > 0 {
+		return WriteJSONFile(filepath.Join(d.GetNodePath(name), site.GenerationFileName), generation)
+	}
+	return nil
+}
+
 func (d *Directory) writeStation(name string) error {
 	if err := d.checkRadios(name); err != nil {
 		return err
 	}
-	if generation := fleet.GetGeneration(d.RestoredVersion); generation > 0 {
-		if err := WriteJSONFile(filepath.Join(d.GetNodePath(name), station.GenerationFileName), generation); err != nil {
-			return err
-		}
+	if err := d.writeRestoredGeneration(name); err != nil {
+		return err
 	}
 	var config station.Config
 	return d.writeNodeFiles(name, fleet.RoleStation, nil, &config, &config.Config, func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
@@ -33,6 +34,8 @@ func (d *Directory) writeUnit(name string, role fleet.Role, config any) error {
 	case *gateway.Config:
 		listenAddresses = []string{config.ListenAddress, config.APIListenAddress, config.WireGuardListenAddress}
 	case *node.SimulatedRadioConfig:
+		listenAddresses = []string{config.ListenAddress}
+	case *recorder.Config:
 		listenAddresses = []string{config.ListenAddress}
 	case *spacecraft.Config:
 		if capabilities = "CAP_NET_ADMIN"; path.IsAbs(d.CounterRoot) {

@@ -17,9 +17,16 @@ type Role string
 const (
 	RoleGateway    Role = "gateway"
 	RoleStation    Role = "station"
+	RoleRecorder   Role = "recorder"
 	RoleSpacecraft Role = "spacecraft"
 	RoleRadio      Role = "radio"
 )
+
+// IsAtSite reports whether nodes of the role run at a ground site, from which they dial the gateways. They are not trusted.
+func (r Role) IsAtSite() bool { return r == RoleStation || r == RoleRecorder }
+
+// HasLease reports whether nodes of the role present a lease certificate. The others have no connection on which to renew one.
+func (r Role) HasLease() bool { return r == RoleGateway || r.IsAtSite() }
 
 // Numeric IDs start at 1 and are never reused. Nodes are identified by name.
 type (

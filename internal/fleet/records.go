@@ -47,6 +47,7 @@ type Records struct {
 	Engineers  []Engineer   `json:"engineers"`
 	Devices    []Device     `json:"devices"`
 	Tokens     []Token      `json:"tokens"`
+	Recorders  []Recorder   `json:"recorders,omitempty"`
 	// RetiredNames belonged to removed nodes. Their certificates still hold them, so they are never used again.
 	RetiredNames []string `json:"retired_names,omitempty"`
 	// ChangeLog holds the latest changes, oldest first.
@@ -92,6 +93,14 @@ type Station struct {
 	IsDraining bool    `json:"is_draining,omitempty"`
 	// AntennaCount limits the contacts that a plan may give the station at once. 0 is unlimited.
 	AntennaCount int `json:"antenna_count,omitempty"`
+}
+
+// Recorder is the registry record of the disk cache of a ground site. A station has at most one.
+type Recorder struct {
+	Name string `json:"name"`
+	// Address is the host:port that Stations dial.
+	Address  string   `json:"address"`
+	Stations []string `json:"stations"`
 }
 
 // Spacecraft is a spacecraft's registry record. A zero limit means the default.

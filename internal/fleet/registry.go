@@ -10,6 +10,8 @@ type Registry struct {
 	gatewayByName        map[string]*Gateway
 	placementByGroup     map[GroupID]*Placement
 	stationByName        map[string]*Station
+	recorderByName       map[string]*Recorder
+	recorderByStation    map[string]*Recorder
 	spacecraftByID       map[SpacecraftID]*Spacecraft
 	spacecraftByName     map[string]*Spacecraft
 	payloadByAddress     map[netip.Addr]*Payload
@@ -40,6 +42,9 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	next.gatewayByName = buildIndex(records.Gateways, func(record *Gateway) string { return record.Name })
 	next.placementByGroup = buildIndex(records.Groups, func(record *Placement) GroupID { return record.Group })
 	next.stationByName = buildIndex(records.Stations, func(record *Station) string { return record.Name })
+	if !IsSameSlice(r.Recorders, records.Recorders) {
+		next.indexRecorders()
+	}
 	if !IsSameSlice(r.Spacecraft, records.Spacecraft) {
 		next.spacecraftByID = buildIndex(records.Spacecraft, func(record *Spacecraft) SpacecraftID { return record.ID })
 		next.spacecraftByName = buildIndex(records.Spacecraft, func(record *Spacecraft) string { return record.Name })
@@ -75,6 +80,15 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	return &next
 }
 
+func (r *Registry) indexRecorders() {
+	r.recorderByName, r.recorderByStation = buildIndex(r.Recorders, func(record *Recorder) string { return record.Name }), map[string]*Recorder{}
+	for index := range r.Recorders {
+		for _, station := range r.Recorders[index].Stations {
+			r.recorderByStation[station] = &r.Recorders[index]
+		}
+	}
+}
+
 func (r *Registry) indexPayloads() {
 	r.payloadByAddress = buildIndex(r.Payloads, func(record *Payload) netip.Addr { return record.Address })
 	r.payloadByName = buildIndex(r.Payloads, func(record *Payload) string { return record.Name })
@@ -99,6 +113,18 @@ func (r *Registry) GetPlacement(group GroupID) *Placement { return r.placementBy
 
 // GetStation returns the station with the given name.
 func (r *Registry) GetStation(name string) *Station { return r.stationByName[name] }
+
+// GetRecorder returns the recorder with the given name.
+func (r *Registry) GetRecorder(name string) *Recorder { return r.recorderByName[name] }
+
+// GetStationRecorder returns the recorder of the given station.
+func (r *Registry) GetStationRecorder(station string) *Recorder { return r.recorderByStation[station] }
+
+// HasGroundNode reports whether a gateway, station or recorder is registered with the given role and name.
+func (r *Registry) HasGroundNode(role Role, name string) bool {
+	return role == RoleGateway && r.GetGateway(name) != nil || role == RoleStation && r.GetStation(name) != nil ||
+		role == RoleRecorder && r.GetRecorder(name) != nil
+}
 
 // GetSpacecraft returns the spacecraft with the given id.
 func (r *Registry) GetSpacecraft(id SpacecraftID) *Spacecraft { return r.spacecraftByID[id] }

@@ -17,6 +17,7 @@ func (r *request) getFleet() (any, error) {
 	return api.Fleet{
 		Version:    records.Version,
 		Stations:   convertAll(records.Stations, convertStation),
+		Recorders:  convertSelected(records.Recorders, func(fleet.Recorder) bool { return r.account.Role == fleet.AccessOperator }, convertRecorder),
 		Spacecraft: convertSelected(records.Spacecraft, func(s fleet.Spacecraft) bool { return r.canSeeSpacecraft(&s) }, convertSpacecraft),
 		Payloads:   convertSelected(records.Payloads, func(p fleet.Payload) bool { return r.canSeeCustomer(p.Customer) }, r.convertPayload),
 		Customers:  convertSelected(records.Customers, func(c fleet.Customer) bool { return r.canSeeCustomer(c.ID) }, convertCustomer),

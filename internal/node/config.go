@@ -45,7 +45,7 @@ type Config struct {
 	// DisableUDP keeps the node's connections on TCP. It is off by default, because TCP fills a long or lossy path only on a host
 	// with BBR and large buffers. Set it where a network passes UDP but throttles it. See journal/node-transport.md.
 	DisableUDP bool `json:"disable_udp,omitempty"`
-	// MetricsAddress is the host:port at which a station, spacecraft or radio serves /metrics. It is off by default,
+	// MetricsAddress is the host:port at which a station, recorder, spacecraft or radio serves /metrics. It is off by default,
 	// because it has no authentication. Set it on a private network, to monitor drops. See journal/design-review.md.
 	MetricsAddress string `json:"metrics_address,omitempty"`
 	// PprofAddress is a loopback IP:port that serves /debug/pprof/. It is off by default, because

@@ -11,10 +11,11 @@ import (
 
 const maxDelayedEventCount = 1 << 18
 
-// impairedNetwork delays and partitions every protocol except the modem's.
+// impairedNetwork delays and partitions every protocol except the local ones.
 type impairedNetwork struct {
 	loop                loop.Loop
 	inner               transport.Network
+	role                fleet.Role
 	delay               time.Duration
 	partition           atomic.Pointer[Partition]
 	timer               loop.Timer
@@ -27,15 +28,15 @@ type delayedEvent struct {
 	callback func()
 }
 
-func newImpairedNetwork(nodeLoop loop.Loop, inner transport.Network, delay time.Duration) *impairedNetwork {
-	network := &impairedNetwork{loop: nodeLoop, inner: inner, delay: delay}
+func newImpairedNetwork(nodeLoop loop.Loop, inner transport.Network, role fleet.Role, delay time.Duration) *impairedNetwork {
+	network := &impairedNetwork{loop: nodeLoop, inner: inner, role: role, delay: delay}
 	network.timer = nodeLoop.NewTimer(network.runDueEvents)
 	network.partition.Store(&Partition{})
 	return network
 }
 
 func (n *impairedNetwork) Send(to string, protocol transport.Protocol, class transport.Class, parts ...[]byte) bool {
-	if protocol == transport.ProtocolModem || n.delay == 0 && !n.partition.Load().IsOutboundBlocked {
+	if protocol.IsLocal() || n.delay == 0 && !n.partition.Load().IsOutboundBlocked {
 		return n.inner.Send(to, protocol, class, parts...)
 	}
 	n.loop.Post(func() {
@@ -45,7 +46,7 @@ func (n *impairedNetwork) Send(to string, protocol transport.Protocol, class tra
 }
 
 func (n *impairedNetwork) SetHandler(protocol transport.Protocol, handler transport.Handler) {
-	if protocol == transport.ProtocolModem {
+	if protocol.IsLocal() {
 		n.inner.SetHandler(protocol, handler)
 		return
 	}
@@ -56,7 +57,7 @@ func (n *impairedNetwork) SetHandler(protocol transport.Protocol, handler transp
 
 func (n *impairedNetwork) OnDisconnect(callback func(transport.Peer)) {
 	n.inner.OnDisconnect(func(peer transport.Peer) {
-		if peer.Role == fleet.RoleRadio {
+		if transport.IsLocalPair(n.role, peer.Role) {
 			callback(peer)
 			return
 		}

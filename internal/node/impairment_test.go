@@ -21,7 +21,7 @@ func TestImpairmentDelaysAndPartitionsAllButTheModem(t *testing.T) {
 		scheduler := loop.NewScheduler(1)
 		memory, stationLoop := transport.NewMemory(scheduler), scheduler.NewLoop()
 		memory.Route = func(_, _ transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) { return 0, true }
-		station := newImpairedNetwork(stationLoop, memory.AddNode(transport.Peer{Name: "station", Role: fleet.RoleStation}, stationLoop), 30*time.Millisecond)
+		station := newImpairedNetwork(stationLoop, memory.AddNode(transport.Peer{Name: "station", Role: fleet.RoleStation}, stationLoop), fleet.RoleStation, 30*time.Millisecond)
 		station.partition.Store(&partition)
 		peer := memory.AddNode(transport.Peer{Name: "peer", Role: fleet.RoleGateway}, scheduler.NewLoop())
 		var events []string

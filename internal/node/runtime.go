@@ -72,7 +72,7 @@ func (r *Runtime) openResources(config Config) error {
 			return fmt.Errorf("simulation.control_socket: %w", err)
 		}
 	}
-	if role := r.Identity.Role; role == fleet.RoleGateway || role == fleet.RoleStation {
+	if role := r.Identity.Role; role == fleet.RoleGateway || role.IsAtSite() {
 		relayed := relay.New(r.Loop, r.Network, transport.Peer{Name: config.Name, Role: role}, NewRandom().Uint64())
 		r.Network, relayed.CloseConnection = relayed, r.Transport.CloseConnection
 	}

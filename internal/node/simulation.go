@@ -21,7 +21,7 @@ const MaxBackhaulDelayMS = 10_000
 // SimulationConfig lets a local cluster add delay and faults without root. It is
 // off by default, and must stay off in production. See journal/local-cluster.md.
 type SimulationConfig struct {
-	// BackhaulDelayMS delays each message to and from a gateway or station. Set it on stations only.
+	// BackhaulDelayMS delays each message to and from a gateway or station. Set it on stations and recorders only.
 	BackhaulDelayMS float64 `json:"backhaul_delay_ms,omitempty"`
 	// ControlSocket is the path of the Unix socket that SendControlRequest uses.
 	ControlSocket string `json:"control_socket,omitempty"`
@@ -80,7 +80,7 @@ func SendControlRequest(ctx context.Context, socketPath string, request ControlR
 }
 
 func (r *Runtime) startSimulation(config SimulationConfig) error {
-	network := newImpairedNetwork(r.Loop, r.Transport, config.getDelay())
+	network := newImpairedNetwork(r.Loop, r.Transport, r.Identity.Role, config.getDelay())
 	r.Network = network
 	r.wallClockOffset.Store(int64(config.WallClockOffset))
 	path := config.ControlSocket

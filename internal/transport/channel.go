@@ -93,7 +93,7 @@ func (n *TLS) attachConnection(c *connection) error {
 	}
 	peer.addConnection(c)
 	n.config.Loop.Post(c.deliverInbox)
-	if c.class == ClassUrgent && !c.isModem() {
+	if c.class == ClassUrgent && !c.isLocal() {
 		n.goroutines.Go(c.reportPath)
 	}
 	if c.usesUDP {

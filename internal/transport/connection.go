@@ -112,3 +112,6 @@ func (c *connection) readMessages() error {
 		}
 	}
 }
+
+// isLocal reports whether the connection uses no backhaul. On a short, clean path, TCP costs less CPU than a UDP session.
+func (c *connection) isLocal() bool { return IsLocalPair(c.network.config.Identity.Role, c.peer.Role) }

@@ -76,7 +76,7 @@ func (c *connection) runHandshake(socket *net.TCPConn) error {
 	}
 	if c.usesUDP {
 		err = errors.Join(socket.SetKeepAliveConfig(natKeepAliveConfig), setUserTimeout(c.rawSocket, 0))
-	} else if !c.isModem() {
+	} else if !c.isLocal() {
 		if err := selectBBR(c.rawSocket); err != nil && c.class == ClassBulk {
 			c.network.config.Logger.Warn("connection uses TCP without BBR, so packet loss slows it: open the UDP port, or load tcp_bbr", "peer", c.peer.Name, "error", err)
 		}
@@ -101,7 +101,7 @@ func (c *connection) exchangeHello() (isUDPNegotiated bool, err error) {
 	if c.isModem() {
 		own.minVersion, own.maxVersion = modemVersion, modemVersion
 	}
-	if supportsUDP = supportsUDP && c.class == ClassUrgent && !c.isModem(); supportsUDP {
+	if supportsUDP = supportsUDP && c.class == ClassUrgent && !c.isLocal(); supportsUDP {
 		if err := c.startUDPSession(); err != nil {
 			return false, err
 		}
@@ -113,7 +113,7 @@ func (c *connection) exchangeHello() (isUDPNegotiated bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if c.incarnation = received.incarnation; !c.isModem() {
+	if c.incarnation = received.incarnation; !c.isLocal() {
 		c.simulatedRoundTrip = n.config.SimulatedRoundTrip + time.Duration(received.simulatedRoundTripMS)*time.Millisecond
 	}
 	if isUDPNegotiated = supportsUDP && received.udpBufferBytes > 0; isUDPNegotiated {

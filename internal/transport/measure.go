@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rawio"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -71,7 +70,7 @@ func measureTCPPath(path *Path, connections [ClassCount]*connection) {
 // reportPath tells the peer of each change in the direction that leads to it, while the connection lasts. All connections share a wakeup.
 func (c *connection) reportPath() {
 	for reported := (Direction{}); sleep.For(c.ctx, pathReportInterval-rawio.ReadTime()%pathReportInterval) == nil; {
-		if c.usesUDP && c.network.config.Identity.Role == fleet.RoleStation {
+		if c.usesUDP && c.network.config.Identity.Role.IsAtSite() {
 			c.udp.shareCapacity()
 		}
 		if outbound := c.network.GetPath(c.peer.Name).GetOutbound(); !outbound.isNear(reported) {

@@ -17,11 +17,11 @@ import (
 // MaxMessageBytes is the size limit of one message.
 const MaxMessageBytes = 64 << 20
 
-// maxStationMessageBytes is lower, because stations are not trusted, and a decoded message can be 90 times its size.
+// maxStationMessageBytes is lower, because stations and recorders are not trusted, and a decoded message can be 90 times its size.
 const maxStationMessageBytes = 1 << 20
 
 func getMessageLimitBytes(sender fleet.Role) int {
-	if sender == fleet.RoleStation {
+	if sender.IsAtSite() {
 		return maxStationMessageBytes
 	}
 	return MaxMessageBytes
@@ -44,10 +44,19 @@ const (
 	ProtocolRenewal                         // station and gateway: lease certificates
 	ProtocolRelay                           // station and gateway, through another gateway: any protocol
 	ProtocolPartition                       // gateway and gateway: calls to shard leaders, after the index of their partition
+	ProtocolRecording                       // station and recorder: segments and their receipts
 
 	// protocolPath carries a Direction to the node that it leads to.
 	protocolPath Protocol = 0
 )
+
+// IsLocal reports whether the protocol stays within a site or a spacecraft, and so uses no backhaul.
+func (p Protocol) IsLocal() bool { return p == ProtocolModem || p == ProtocolRecording }
+
+// IsLocalPair reports whether a connection between nodes of these roles uses no backhaul.
+func IsLocalPair(first, second fleet.Role) bool {
+	return first != fleet.RoleGateway && second != fleet.RoleGateway
+}
 
 // Class is a message's priority, highest first. A message never waits for one of a lower class.
 type Class uint8

@@ -1,4 +1,4 @@
-// Package renewal renews the lease certificate of a gateway or a station, and
+// Package renewal renews the lease certificate of a gateway, station or recorder, and
 // refuses peers whose lease has expired in cluster time.
 //
 // A lease is renewed after a third of its lifetime. So if a running node's lease
@@ -188,7 +188,7 @@ func (s *Service) checkOwnLease() {
 	s.timer.Reset(retryInterval)
 	gateways := s.config.Control.GetRegistry().Gateways
 	switch {
-	case identity.Role == fleet.RoleStation && now != 0 && len(gateways) > 0:
+	case identity.Role.IsAtSite() && now != 0 && len(gateways) > 0:
 		s.requestCount++
 		s.sendMessage(gateways[s.requestCount%len(gateways)].Name, message{Chain: identity.GetChain()})
 	case s.canSign() && s.isRegistered(identity.GetCredential()):
@@ -208,9 +208,7 @@ func (s *Service) canSign() bool {
 }
 
 func (s *Service) isRegistered(node pki.Credential) bool {
-	registry := s.config.Control.GetRegistry()
-	return node.Role == fleet.RoleGateway && registry.GetGateway(node.Name) != nil ||
-		node.Role == fleet.RoleStation && registry.GetStation(node.Name) != nil
+	return s.config.Control.GetRegistry().HasGroundNode(node.Role, node.Name)
 }
 
 func (s *Service) sendMessage(to string, value message) {
@@ -222,7 +220,7 @@ func (s *Service) handleMessage(from transport.Peer, data []byte) error {
 	if _, err := wire.Decode(data, &received); err != nil {
 		return err
 	}
-	if received.IsReply && from.Role == fleet.RoleGateway && s.config.Identity.Role == fleet.RoleStation {
+	if received.IsReply && from.Role == fleet.RoleGateway && s.config.Identity.Role.IsAtSite() {
 		return s.installChain(received.Chain)
 	}
 	if !s.canSign() {
@@ -232,8 +230,8 @@ func (s *Service) handleMessage(from transport.Peer, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if subject.Name != from.Name || subject.Role != fleet.RoleStation || !s.isRegistered(subject) {
-		return fmt.Errorf("the request is for %s %q, expected the sender and a registered station", subject.Role, subject.Name)
+	if subject.Name != from.Name || !subject.Role.IsAtSite() || !s.isRegistered(subject) {
+		return fmt.Errorf("the request is for %s %q, expected the sender and a registered station or recorder", subject.Role, subject.Name)
 	}
 	if err := s.CheckCredential(subject); err != nil {
 		return err
@@ -264,9 +262,9 @@ func (s *Service) installChain(chain pki.Chain) error {
 	return nil
 }
 
-// CheckCredential returns an error if a gateway or station must be refused because of its lease.
+// CheckCredential returns an error if a peer must be refused because of its lease.
 func (s *Service) CheckCredential(peer pki.Credential) error {
-	if peer.Role != fleet.RoleGateway && peer.Role != fleet.RoleStation {
+	if !peer.Role.HasLease() {
 		return nil
 	}
 	if peer.Signer == peer.Name && s.config.Control.IsCurrent() && !s.isRegistered(peer) {

@@ -102,7 +102,7 @@ func (n *Network) sendOnCircuit(open *circuit, head header, parts [][]byte) bool
 }
 
 func (n *Network) receiveOnCircuit(relay string, head header, content []byte) {
-	origin := head.getOrigin(n.self.Role)
+	origin := transport.Peer{Name: head.From, Role: head.FromRole}
 	if current := n.searches[head.From]; current != nil && current.candidate.id == head.CircuitID {
 		n.circuits[head.From] = &current.candidate
 		delete(n.searches, head.From)

@@ -74,7 +74,7 @@ func (n *Network) sendPing(relay string, head header) {
 // receivePong needs two pongs. The first may only have overtaken the direct messages of a peer that has resumed.
 func (n *Network) receivePong(head header) {
 	switch silent := n.neighbors[head.From]; {
-	case silent == nil || silent.silentTicks <= pingSilenceTicks || head.getOrigin(n.self.Role).Role != fleet.RoleGateway:
+	case silent == nil || silent.silentTicks <= pingSilenceTicks || head.FromRole != fleet.RoleGateway:
 	case silent.runningAt == 0:
 		silent.runningAt = n.loop.Now()
 	case head.SentAt > silent.runningAt && n.CloseConnection != nil:

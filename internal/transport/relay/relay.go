@@ -1,4 +1,4 @@
-// Package relay connects a station or a gateway to a gateway that it cannot reach, through a gateway that it can.
+// Package relay connects a station, recorder or gateway to a gateway that it cannot reach, through a gateway that it can.
 //
 // Such a circuit behaves like a connection: messages stay in order, and both ends report a disconnect
 // when it loses a message, times out, or gives way to a direct connection. The relaying gateway keeps no
@@ -17,7 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// Network adds circuits to the transport.Network of a station or a gateway.
+// Network adds circuits to the transport.Network of a station, recorder or gateway.
 type Network struct {
 	// CloseConnection, if not nil, ends the direct connection with a gateway that answers only through another. Set it before the loop runs.
 	CloseConnection func(peer string)
@@ -64,16 +64,8 @@ type header struct {
 	// SentAt is the sender's time of a probe or a ping, and Path its view of the circuit.
 	SentAt time.Duration   `cbor:"8,keyasint,omitempty"`
 	Path   *transport.Path `cbor:"9,keyasint,omitempty"`
-	// IsBetweenGateways is set by the relaying gateway.
-	IsBetweenGateways bool `cbor:"10,keyasint,omitempty"`
-}
-
-// getOrigin returns the node from which a message was relayed to a node of receiverRole.
-func (h *header) getOrigin(receiverRole fleet.Role) transport.Peer {
-	if receiverRole == fleet.RoleStation || h.IsBetweenGateways {
-		return transport.Peer{Name: h.From, Role: fleet.RoleGateway}
-	}
-	return transport.Peer{Name: h.From, Role: fleet.RoleStation}
+	// FromRole is set by the relaying gateway.
+	FromRole fleet.Role `cbor:"10,keyasint,omitempty"`
 }
 
 // New wraps inner. incarnation is a random number that distinguishes this process's circuits from its predecessors'.
@@ -116,7 +108,7 @@ func (n *Network) Send(to string, protocol transport.Protocol, class transport.C
 		return n.sendOnCircuit(open, header{Protocol: protocol, Class: class}, parts)
 	}
 	isAccepted := n.inner.Send(to, protocol, class, parts...)
-	if !isAccepted && protocol != transport.ProtocolModem && n.self.Role == fleet.RoleStation {
+	if !isAccepted && !protocol.IsLocal() && n.self.Role.IsAtSite() {
 		n.requestCircuit(to)
 	}
 	return isAccepted
@@ -133,13 +125,13 @@ func (n *Network) describePath(peer string) transport.Path {
 	open := n.circuits[peer]
 	if open == nil {
 		path := n.inner.GetPath(peer)
-		if !path.IsConnected && n.self.Role == fleet.RoleStation {
+		if !path.IsConnected && n.self.Role.IsAtSite() {
 			n.requestCircuit(peer)
 		}
 		return path
 	}
 	path := n.inner.GetPath(open.relay)
-	if path.Relay, path.RoundTrip, path.MinRoundTrip = open.relay, open.stationView.RoundTrip, open.stationView.MinRoundTrip; open.peer.Role == fleet.RoleStation {
+	if path.Relay, path.RoundTrip, path.MinRoundTrip = open.relay, open.stationView.RoundTrip, open.stationView.MinRoundTrip; open.peer.Role.IsAtSite() {
 		path.Kind, path.Inbound = open.stationView.Kind, open.stationView.GetOutbound()
 		path.SetOutbound(open.stationView.Inbound)
 	}
@@ -148,7 +140,7 @@ func (n *Network) describePath(peer string) transport.Path {
 
 // mayHaveCircuit reports whether nodes of these roles may be the ends of a circuit.
 func mayHaveCircuit(first, second fleet.Role) bool {
-	return first == fleet.RoleGateway && (second == fleet.RoleGateway || second == fleet.RoleStation) || first == fleet.RoleStation && second == fleet.RoleGateway
+	return first == fleet.RoleGateway && (second == fleet.RoleGateway || second.IsAtSite()) || first.IsAtSite() && second == fleet.RoleGateway
 }
 
 func (n *Network) receiveMessage(from transport.Peer, message []byte) {
@@ -161,7 +153,7 @@ func (n *Network) receiveMessage(from transport.Peer, message []byte) {
 	case err != nil || head.Class >= transport.ClassCount || head.Path != nil && !head.Path.IsValid():
 	case head.To != "":
 		if to := head.To; n.self.Role == fleet.RoleGateway && mayHaveCircuit(from.Role, n.roles[to]) {
-			head.To, head.From, head.IsBetweenGateways = "", from.Name, from.Role == n.roles[to]
+			head.To, head.From, head.FromRole = "", from.Name, from.Role
 			n.inner.Send(to, transport.ProtocolRelay, head.Class, wire.Encode(head), content)
 		}
 	case from.Role != fleet.RoleGateway:

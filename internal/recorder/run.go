@@ -1,0 +1,52 @@
+// Package recorder wires the disk cache of a ground site.
+package recorder
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/node/site"
+)
+
+// Config is a recorder's configuration file. Its peers are gateways.
+type Config struct {
+	node.Config
+	// LimitBytes is the disk space for segments. With 0, only the free space of the disk limits them.
+	LimitBytes uint64 `json:"limit_bytes,omitempty"`
+}
+
+// Validate reports the first missing or invalid setting.
+func (c *Config) Validate() error {
+	switch {
+	case c.ListenAddress == "":
+		return errors.New("listen_address is missing")
+	case len(c.Peers) == 0:
+		return errors.New("peers is empty, expected at least one gateway")
+	}
+	return nil
+}
+
+// Run runs a recorder until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	runtime, err := node.NewRuntime(config.Config, fleet.RoleRecorder)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	follower, _, err := site.StartServices(runtime, &config.Config, nil)
+	if err != nil {
+		return err
+	}
+	if err := runtime.ServeMetrics(config.MetricsAddress, func(*metrics.Set) {}); err != nil {
+		return err
+	}
+	runtime.Run(ctx)
+	follower.FlushView()
+	return nil
+}
