@@ -49,6 +49,7 @@ func BuildReport(input io.Reader) (*Report, error) {
 		r.checkRow(row)
 	}
 	r.checkEventCounts()
+	r.checkOverloadEvents()
 	r.checkDatagramLoss()
 	for _, file := range r.files {
 		r.checkFile(file)
@@ -65,6 +66,7 @@ func BuildReport(input io.Reader) (*Report, error) {
 
 	r.scorePasses()
 	r.measureCommands()
+	r.measureAnswers()
 	r.measureHandovers()
 	r.measureFailovers()
 	r.measureUplinkIdle()

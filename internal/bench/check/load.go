@@ -26,8 +26,16 @@ type run struct {
 	lastEventAt map[eventKey]float64
 	tallies     map[tallyKey]*eventTally
 
-	usageRecords []history.Record
-	frameRecords []history.Record
+	phases []history.Phase
+	// saturated is the time in which any gateway's CPUs were, by cpuLoads.
+	saturated      intervalSet
+	cpuLoads       []Measurement
+	overloadEvents []*history.Notice
+	load           *loadTable
+
+	leaderRecords []history.Record
+	usageRecords  []history.Record
+	frameRecords  []history.Record
 	// problemRecords are the records that are violations or make the run invalid by themselves.
 	problemRecords []history.Record
 
@@ -89,6 +97,12 @@ func (r *run) addRecord(record *history.Record) {
 		r.faults.list = append(r.faults.list, *record.Fault)
 	case history.TypeUsage:
 		r.usageRecords = append(r.usageRecords, *record)
+	case history.TypePhase:
+		r.phases = append(r.phases, *record.Phase)
+	case history.TypeCPULoad:
+		r.addCPULoad(record)
+	case history.TypeLeader:
+		r.leaderRecords = append(r.leaderRecords, *record)
 	case history.TypeDrain:
 		r.drainAt = min(r.drainAt, record.Time)
 	case history.TypeEnd:
@@ -119,6 +133,9 @@ func (r *run) addRowRecord(record *history.Record) {
 		}
 		if event := record.Notice; event.IsDatagram && (event.Kind == kindDatagramExpired || event.Kind == kindOutcomeUnknown) {
 			r.getTally(eventKey{kindDatagramLost, event.Engineer, event.Spacecraft}, true).reportedCount += max(event.Count, 1)
+		}
+		if event := record.Notice; event.Kind == kindRefused && event.Reason == reasonOverloaded {
+			r.overloadEvents = append(r.overloadEvents, event)
 		}
 		for _, name := range []string{record.Notice.Kind, record.Notice.Reason} {
 			key := eventKey{name, record.Notice.Engineer, record.Notice.Spacecraft}
@@ -175,6 +192,7 @@ func (r *run) buildIndexes() error {
 	r.network.gateways = workload.Scenario{GatewayCount: r.GatewayCount}.ListGateways()
 	r.network.backhaulDelayMS, r.network.end = r.BackhaulDelayMS, r.drainAt
 	r.faults.buildIndexes(&r.network)
+	r.saturated = newIntervalSet(r.saturated...)
 	for _, name := range slices.Sorted(maps.Keys(r.spacecraftByName)) {
 		craft := r.spacecraftByName[name]
 		craft.buildTimeline(&r.faults, &r.network)

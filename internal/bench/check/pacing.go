@@ -17,8 +17,22 @@ func (r *row) countWrittenBytes(time float64) int64 {
 	if time < r.firstByteAt || time >= min(r.clientResetAt, findUplinkBacklog(r).end) {
 		return r.delivered.getValueAt(time)
 	}
+	return r.countDueBytes(time - r.firstByteAt)
+}
+
+// countDueBytes returns the bytes that a paced push has written seconds after its first write.
+func (r *row) countDueBytes(seconds float64) int64 {
 	writeBytes := float64(history.GetWriteBytes(r.Traffic))
-	return int64(min(float64(r.Bytes), writeBytes*(1+math.Floor((time-r.firstByteAt)*float64(r.RateBPS)/8/writeBytes))))
+	return int64(min(float64(r.Bytes), writeBytes*(1+math.Floor(seconds*float64(r.RateBPS)/8/writeBytes))))
+}
+
+// findWriteTime returns when a paced push was due to write the byte at offset.
+func (r *row) findWriteTime(offset int64) float64 {
+	return r.firstByteAt + history.GetWriteDelay(r.Traffic, offset-offset%history.GetWriteBytes(r.Traffic))
+}
+
+func (r *row) hasSmallWrites() bool {
+	return r.isPacedPush() && r.WriteBytes > 0 && r.WriteBytes <= operationBytes
 }
 
 // iterateWaits yields the gaps of counter, a count of the row's uplink bytes, in which its next byte had been written.
@@ -26,8 +40,7 @@ func (r *row) iterateWaits(counter series, windows intervalSet) iter.Seq[interva
 	return func(yield func(interval) bool) {
 		for gap := range counter.iterateGaps(windows) {
 			if r.isPacedPush() {
-				offset := counter.getValueAt(gap.start)
-				writtenAt := r.firstByteAt + history.GetWriteDelay(r.Traffic, offset-offset%history.GetWriteBytes(r.Traffic))
+				writtenAt := r.findWriteTime(counter.getValueAt(gap.start))
 				// A shorter gap may hide updates that were not sampled.
 				if gap.getLength() < 2*history.GetSampleInterval(r.Traffic) && writtenAt > gap.start-backlogTailSeconds {
 					continue

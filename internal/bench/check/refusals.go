@@ -23,7 +23,7 @@ func (r *run) checkRefusals(row *row) {
 		r.report.addViolation(PromiseP3, "%v was neither accepted nor refused", row)
 	default:
 		for _, window := range row.listZeroWindows().clipToWindow(interval{0, r.Duration}).intersectSet(r.faults.stable) {
-			if window.getLength() >= refusalWindowSeconds {
+			if window.getLength() >= refusalWindowSeconds || r.isOverloadWindow(row, window) {
 				r.checkZeroWindow(row, window)
 			}
 		}
@@ -32,7 +32,8 @@ func (r *run) checkRefusals(row *row) {
 }
 
 func (r *run) checkRefusedRow(row *row) {
-	row.isRightlyRefused = r.faults.lacksQuorum(row) || r.isRefusedByFullDisk(row) || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt)
+	row.isRightlyRefused = r.faults.lacksQuorum(row) || r.isRefusedByFullDisk(row) || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt) ||
+		r.isOverloaded(row, row.refusedAt)
 	if !row.isRightlyRefused {
 		r.report.addViolation(PromiseRefusal, "%v was refused at %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",
 			row, row.refusedAt, r.getUsedBytes(row, row.refusedAt))
@@ -57,7 +58,7 @@ func (r *run) checkZeroWindow(row *row, window interval) {
 	justifiedAt := window.start
 	for probe := 1; probe <= probeCount; probe++ {
 		time := window.start + window.getLength()*float64(probe)/float64(probeCount)
-		if r.isLimitReached(row, time) {
+		if r.isOverloaded(row, time) || r.isLimitReached(row, time) {
 			justifiedAt = time
 		} else if time-justifiedAt >= refusalWindowSeconds {
 			r.report.addViolation(PromiseRefusal, "%v had a zero window from %.3f s to %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",

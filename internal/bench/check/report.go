@@ -56,6 +56,15 @@ type Report struct {
 	GatewayCPUPerGB       *float64 `json:"gateway_cpu_s_per_gb"`
 	Ingest                *Ingest  `json:"ingest"`
 
+	AnswerDelayMax           float64 `json:"answer_delay_max_s"`
+	OverloadRefusalCount     int64   `json:"overload_refusal_count"`
+	RefusalsWithinShareCount int64   `json:"refusals_within_share_count"`
+	// The next four need phases.csv.
+	GoodputRatioMin   *float64 `json:"goodput_ratio_min"`
+	LatencyRecovery   *float64 `json:"latency_recovery_s"`
+	LeaderChangeCount *int     `json:"leader_change_count"`
+	Phases            []Phase  `json:"phases,omitempty"`
+
 	Network history.Packets `json:"network"`
 	Totals  Totals          `json:"totals"`
 	// Worst lists the worst measurements behind each figure, worst first.

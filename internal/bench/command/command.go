@@ -41,7 +41,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		PersistentPreRun: func(command *cobra.Command, _ []string) { isParsed = command.ValidateRequiredFlags() == nil },
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand(), newPrepareCommand(), newRunPartCommand())
-	root.SetArgs(arguments)
+	root.SetArgs(repeatGatewayCPUsFlag(arguments))
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(ctx)
@@ -84,6 +84,7 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 	flags.StringVar(&options.SpacecraftDataDirectory, "spacecraft-data-dir", "", "`directory` for the data of the spacecraft (default: --data-dir)")
 	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
 	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
+	cpuLists := flags.StringArray(gatewayCPUsFlag, nil, "`LIST...` of CPUs, such as 0-3,8, for each gateway; the rest of the run uses the others")
 	// It is off because it costs that memory, and needed from about ten saturated passes on 8 cores. See journal/scaling.md.
 	heapMiB := flags.Uint16("heap-mib", 0, "memory that the runner takes at its start, so that garbage collection does not stall it")
 	_ = command.MarkFlagRequired("output") // The flag exists.
@@ -93,6 +94,9 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 		}
 		if len(options.Workload.Network) > 0 && !ground.IsIsolated() {
 			return requestIsolation(command.Context(), options)
+		}
+		if err := pinGateways(&options, *cpuLists); err != nil {
+			return err
 		}
 		if options.Executable != "" {
 			if options.Executable, err = exec.LookPath(options.Executable); err != nil {
@@ -146,8 +150,9 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&options.DownlinkShare, "downlink-share", options.DownlinkShare, "share of passes whose downlink is saturated")
 	flags.IntVar(&options.HeldStreamCount, "held-streams", 0, "further streams of each fleet that stay open until the drain, in standard, field, mass-los and overfull-queue")
 	flags.IntVar(&options.SmallWriteStreamCount, "small-write-streams", 0, "like --held-streams, but each keeps writing until the end")
-	flags.Int64Var(&options.WriteBytes, "write-bytes", options.WriteBytes, "size of each write of --small-write-streams")
-	flags.Int64Var(&options.WritesPerSecond, "writes-per-second", options.WritesPerSecond, "write rate of each of --small-write-streams")
+	flags.Int64Var(&options.WriteBytes, "write-bytes", options.WriteBytes, "size of each write of --small-write-streams, and of overload")
+	flags.Int64Var(&options.WritesPerSecond, "writes-per-second", options.WritesPerSecond, "write rate of each stream that makes such writes")
+	flags.IntVar(&options.BaseWriteRate, "base-write-rate", 0, "writes a second that the gateways can serve, of which overload offers multiples (default 20000; 500 with --short)")
 	flags.BoolVar(&options.HasZipfCustomers, "zipf-customers", false, "give a few customers payloads on many spacecraft")
 	flags.BoolVar(&options.HasLiveCommands, "live-commands", false, "expedite the commands that are sent during a pass, so that their delay is scored")
 	flags.BoolVar(&options.IsShort, "short", false, "write the form of at most 30 s, which fits two cores")

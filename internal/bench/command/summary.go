@@ -64,12 +64,20 @@ func printSummary(output io.Writer, report *check.Report) {
 	printLine("failover stall max", formatFigure("%.3f s", &report.FailoverStallMax))
 	printLine("late forwarding max", formatFigure("%.3f s", &report.LateForwardingMax))
 	printLine("save latency p99", formatFigure("%.4f s", report.SaveLatencyP99))
+	printLine("answer delay max", formatFigure("%.3f s", &report.AnswerDelayMax))
 	printLine("connection resets", report.ConnectionResetCount)
 	printLine("datagram delivery ratio", formatFigure("%.4f", report.DatagramDeliveryRatio))
 	printLine("gateway RSS max", formatFigure("%.0f MiB", rssMiB))
 	printLine("gateway CPU", formatFigure("%.1f s/GB", report.GatewayCPUPerGB))
 	printLine("ground packets", fmt.Sprintf("%d (%d dropped)", report.Network.PacketCount, report.Network.DroppedCount))
 	printLine("rows", fmt.Sprintf("%d (%d refused)", report.Totals.RowCount, report.Totals.RefusedRowCount))
+	if len(report.Phases) > 0 {
+		printLine("goodput against the peak", formatFigure("%.2f", report.GoodputRatioMin))
+		printLine("latency recovery", formatFigure("%.0f s", report.LatencyRecovery))
+		printLine("leader changes", *report.LeaderChangeCount)
+		printLine("overload refusals", fmt.Sprintf("%d (%d within their share)", report.OverloadRefusalCount, report.RefusalsWithinShareCount))
+		printPhases(output, report.Phases)
+	}
 	printLine("valid", report.IsValid)
 	for _, reason := range report.InvalidReasons[:min(len(report.InvalidReasons), maxPrintedCount)] {
 		fmt.Fprintln(output, " ", reason)
@@ -80,5 +88,14 @@ func printSummary(output io.Writer, report *check.Report) {
 		for _, violation := range violations[:min(len(violations), maxPrintedCount)] {
 			fmt.Fprintln(output, " ", violation.Detail)
 		}
+	}
+}
+
+func printPhases(output io.Writer, phases []check.Phase) {
+	const layout = "  %-22v %9v %9v %7v %5v %10v %11v %7v %7v\n"
+	fmt.Fprintf(output, layout, "phase", "offered/s", "goodput/s", "of peak", "CPU", "answer max", "command p99", "refused", "leaders")
+	for _, phase := range phases {
+		fmt.Fprintf(output, layout, phase.Name, int64(phase.OfferedRate), int64(phase.GoodputRate), formatFigure("%.2f", phase.GoodputRatio), formatFigure("%.2f", &phase.CPUBusyShare),
+			formatFigure("%.3f s", &phase.AnswerDelayMax), formatFigure("%.3f s", phase.CommandLatencyP99), phase.RefusedRowCount, phase.LeaderChangeCount)
 	}
 }

@@ -49,6 +49,7 @@ func formatTables(w *workload.Workload) map[string][][]string {
 		"network.csv": formatTable("a,b,start_s,end_s,delay_ms,loss,rate_bps,burst_packets", w.Network, func(p workload.Path) []any {
 			return []any{p.A, p.B, p.Start, p.End, p.DelayMS, p.Loss, p.RateBPS, p.BurstPackets}
 		}),
+		"phases.csv": formatTable("name,start_s,end_s", w.Phases, func(p workload.Phase) []any { return []any{p.Name, p.Start, p.End} }),
 		"faults.csv": formatTable("at_s,action,target,duration_s,value", w.Faults, func(f workload.Fault) []any {
 			return []any{f.At, f.Action, f.Target, f.Duration, f.Value}
 		}),

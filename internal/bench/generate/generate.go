@@ -36,6 +36,8 @@ type Options struct {
 	// SmallWriteStreamCount streams are added too. Each makes WritesPerSecond writes of WriteBytes until the end.
 	SmallWriteStreamCount       int
 	WriteBytes, WritesPerSecond int64
+	// BaseWriteRate is the number of such writes a second of which the overload scenario offers multiples. 0 selects the default.
+	BaseWriteRate int
 	// HasZipfCustomers draws each spacecraft's customers from those of all fleets by Zipf's law.
 	HasZipfCustomers bool
 	// HasLiveCommands expedites the commands that are sent during a pass.
@@ -80,12 +82,13 @@ func ListScenarios() []Scenario {
 		{"ingest", "30 unpaced pushes saturate the gateways, beside small commands", addIngest},
 		{"open-streams", "10,000 streams stay open in a gap while a gateway is killed", addOpenStreams},
 		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
+		{"overload", "three customers offer up to 4 times what the gateways serve, and a gateway is killed", addOverload},
 	}
 }
 
 // BuildWorkload returns the workload of the scenario called name.
 func BuildWorkload(name string, options Options) (*workload.Workload, error) {
-	if err := options.validateFields(); err != nil {
+	if err := options.validateFields(name); err != nil {
 		return nil, err
 	}
 	var names []string
@@ -98,7 +101,7 @@ func BuildWorkload(name string, options Options) (*workload.Workload, error) {
 	return nil, fmt.Errorf("unknown scenario %q, expected one of %s", name, strings.Join(names, ", "))
 }
 
-func (o Options) validateFields() error {
+func (o Options) validateFields(name string) error {
 	if o.Scale < 1 || o.Scale > maxScale {
 		return fmt.Errorf("scale is %d, expected 1 to %d", o.Scale, maxScale)
 	}
@@ -111,7 +114,10 @@ func (o Options) validateFields() error {
 	if o.SmallWriteStreamCount < 0 || o.SmallWriteStreamCount > maxHeldStreamCount {
 		return fmt.Errorf("small-write stream count is %d, expected 0 to %d", o.SmallWriteStreamCount, maxHeldStreamCount)
 	}
-	if o.SmallWriteStreamCount > 0 && (min(o.WriteBytes, o.WritesPerSecond) < 1 || max(o.WriteBytes, o.WritesPerSecond) > math.MaxUint16) {
+	if o.BaseWriteRate < 0 || o.BaseWriteRate > maxHeldStreamCount {
+		return fmt.Errorf("base write rate is %d, expected 0 to %d", o.BaseWriteRate, maxHeldStreamCount)
+	}
+	if (o.SmallWriteStreamCount > 0 || name == "overload") && (min(o.WriteBytes, o.WritesPerSecond) < 1 || max(o.WriteBytes, o.WritesPerSecond) > math.MaxUint16) {
 		return fmt.Errorf("write size is %d bytes and write rate %d a second, expected 1 to %d for each", o.WriteBytes, o.WritesPerSecond, math.MaxUint16)
 	}
 	if isInRange := o.DownlinkShare >= 0 && o.DownlinkShare <= 1; !isInRange {

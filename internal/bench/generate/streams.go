@@ -1,5 +1,7 @@
 package generate
 
+import "github.com/kovarra-orbital/passvpn/internal/bench/history"
+
 // addOpenStreams holds streams open in a gap, beside two passes, and then kills a gateway.
 func addOpenStreams(b *builder) {
 	duration := b.setDuration(100, 12)
@@ -22,10 +24,15 @@ func (b *builder) addHeldStreams(targets []spacecraft, count int, window interva
 
 // addSmallWriteStreams spreads SmallWriteStreamCount paced pushes evenly over targets. They write from their start in window until the end.
 func (b *builder) addSmallWriteStreams(targets []spacecraft, window interval) {
-	row := normalPush
-	row.WriteBytes, row.RateBPS = b.WriteBytes, 8*b.WriteBytes*b.WritesPerSecond
 	for index := range b.SmallWriteStreamCount {
 		start := b.drawTime(window)
-		b.addRow(withBytes(row, (b.Duration-start)*float64(row.RateBPS)/8), targets[index%len(targets)], start)
+		b.addRow(b.buildSmallWriteStream(b.Duration-start), targets[index%len(targets)], start)
 	}
+}
+
+// buildSmallWriteStream returns a push that makes WritesPerSecond writes of WriteBytes for seconds.
+func (b *builder) buildSmallWriteStream(seconds float64) history.Traffic {
+	row := normalPush
+	row.WriteBytes, row.RateBPS = b.WriteBytes, 8*b.WriteBytes*b.WritesPerSecond
+	return withBytes(row, seconds*float64(row.RateBPS)/8)
 }

@@ -67,6 +67,8 @@ func (r *Record) validateFields() error {
 		hasBody = r.Radio != nil
 	case TypePath:
 		hasBody = r.Path != nil
+	case TypePhase:
+		hasBody = r.Phase != nil
 	case TypePackets:
 		hasBody = r.Packets != nil
 	case TypeTraffic:
@@ -79,7 +81,7 @@ func (r *Record) validateFields() error {
 		hasBody = r.Notice != nil
 	case TypeLock, TypeUnlock, TypeUplinkIdle, TypeLateFrame, TypeRejectedFrame:
 		hasBody = r.Link != nil
-	case TypeSaturation, TypeInvalid, TypeDrain, TypeEnd,
+	case TypeSaturation, TypeInvalid, TypeDrain, TypeEnd, TypeCPULoad, TypeLeader,
 		TypeStart, TypeConnected, TypeRefused, TypeFirstByte, TypeAcknowledged, TypeZeroWindow,
 		TypeWindowOpen, TypeReceived, TypeClientFIN, TypeClientReset, TypeICMP, TypeStored,
 		TypeSYN, TypeAttached, TypeAccepted, TypeDelivered, TypePayloadFIN, TypePayloadReset, TypeDatagram, TypeMismatch:

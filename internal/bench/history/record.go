@@ -50,6 +50,8 @@ const (
 	TypeRadio Type = "radio"
 	// TypePath (Path) is one row of network.csv. These records keep the order of the file.
 	TypePath Type = "path"
+	// TypePhase (Phase) is one row of phases.csv. These records keep the order of the file.
+	TypePhase Type = "phase"
 	// TypePackets (Time, Packets) gives the counters of the ground network, when its impairment ends.
 	TypePackets Type = "packets"
 	// TypeTraffic (Row, Traffic) is one row of traffic.csv.
@@ -59,6 +61,9 @@ const (
 	// TypeUsage (Time, Usage) samples a gateway process from the operating
 	// system: about once a second from time 0, and just before a kill.
 	TypeUsage Type = "usage"
+	// TypeCPULoad (Time, Gateway, Share) is the share of the last second in which the CPUs
+	// that a running gateway may use were busy, with any process. Record it once a second.
+	TypeCPULoad Type = "cpu_load"
 	// TypeSaturation (Time, Detail) says that the harness or a radio process did
 	// not keep up. It makes the run invalid if Time is before the drain.
 	TypeSaturation Type = "saturation"
@@ -142,6 +147,9 @@ const (
 	TypeEvent Type = "event"
 	// TypeStored (Row, Bytes) samples, once a second, the bytes of a file that the inbox lists as saved.
 	TypeStored Type = "stored"
+	// TypeLeader (Gateway, Detail: the Raft group) is a group's first leader, or another one. With
+	// phases, read the cluster's status once a second.
+	TypeLeader Type = "leader"
 	// TypeStream (Row, Notice) is a stream's state after the drain. Row may be 0:
 	// the checker then finds the row through the events with the same StreamID.
 	TypeStream Type = "stream"
@@ -173,12 +181,14 @@ type Record struct {
 	Bytes  int64   `json:"bytes,omitempty"`
 	Detail string  `json:"detail,omitempty"`
 	// Gateway is the one that the client's tunnel used, in TypeStart, TypeRefused and TypeICMP.
-	Gateway string `json:"gateway,omitempty"`
+	Gateway string  `json:"gateway,omitempty"`
+	Share   float64 `json:"share,omitempty"`
 
 	Header  *Header  `json:"header,omitempty"`
 	Contact *Contact `json:"contact,omitempty"`
 	Radio   *Radio   `json:"radio,omitempty"`
 	Path    *Path    `json:"path,omitempty"`
+	Phase   *Phase   `json:"phase,omitempty"`
 	Packets *Packets `json:"packets,omitempty"`
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
@@ -220,6 +230,9 @@ type Notice struct {
 	InDoubtBytes   int64  `json:"in_doubt_bytes,omitempty"`
 	// Count is the number of repeats that an event stands for.
 	Count int64 `json:"count,omitempty"`
+	// Customer and OccurredAt, which is the event's own time, are set for a refusal.
+	Customer   string  `json:"customer,omitempty"`
+	OccurredAt float64 `json:"occurred_s,omitempty"`
 }
 
 // Link says where the radio made an observation.

@@ -20,6 +20,8 @@ type (
 	Radio = workload.Radio
 	// Path gives the conditions of the ground network between two ends for an interval.
 	Path = workload.Path
+	// Phase is an interval with figures of its own.
+	Phase = workload.Phase
 	// Traffic is one row of offered traffic.
 	Traffic = workload.Traffic
 )

@@ -218,11 +218,15 @@ func (r *runner) followEvents(ctx context.Context) {
 			return nil
 		}
 		row := r.rows.findRow(event.DeviceAddress)
-		r.recordNow(history.Record{Type: history.TypeEvent, Row: row.getNumber(), Notice: &history.Notice{
+		notice := &history.Notice{
 			Kind: event.Kind, Reason: event.Reason, StreamID: event.StreamID, Spacecraft: event.Spacecraft, Engineer: event.Engineer,
 			SavedBytes: int64(event.SavedBytes), DeliveredBytes: int64(event.DeliveredBytes), InDoubtBytes: int64(event.InDoubtBytes),
 			IsDatagram: event.IsDatagram, Count: int64(event.Count),
-		}})
+		}
+		if event.Kind == "refused" {
+			notice.Customer, notice.OccurredAt = event.Customer, r.toSeconds(event.Time)
+		}
+		r.recordNow(history.Record{Type: history.TypeEvent, Row: row.getNumber(), Notice: notice})
 		isOutcome := slices.Contains([]api.State{api.StateDelivered, api.StateTruncated, api.StateExpired, api.StateCancelled, api.StateFailed}, api.State(event.Kind))
 		if row != nil && isOutcome && !row.hasOutcome.Swap(true) {
 			r.observationCount.Add(1)

@@ -44,19 +44,25 @@ func (r *runner) recordAllUsage() {
 	}
 }
 
-// recordUsage does nothing unless name is a running gateway.
-func (r *runner) recordUsage(name string) {
+// findGatewayProcess finds nothing unless name is a running gateway.
+func (r *runner) findGatewayProcess(name string) (process procfs.Proc, isFound bool) {
 	description, err := r.cluster.GetNode(name)
 	if err != nil || description.Role != fleet.RoleGateway || r.cluster.CheckNode(name) != nil {
-		return
+		return process, false
 	}
-	process, err := procfs.NewProc(description.PID)
-	if err != nil {
+	process, err = procfs.NewProc(description.PID)
+	return process, err == nil
+}
+
+// recordUsage does nothing unless name is a running gateway.
+func (r *runner) recordUsage(name string) {
+	process, isFound := r.findGatewayProcess(name)
+	if !isFound {
 		return
 	}
 	times, timesErr := process.Stat()
 	if memory, err := process.NewStatus(); err == nil && timesErr == nil {
-		sample := history.Usage{Node: name, ProcessID: description.PID, RSSBytes: int64(memory.VmHWM), CPUSeconds: times.CPUTime()}
+		sample := history.Usage{Node: name, ProcessID: process.PID, RSSBytes: int64(memory.VmHWM), CPUSeconds: times.CPUTime()}
 		r.usage.addSample(sample)
 		r.recordNow(history.Record{Type: history.TypeUsage, Usage: &sample})
 	}

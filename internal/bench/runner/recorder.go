@@ -45,6 +45,9 @@ func createRecorder(outputDirectory string, source *workload.Workload) (*recorde
 	for _, path := range source.Network {
 		r.writer.Write(history.Record{Type: history.TypePath, Path: &path})
 	}
+	for _, phase := range source.Phases {
+		r.writer.Write(history.Record{Type: history.TypePhase, Phase: &phase})
+	}
 	for index, traffic := range source.Traffic {
 		r.writer.Write(history.Record{Type: history.TypeTraffic, Row: index + 1, Traffic: &traffic})
 	}

@@ -46,6 +46,8 @@ type Options struct {
 	SpacecraftDataDirectory string
 	// Executable provides the node commands. It defaults to the running program.
 	Executable string
+	// NodeCPUs gives, by node name, the CPUs to which a node is pinned.
+	NodeCPUs map[string][]int
 	// IsProfiled saves CPU and heap profiles of the gateways.
 	IsProfiled bool
 	// Logger gets progress. It defaults to slog.Default.
@@ -101,7 +103,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, AttachPayload: r.attachPayload,
 		IsFirstRelease:  r.Executable != "" && exec.CommandContext(ctx, r.Executable, "version").Run() != nil, // It had no such command.
 		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger, SpacecraftDirectory: spacecraftDirectory,
-		PowerLossNodes: listPowerLossNodes(r.Workload),
+		PowerLossNodes: listPowerLossNodes(r.Workload), NodeCPUs: r.NodeCPUs,
 	})
 	return errors.Join(cmp.Or(r.closeHistory(), err),
 		copyDirectory(filepath.Join(clusterDirectory, "logs"), filepath.Join(r.OutputDirectory, LogDirectoryName)))
@@ -191,9 +193,9 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 		r.stacks.closeStacks()
 		tasks.Wait()
 	}()
-	observers := []func(context.Context){r.sampleUsage, r.collectProfiles}
+	observers := []func(context.Context){r.sampleUsage, r.sampleCPULoad, r.collectProfiles}
 	if !r.IsGatewayPart() {
-		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.detectSaturation, r.logProgress)
+		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.pollLeaders, r.detectSaturation, r.logProgress)
 	}
 	for _, task := range observers {
 		tasks.Go(func() { task(ctx) })

@@ -46,6 +46,8 @@ type Options struct {
 	TrickleInterval time.Duration
 	// PowerLossNodes names the nodes for which DiscardUnsyncedBytes works. Each of their fsync calls takes longer.
 	PowerLossNodes []string
+	// NodeCPUs gives, by node name, the CPUs to which a node is pinned from its start.
+	NodeCPUs map[string][]int
 	// IsFirstRelease leaves out the settings that an Executable of 90501a9 or earlier rejects.
 	IsFirstRelease bool
 	// IsRadioRecorded makes the radios write ListRadioRecordFiles, which grow without limit.

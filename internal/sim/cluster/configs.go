@@ -103,8 +103,8 @@ func (c *Cluster) writeConfigs() error {
 			description.DataDirectory = filepath.Join(c.options.SpacecraftDirectory, spec.name)
 		}
 		c.processes = append(c.processes, &process{
-			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.role), logger: c.options.Logger,
-			isLowPriority: c.isLowPriority(spec.role), network: c.options.Network,
+			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.name, spec.role), logger: c.options.Logger,
+			isLowPriority: c.isLowPriority(spec.role), network: c.options.Network, cpus: c.options.NodeCPUs[spec.name],
 		})
 		if slices.Contains(c.options.PowerLossNodes, spec.name) {
 			c.processes[index].disk = &powerloss.Disk{Directory: description.DataDirectory}

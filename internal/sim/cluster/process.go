@@ -30,6 +30,7 @@ type process struct {
 	// isLowPriority keeps hundreds of busy nodes from delaying the radios, the gateways and the launcher.
 	isLowPriority bool
 	environment   []string
+	cpus          []int // Empty unless the node is pinned.
 	network       Network
 	disk          *powerloss.Disk // Nil unless the node is one of Options.PowerLossNodes.
 	logger        *slog.Logger
@@ -42,8 +43,10 @@ type process struct {
 
 // selectEnvironment limits a node's processors. Each of hundreds of processes would otherwise keep threads and
 // caches for every core, and wake them for each message. One processor is too few for a link of 1 Gbit/s.
-func (c *Cluster) selectEnvironment(role fleet.Role) []string {
+func (c *Cluster) selectEnvironment(name string, role fleet.Role) []string {
 	switch {
+	case len(c.options.NodeCPUs[name]) > 0:
+		return nil
 	case role != fleet.RoleGateway && len(c.registry.Spacecraft) >= largeFleetSize:
 		return []string{"GOMAXPROCS=1"}
 	case role == fleet.RoleSpacecraft || role == fleet.RoleStation:
@@ -102,7 +105,9 @@ func (p *process) start() error {
 }
 
 func (p *process) startCommand(command *exec.Cmd) error {
-	start := func() error { return p.network.RunOnHost(p.node.Name, command.Start) }
+	start := func() error {
+		return runOnCPUs(p.cpus, func() error { return p.network.RunOnHost(p.node.Name, command.Start) })
+	}
 	if p.disk == nil {
 		return start()
 	}

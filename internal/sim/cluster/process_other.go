@@ -15,3 +15,8 @@ func startChild(*exec.Cmd, func() error) error { return errors.New("nodes run on
 func lowerPriority(int) {}
 
 func waitUntilStopped(int) {}
+
+func runOnCPUs(_ []int, action func() error) error { return action() }
+
+// LeaveCPUs needs Linux.
+func LeaveCPUs([]int) error { return errors.ErrUnsupported }

@@ -48,6 +48,7 @@ func LoadFS(files fs.FS) (*Workload, error) {
 		{"traffic.csv", true, workload.readTraffic},
 		{"faults.csv", true, workload.readFaults},
 		{"network.csv", true, workload.readNetwork},
+		{"phases.csv", true, workload.readPhases},
 	}
 	for _, source := range sources {
 		file, err := files.Open(source.name)
@@ -210,5 +211,16 @@ func (w *Workload) readFaults(input io.Reader) error {
 			checkRange("at_s", fault.At, 0, maxSeconds), checkRange("duration_s", fault.Duration, 0, maxSeconds),
 			checkRange("value", fault.Value, -maxInteger, maxInteger),
 		)
+	})
+}
+
+func (w *Workload) readPhases(input io.Reader) error {
+	return table.ReadStrictRows(input, listColumns("name", "start_s", "end_s"), func(row *table.Row) error {
+		phase, earliest := Phase{Name: row.GetText("name"), Start: row.GetFloat("start_s"), End: row.GetFloat("end_s")}, 0.0
+		if len(w.Phases) > 0 {
+			earliest = w.Phases[len(w.Phases)-1].End
+		}
+		w.Phases = append(w.Phases, phase)
+		return cmp.Or(checkInterval(phase.Start, phase.End), checkRange("start_s", phase.Start, earliest, w.Duration), checkRange("end_s", phase.End, 0, w.Duration))
 	})
 }

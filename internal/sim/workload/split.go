@@ -14,7 +14,7 @@ func (w *Workload) SplitFleet(sliceCount int) ([]*Workload, error) {
 	}
 	indexByNode, result := w.assignNodes(sliceCount), make([]*Workload, sliceCount)
 	for index := range result {
-		result[index] = &Workload{Scenario: w.Scenario, Network: w.Network}
+		result[index] = &Workload{Scenario: w.Scenario, Network: w.Network, Phases: w.Phases}
 		for _, row := range w.Faults {
 			if owner, isAssigned := indexByNode[row.Target]; !isAssigned || owner == index {
 				result[index].Faults = append(result[index].Faults, row)

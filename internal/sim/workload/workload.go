@@ -20,6 +20,7 @@ type Workload struct {
 	Traffic  []Traffic
 	Faults   []Fault
 	Network  Network
+	Phases   []Phase
 }
 
 // Scenario is scenario.json. A QueueLimitBytes of 0 means the product's default.
@@ -84,6 +85,13 @@ type Fault struct {
 	Target   string  `json:"target"`
 	Duration float64 `json:"duration_s"`
 	Value    float64 `json:"value"`
+}
+
+// Phase is an interval for which the report gives separate figures.
+type Phase struct {
+	Name  string  `json:"name"`
+	Start float64 `json:"start_s"`
+	End   float64 `json:"end_s"`
 }
 
 // ToDuration converts a workload's seconds, to the nearest microsecond.
