@@ -49,6 +49,8 @@ type Request struct {
 	LimitBytes uint64
 	// Positions has the streams that have changed. A client's gateway lists all of its streams in each request.
 	Positions []Position `cbor:",omitempty"`
+	// Discards has the holder delete the segments that overlap these ranges, because they cannot be used.
+	Discards []Range `cbor:",omitempty"`
 }
 
 // Position is a gateway's progress in one stream.
