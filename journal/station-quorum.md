@@ -98,3 +98,19 @@ A fix was not built. Each start of a sole voter could take stream numbers that n
 
 **The reinstallation without `cluster restore` is a fair limit.** It needs the loss of every gateway and a step that the manual forbids, and its files equal those of a first start.
 In one more run both sends exited 0, the revoked device's command never ran, `status` named the restore, and the valid sender got `restored`. A station on an empty disk was not tried.
+
+## The traffic mark, which closes rollback-1
+
+**Invariant.** After a possible loss of commits, nothing pending is transmitted without a new request, and no stream number repeats. A single gateway broke it because its stations witnessed only the registry and the plan.
+
+| Option | Assessment |
+|---|---|
+| A counter beside `generation_file`, as on a spacecraft | It misses the rollback of a whole machine |
+| Compare the spacecraft's highest fence | Two starts from one copy have the same term, and a cancellation in a gap never reaches the spacecraft |
+| Raise the view's revision after traffic | Stations store no view without content, and each step would conflict with a registry change's expected version |
+| Each shard's term and index at the stations | Exact, but a vector in each station, and compaction forgets the terms |
+| Only new stream numbers at each start | It ends the joined bytes, but a delivered or cancelled stream of the copy would be sent again |
+| **A mark in the control log, stored by the stations; and new numbers at each start** | Chosen. The mark shares the shards' log, so no copy of the disk has it without the traffic before it |
+
+The mark follows traffic by up to 0.25 s, so the new numbers cover a disk that lacks only that moment, as an asynchronous mirror may. `resume-access` is now refused once a station has proved a rollback,
+and `override-recovery` works on a sole voter that waits. A cluster of several gateways commits no marks. With the mark's comparison disabled, `TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride` fails.

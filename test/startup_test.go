@@ -92,6 +92,49 @@ func TestRestartedSingleGatewayServesOnlyAfterItsStationHasConfirmedItsDisk(t *t
 	requireRefusal("gateway_rolled_back")
 }
 
+func TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 1)
+	d.startNodes("radio", "radio-1")
+	d.startNodes("station", "gs-01")
+	d.startSpacecraft("sat-001")
+	d.startSpacecraft("sat-002")
+	d.runAsOperator(0, "fleet", "station", "set-antennas", "gs-01", "2")
+	d.addContact("gs-01", "sat-001")
+	d.requireEcho()
+	cancelled := d.sendStream("sat-002:9000", []byte("cancelled command"))
+	d.waitForStoredRemoval()
+	d.stopNodes(syscall.SIGTERM, "gateway-1")
+	restartOnSnapshot := d.copyFirstMachine()
+
+	d.startNodes("gateway", "gateway-1")
+	d.waitForReplicas("gateway-1")
+	d.runAsEngineer(new(any), "stream", "cancel", cancelled.ID)
+	markPath := filepath.Join(d.root, "data", "gs-01", "mark")
+	earlierMark := readFile(t, markPath)
+	lost := d.sendStream("sat-001:7", []byte("lost"))
+	waitUntil(d.ctx, t, "the station has stored a later mark", func() bool { return !bytes.Equal(readFile(t, markPath), earlierMark) })
+	d.stopNodes(syscall.SIGKILL, "gs-01")
+	restartOnSnapshot()
+	d.startNodes("station", "gs-01")
+	d.waitForProblem("gateway_rolled_back")
+	requireText(t, d.runAsOperator(1, "cluster", "resume-access", "gateway-1").stderr.String(), "override-recovery gateway-1")
+
+	d.runAsOperator(0, "cluster", "override-recovery", "gateway-1")
+	waitUntil(d.ctx, t, "the gateway serves again", func() bool {
+		isError := func(problem api.Problem) bool { return problem.Severity == api.SeverityError }
+		return d.fetchReport(new(any), "cluster", "show") && !slices.ContainsFunc(d.fetchProblems(), isError)
+	})
+	d.addContact("gs-01", "sat-002")
+	if repeated := d.sendStream("sat-001:7", []byte("new")); repeated.ID == lost.ID {
+		t.Errorf("the new stream has the ID %s of a lost one", lost.ID)
+	}
+	d.requireEcho()
+	content := []byte("later command")
+	d.sendStream("sat-002:9000", content)
+	d.waitForSinkContent(content)
+}
+
 func TestRolledBackSingleGatewayExitsWhenALaterOneDialsIt(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 1)

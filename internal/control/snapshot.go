@@ -18,6 +18,7 @@ type snapshot struct {
 	ReplayShards  map[string]fleet.GroupID `cbor:",omitempty"`
 	OverrideEpoch uint64                   `cbor:",omitempty"`
 	Unjoined      UnjoinedReplicas         `cbor:",omitempty"`
+	TrafficMark   fleet.Time               `cbor:",omitempty"`
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -30,7 +31,7 @@ type storedPlan struct {
 func (s *State) Snapshot() (encode func() []byte) {
 	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog, OverrideEpoch: s.overrideEpoch}
 	captured.ReplayShards = s.replayShards
-	captured.Unjoined = s.unjoined
+	captured.Unjoined, captured.TrafficMark = s.unjoined, s.trafficMark
 	encodeHistory := s.encodeHistory
 	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
 }
@@ -61,7 +62,7 @@ func RestoreState(data []byte) (*State, error) {
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
 	state.auditLog, state.overrideEpoch, state.unjoined = stored.AuditLog, stored.OverrideEpoch, stored.Unjoined
-	state.replayShards = stored.ReplayShards
+	state.replayShards, state.trafficMark = stored.ReplayShards, stored.TrafficMark
 	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

@@ -68,6 +68,8 @@ type Command struct {
 	SupersededRevision uint64 `cbor:",omitempty"`
 	// Join also excludes the other changes.
 	Join *Join `cbor:",omitempty"`
+	// TrafficMark also excludes the other changes. A sole voter commits it after traffic, and it changes no revision.
+	TrafficMark fleet.Time `cbor:",omitempty"`
 	// TracksJoins says that the replicas of the shards that the command adds commit a Join before they vote.
 	TracksJoins bool `cbor:",omitempty"`
 }
@@ -102,6 +104,7 @@ type State struct {
 	auditLog      []AuditEntry
 	overrideEpoch uint64
 	unjoined      UnjoinedReplicas
+	trafficMark   fleet.Time
 	// replayShards has the merged Command.SpacecraftShards, for the spacecraft that a replay adds. It is immutable.
 	replayShards map[string]fleet.GroupID
 	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
@@ -124,6 +127,9 @@ func (s *State) GetView() View { return s.view }
 // GetHistory returns the retained plan versions.
 func (s *State) GetHistory() History { return s.history }
 
+// GetTrafficMark returns the highest Command.TrafficMark.
+func (s *State) GetTrafficMark() fleet.Time { return s.trafficMark }
+
 // IsSeeded reports whether a Seed has been applied.
 func (s *State) IsSeeded() bool { return s.view.Registry.Version > 0 }
 
@@ -145,6 +151,8 @@ func (s *State) Apply(command Command) (Result, error) {
 		s.recordOverride(command)
 	case command.SupersededRevision != 0:
 		s.skipSupersededRevision(command.SupersededRevision)
+	case command.TrafficMark != 0:
+		s.trafficMark = max(s.trafficMark, command.TrafficMark)
 	case command.Join != nil:
 		result.Unjoined = s.applyJoin(*command.Join)
 	case command.Plan != nil:

@@ -105,6 +105,8 @@ type Command struct {
 
 	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
 	RecordOverride uint64 `cbor:",omitempty"`
+	// RecordRestarts, unless 0, is how often a gateway with the only replica has restarted in its fence's epoch.
+	RecordRestarts uint64 `cbor:",omitempty"`
 
 	// Operations on the shard.
 	Archive     *Archive     `cbor:",omitempty"`

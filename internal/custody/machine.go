@@ -146,6 +146,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.archiveHistory(command.Archive)
 	case command.RecordOverride != 0:
 		t.recordOverride(command.RecordOverride)
+	case command.RecordRestarts != 0:
+		t.recordRestarts(command.RecordRestarts)
 	case command.RestoreKeys != nil:
 		t.restoreKeys(command.RestoreKeys)
 	case command.PutRecord != nil:

@@ -15,6 +15,8 @@ const (
 	epochSequenceShift = 32
 	// clockEpochSequenceShift does so for 2^25 events in each second between two overrides.
 	clockEpochSequenceShift = 24
+	// A single gateway's disk can lack its last moments unnoticed. These leave room for 2^13 streams of each spacecraft and 2^20 events.
+	restartNumberShift, restartSequenceShift = 14, 20
 )
 
 // ReasonOverridden is the reason of the traffic that a recovery override has ended.
@@ -43,8 +45,18 @@ func (t *transaction) recordOverride(epoch uint64) {
 			h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
 		}
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
+		h.RestartCount = 0
 		t.overrideQueues()
 		t.records.markOverridden()
+	}
+}
+
+// GetRestartCount returns the highest Command.RecordRestarts since the last override.
+func (m *Machine) GetRestartCount() uint64 { return m.history.RestartCount }
+
+func (t *transaction) recordRestarts(count uint64) {
+	if h := &t.history; count > h.RestartCount {
+		h.LastSequence, h.RestartCount = h.LastSequence+1<<restartSequenceShift, count
 	}
 }
 
@@ -109,7 +121,7 @@ func (s *Stream) countOverriddenInDoubt() uint64 {
 	return unknownInDoubtBytes
 }
 
-// computeNumberOffset returns what the ground adds to stream numbers, so that none repeats after a restore or an override.
+// computeNumberOffset returns what the ground adds to stream numbers, so that none repeats after a restore, an override or a single gateway's restart.
 func (m *Machine) computeNumberOffset(registryVersion uint64) uint64 {
-	return fleet.CombineEpoch(fleet.GetGeneration(registryVersion), m.history.Override.Epoch) << epochNumberShift
+	return fleet.CombineEpoch(fleet.GetGeneration(registryVersion), m.history.Override.Epoch)<<epochNumberShift + m.history.RestartCount<<restartNumberShift
 }

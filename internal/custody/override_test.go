@@ -148,3 +148,18 @@ func TestOverrideForgetsTheDownlinkSession(t *testing.T) {
 		t.Errorf("the session is %+v, expected none: it does not mark streams that may have been delivered", downlink)
 	}
 }
+
+func TestRestartOnADiskThatLacksStreamsRepeatsNoNumber(t *testing.T) {
+	ground := newTestPair(t).ground
+	snapshot := ground.Snapshot()()
+	lostNumber := ground.openStream(0)
+	machine, err := RestoreMachine(1, false, snapshot)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ground.Machine = machine
+	ground.apply(0, Command{RecordRestarts: 1}, 0)
+	if number := ground.openStream(0); number <= lostNumber {
+		t.Errorf("the new stream has number %d, expected more than %d", number, lostNumber)
+	}
+}

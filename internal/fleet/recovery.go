@@ -99,7 +99,7 @@ func CountReadQuorum(stationCount int) int { return stationCount - stationCount/
 
 // StationWait is why a restarted sole voter does not serve yet.
 type StationWait struct {
-	// LaterStations have reported a revision that its disk lacks. SilentStations have reported none, or an empty disk.
+	// LaterStations have reported a revision or a traffic mark that its disk lacks. SilentStations have reported none, or an empty disk.
 	LaterStations, SilentStations []string
 	// MissingCount is how many more reports a read quorum needs.
 	MissingCount int

@@ -72,11 +72,16 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 	})
 }
 
-// OverrideRecovery makes this gateway's replicas stop waiting for lost gateways.
+// OverrideRecovery makes this gateway's replicas stop waiting for lost gateways, or continue from a disk that the stations have not confirmed.
 func (c *Core) OverrideRecovery(ctx context.Context, requestedEpoch uint64, isDryRun bool) (count int, epoch uint64, err error) {
 	epoch, err = loop.Call(ctx, c.config.Loop, func() uint64 { return c.computeOverrideEpoch(requestedEpoch) })
 	if err == nil && !isDryRun {
-		count, err = loop.Call(ctx, c.config.Loop, func() int { return c.Replication.OverrideRecovery(epoch) })
+		count, err = loop.Call(ctx, c.config.Loop, func() (count int) {
+			if c.Control.GetStationWait() != nil {
+				count = c.Replication.OverrideSoleVoters(epoch)
+			}
+			return count + c.Replication.OverrideRecovery(epoch)
+		})
 	}
 	return count, epoch, err
 }

@@ -49,3 +49,13 @@ func (g *rollbackGuard) buildAuthorizer(registry *fleet.Registry, isCurrent bool
 		return isPeerAdmitted(peer, registry, isCurrent)
 	}
 }
+
+// countShardCommits sums the applied indexes of this gateway's shards.
+func (c *Core) countShardCommits() (count uint64) {
+	for _, replica := range c.Replication.GetStatus() {
+		if replica.Group != fleet.ControlGroup {
+			count += replica.AppliedIndex
+		}
+	}
+	return count
+}

@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.HasQuorum, Lifetime: lifetime})
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
-	core.Control.EnableStationWait()
+	core.Control.EnableStationWait(core.countShardCommits)
 	core.Control.StartChangeLog(pki.GeneratePrivateKey())
 	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
 	core.followPeers(runtime.Transport, config.Peers, guard)

@@ -96,9 +96,9 @@ func describeStationWait(gateway string, wait *fleet.StationWait) api.Problem {
 	if len(wait.LaterStations) > 0 {
 		return api.Problem{
 			Code: "gateway_rolled_back", Severity: api.SeverityError,
-			Message: fmt.Sprintf("%s serves nothing, because its disk lacks changes that are stored on %s", gateway, strings.Join(wait.LaterStations, ", ")),
+			Message: fmt.Sprintf("%s serves nothing, because its disk lacks commits that are known to %s", gateway, strings.Join(wait.LaterStations, ", ")),
 			Remedy: "if the cluster has other gateways, empty its data_dir, and install the result of `passvpn cluster write-config " + gateway + "`; " +
-				"otherwise start it on its current disk, or run `passvpn cluster restore`",
+				"otherwise start it on its current disk, or continue from this one with `passvpn cluster override-recovery " + gateway + "`",
 		}
 	}
 	return api.Problem{
@@ -136,9 +136,13 @@ func (r *request) stopReplay() (any, error) {
 
 // resumeAccess needs the recovery key to end a StationWait, because the caller's token may be one whose revocation the disk lacks.
 func (r *request) resumeAccess() (any, error) {
-	if r.Control.GetStationWait() != nil {
+	if wait := r.Control.GetStationWait(); wait != nil {
 		if err := r.checkRecoveryKey(); err != nil {
 			return nil, err
+		}
+		if len(wait.LaterStations) > 0 {
+			problem := describeStationWait(r.Gateway, wait)
+			return nil, newError(api.CodeConflict, "%s; %s", problem.Message, problem.Remedy)
 		}
 		r.Logger.Warn("access was resumed without the stations' reports", "account", r.account.Name)
 		r.Control.EndStationWait()

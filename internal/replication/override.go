@@ -32,6 +32,23 @@ func (h *Host) OverrideRecovery(minEpoch uint64) (count int) {
 	return count
 }
 
+// OverrideSoleVoters raises the fence epoch of the running replicas that are their group's only voter, and returns their number.
+// The control group comes last, so a crash cannot leave it overridden without the shards.
+func (h *Host) OverrideSoleVoters(minEpoch uint64) (count int) {
+	for _, g := range slices.Backward(h.listGroups()) {
+		if g.node == nil || !slices.Equal(g.storage.Members.Voters, []uint64{h.id}) {
+			continue
+		}
+		// Raft takes a higher term from any message. This one cannot fail, since its sender is a member.
+		term := max(getEpoch(g.node.BasicStatus().GetTerm())+1, minEpoch) << epochShift
+		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(h.id), To: new(h.id), Term: &term})
+		g.processReady()
+		g.startCampaign()
+		count++
+	}
+	return count
+}
+
 // findOnlyOtherVoter returns raft.None unless this replica is one of two voters, as while a third is rebuilt.
 func (g *group) findOnlyOtherVoter() uint64 {
 	stored := g.describeStorage()

@@ -80,7 +80,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
-		Store: view, Gateways: config.listGateways(), RestoredGeneration: restoredGeneration,
+		Store: view, MarkStore: vfs.FilePath(filepath.Join(config.DataDirectory, "mark")),
+		Gateways: config.listGateways(), RestoredGeneration: restoredGeneration,
 	})
 	followPeers := func() {
 		registry, addresses := follower.GetRegistry(), map[string]string{}

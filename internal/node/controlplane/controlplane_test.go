@@ -92,12 +92,12 @@ func startService(t *testing.T, name string, nodeLoop loop.Loop, memory *transpo
 
 type testCluster struct {
 	*loop.Scheduler
-	t            *testing.T
-	memory       *transport.Memory
-	leader       *Service
-	station      *Follower
-	stationLoop  *loop.Virtual
-	stationStore memoryStore
+	t                       *testing.T
+	memory                  *transport.Memory
+	leader                  *Service
+	station                 *Follower
+	stationLoop             *loop.Virtual
+	stationStore, markStore memoryStore
 }
 
 func newTestCluster(t *testing.T) *testCluster {
@@ -114,7 +114,7 @@ func (c *testCluster) restartStation() {
 	c.stationLoop.Kill()
 	c.stationLoop = c.NewLoop()
 	network := c.memory.AddNode(transport.Peer{Name: stationName, Role: fleet.RoleStation}, c.stationLoop)
-	c.station = NewFollower(FollowerConfig{Name: stationName, Loop: c.stationLoop, Network: network, Store: &c.stationStore, Gateways: []string{leaderName}, Logger: discardLogger})
+	c.station = NewFollower(FollowerConfig{Name: stationName, Loop: c.stationLoop, Network: network, Store: &c.stationStore, MarkStore: &c.markStore, Gateways: []string{leaderName}, Logger: discardLogger})
 }
 
 func (c *testCluster) checkStation(expectedContactCount int, expectedIsCurrent bool) {

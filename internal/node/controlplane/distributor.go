@@ -66,7 +66,9 @@ type message struct {
 	// Change, in a station's subscription, is the last change of the log on its disk.
 	Change   fleet.ChangeID `cbor:",omitzero"`
 	Stations []string       `cbor:",omitempty"`
-	payload  []byte
+	// TrafficMark, in a notice, is the last that a sole voter has committed, and in a subscription the last that the station has received.
+	TrafficMark fleet.Time `cbor:",omitempty"`
+	payload     []byte
 }
 
 func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
@@ -95,6 +97,7 @@ type distributor struct {
 	submitChange func(change control.RegistryChange, done func())
 	// knownChangeVersion is control.RecoveryStep.KnownVersion.
 	knownChangeVersion uint64
+	trafficMark        fleet.Time
 }
 
 type fetchRequest struct {
@@ -206,7 +209,7 @@ func (d *distributor) sendNotice(target *subscriber, sentAt time.Duration, summa
 	}
 	view := d.source.GetView()
 	target.addBase(view)
-	notice := message{Kind: kindNotice, Revision: view.GetRevision(), SentAt: sentAt, Summary: summary}
+	notice := message{Kind: kindNotice, Revision: view.GetRevision(), SentAt: sentAt, Summary: summary, TrafficMark: d.trafficMark}
 	for _, base := range target.bases {
 		notice.BaseRevisions = append(notice.BaseRevisions, base.GetRevision())
 	}

@@ -36,6 +36,8 @@ type FollowerConfig struct {
 	Network transport.Network
 	// Store holds the last view across restarts.
 	Store Store
+	// MarkStore, unless nil, holds the last traffic mark.
+	MarkStore Store
 	// Gateways names the gateways to ask, besides those in the registry.
 	Gateways []string
 	// RestoredGeneration is that of the cluster's last restore when Gateways was written, or 0.
@@ -51,6 +53,7 @@ type Follower struct {
 	config         FollowerConfig
 	listUpstream   func() []string
 	cache          *viewCache
+	mark           markFile
 	subscribeTimer loop.Timer
 	fetchDeadline  time.Duration
 	isApplying     bool
@@ -82,6 +85,9 @@ func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	follower := startFollower(config, newPublisher(config.Loop, control.NewView()), nil)
 	follower.acceptsPush, follower.cache.storedChange = true, follower.GetRegistry().GetLastChange().ComputeID()
+	if config.MarkStore != nil {
+		follower.mark.loadMark()
+	}
 	follower.cache.onChangeStored = func() { follower.subscribeTimer.Reset(0) }
 	follower.listUpstream, follower.sources = follower.ListGateways, follower.ListGateways()
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
@@ -94,7 +100,7 @@ func NewFollower(config FollowerConfig) *Follower {
 
 func startFollower(config FollowerConfig, target *publisher, listUpstream func() []string) *Follower {
 	follower := &Follower{publisher: target, config: config, listUpstream: listUpstream, isPreferredSource: func(string) bool { return true }}
-	follower.sourceExpiry = map[string]time.Duration{}
+	follower.sourceExpiry, follower.mark.config = map[string]time.Duration{}, &follower.config
 	follower.cache = &viewCache{loop: config.Loop, store: config.Store, logger: config.Logger}
 	target.publishView(follower.cache.loadView())
 	var loggedVersion uint64
@@ -153,7 +159,7 @@ func (f *Follower) selectSources() (sources, others []string) {
 func (f *Follower) sendSubscriptions() {
 	subscription := wire.Encode(message{
 		Kind: kindSubscribe, Revision: f.GetView().GetRevision(), SoftwareVersion: fleet.GetSoftwareVersion(), AcceptsPush: f.acceptsPush, SentAt: f.config.Loop.Now(),
-		Change: f.cache.storedChange,
+		Change: f.cache.storedChange, TrafficMark: f.mark.latest,
 	})
 	var others []string
 	// Each round also asks one of the others, because all sources may be cut off from the control group.
@@ -219,6 +225,7 @@ func (f *Follower) handleNotice(gateway string, notice message) {
 	timeout := fetchTimeout + time.Duration(notice.ContactCount)*fetchTimeoutPerContact + replyTime
 	f.sourceExpiry[gateway] = now + sourceLifetime + replyTime
 	f.confirmRevision(notice.Revision)
+	f.mark.recordMark(notice.TrafficMark)
 	f.recordConfirmation(notice)
 	f.recordSummary(notice)
 	// Another gateway would send a second copy of an update that may only be slow.

@@ -220,7 +220,7 @@ func (m *machine) serveIfCurrent() {
 	}
 	if m.state.IsSeeded() && fence.Epoch > m.state.GetOverrideEpoch() { // No change may reuse a revision that the override has lost.
 		if !m.isOverrideProposed {
-			m.isOverrideProposed = true
+			m.isOverrideProposed, m.service.stationReports = true, nil // The override has its own read quorum.
 			m.group.Propose(wire.Encode(m.buildOverrideCommand(fence.Epoch)), nil, nil)
 		}
 		return
@@ -231,7 +231,7 @@ func (m *machine) serveIfCurrent() {
 		return
 	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
-		m.service.stationRevisions = nil // The stations of a new cluster may be installed later.
+		m.service.stationReports = nil // The stations of a new cluster may be installed later.
 		m.group.Propose(wire.Encode(control.Command{Time: now, Seed: config.Seed.StampRestore(now), TracksJoins: true}), nil, nil)
 	}
 	m.checkRevision(m.service.GetView().GetRevision())

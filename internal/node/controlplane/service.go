@@ -61,9 +61,9 @@ type Service struct {
 	overrideBarrier atomic.Pointer[overrideBarrier]
 	// recordedMembership is nil unless the latest recovery override has supplied one.
 	recordedMembership atomic.Pointer[control.RecordedMembership]
-	// stationRevisions has the revision that each station has reported since the start. It is nil if no report is needed.
-	stationRevisions map[string]uint64
-	stationWait      atomic.Pointer[fleet.StationWait]
+	// stationReports has the last subscription of each station since the start. It is nil if no report is needed.
+	stationReports map[string]message
+	stationWait    atomic.Pointer[fleet.StationWait]
 }
 
 // New starts a gateway's control plane, which handles transport.ProtocolControl.
@@ -96,7 +96,7 @@ func New(config Config) *Service {
 				service.handleHolderMessage(from.Name, received)
 			}
 			if from.Role == fleet.RoleStation && received.Kind == kindSubscribe {
-				service.recordStationRevision(from.Name, received.Revision)
+				service.recordStationReport(from.Name, received)
 			}
 			follower.handleMessage(from, received)
 			distributor.handleMessage(from, received)

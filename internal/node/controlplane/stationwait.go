@@ -9,9 +9,10 @@ import (
 // The only voter of the control group has no peer that could tell it that its machine was rolled back, so it asks the stations.
 
 // EnableStationWait keeps the view of a restarted sole voter from becoming current until a read quorum of stations has reported,
-// and no station has reported a later revision. Call it before the loop runs.
-func (s *Service) EnableStationWait() {
-	s.stationRevisions = map[string]uint64{}
+// and no station has reported a later revision or traffic mark. Call it before the loop runs.
+func (s *Service) EnableStationWait(countShardCommits func() uint64) {
+	s.startTrafficMarks(countShardCommits)
+	s.stationReports = map[string]message{}
 	s.mayBecomeCurrent = func() bool {
 		wait := s.computeStationWait()
 		previous := s.stationWait.Swap(wait)
@@ -19,7 +20,7 @@ func (s *Service) EnableStationWait() {
 			s.notifyTimer.Reset(0)
 		}
 		if wait != nil && len(wait.LaterStations) > 0 && (previous == nil || len(previous.LaterStations) == 0) {
-			s.config.Logger.Error("stations have a later registry or plan than this gateway's disk, so it serves nothing; see `passvpn status`", "stations", wait.LaterStations)
+			s.config.Logger.Error("stations know of commits that this gateway's disk lacks, so it serves nothing; see `passvpn status`", "stations", wait.LaterStations)
 		}
 		return wait == nil
 	}
@@ -31,19 +32,23 @@ func (s *Service) GetStationWait() *fleet.StationWait { return s.stationWait.Loa
 // EndStationWait makes the view current without the stations' reports. It is safe for concurrent use.
 func (s *Service) EndStationWait() {
 	s.config.Loop.Post(func() {
-		s.stationRevisions = nil
+		s.stationReports = nil
 		s.confirmRevision(0)
 	})
 }
 
 // needsStationReports is false during a suspension, whose replay has its own read quorum.
 func (s *Service) needsStationReports() bool {
-	return s.stationRevisions != nil && !s.IsCurrent() && !s.GetRegistry().Recovery.IsSuspended() && slices.Equal(s.ListControlGateways(), []string{s.config.Name})
+	return s.stationReports != nil && !s.IsCurrent() && !s.GetRegistry().Recovery.IsSuspended() && s.isSoleVoter()
 }
 
-func (s *Service) recordStationRevision(station string, revision uint64) {
+func (s *Service) isSoleVoter() bool {
+	return slices.Equal(s.ListControlGateways(), []string{s.config.Name})
+}
+
+func (s *Service) recordStationReport(station string, subscription message) {
 	if s.needsStationReports() {
-		s.stationRevisions[station] = revision
+		s.stationReports[station] = subscription
 		s.confirmRevision(0)
 	}
 }
@@ -55,10 +60,10 @@ func (s *Service) computeStationWait() *fleet.StationWait {
 	view := s.GetView()
 	wait := &fleet.StationWait{MissingCount: fleet.CountReadQuorum(len(view.Registry.Stations))}
 	for _, station := range view.Registry.Stations {
-		switch revision, hasReported := s.stationRevisions[station.Name]; {
-		case revision > view.GetRevision():
+		switch report, hasReported := s.stationReports[station.Name]; {
+		case report.Revision > view.GetRevision() || s.machine != nil && report.TrafficMark > s.machine.state.GetTrafficMark():
 			wait.LaterStations = append(wait.LaterStations, station.Name)
-		case revision != 0 || hasReported && view.Registry.Recovery.IsAwaited(station.Name): // An awaited station may never have had a view.
+		case report.Revision != 0 || hasReported && view.Registry.Recovery.IsAwaited(station.Name): // An awaited station may never have had a view.
 			wait.MissingCount--
 		default:
 			wait.SilentStations = append(wait.SilentStations, station.Name)

@@ -13,7 +13,7 @@ import (
 func (c *testCluster) restartLeader(snapshot []byte) {
 	c.leader.config.Loop.(interface{ Kill() }).Kill()
 	c.leader = startService(c.t, leaderName, c.NewLoop(), c.memory, func(service *Service) {
-		service.EnableStationWait()
+		service.EnableStationWait(func() uint64 { return 0 })
 		if err := service.machine.Restore(snapshot); err != nil {
 			c.t.Fatal(err)
 		}
@@ -21,20 +21,29 @@ func (c *testCluster) restartLeader(snapshot []byte) {
 	c.RunFor(time.Minute)
 }
 
+// markTraffic lets the leader see one commit of a shard.
+func (c *testCluster) markTraffic() {
+	c.leader.startTrafficMarks(func() uint64 { return 1 })
+	c.RunFor(2 * trafficMarkInterval)
+}
+
 func TestRestartedSoleVoterIsCurrentOnlyAfterAReadQuorumOfStations(t *testing.T) {
 	for name, test := range map[string]struct {
 		applyFault            func(*testCluster)
 		isCurrent, isRollback bool
 	}{
-		"no fault":       {func(*testCluster) {}, true, false},
-		"silent station": {func(c *testCluster) { c.stationLoop.Kill() }, false, false},
-		"empty station":  {func(c *testCluster) { c.stationStore.data = nil; c.restartStation() }, false, false},
-		"rollback":       {(*testCluster).extendPlan, false, true},
+		"no fault":                        {func(*testCluster) {}, true, false},
+		"silent station":                  {func(c *testCluster) { c.stationLoop.Kill() }, false, false},
+		"empty station":                   {func(c *testCluster) { c.stationStore.data = nil; c.restartStation() }, false, false},
+		"lost traffic":                    {(*testCluster).markTraffic, false, true},
+		"lost traffic, restarted station": {func(c *testCluster) { c.markTraffic(); c.restartStation() }, false, true},
+		"rollback":                        {(*testCluster).extendPlan, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t)
 			cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 2}) // This records the epoch, so the restart is not an override.
 			cluster.RunFor(5 * time.Second)
+			cluster.markTraffic()
 			snapshot := cluster.leader.machine.Snapshot()()
 			test.applyFault(cluster)
 			cluster.restartLeader(snapshot)

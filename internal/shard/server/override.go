@@ -22,6 +22,22 @@ func (r *replica) recordOverride() bool {
 	return false
 }
 
+// firstTerm is that of a new group's first leader.
+const firstTerm = 2
+
+// recordRestarts is like recordOverride, for the restarts of a gateway that has the only replica. Each of its starts is one term.
+func (r *replica) recordRestarts() bool {
+	count := r.fence.Term
+	if r.fence.Epoch == 0 {
+		count -= min(count, firstTerm)
+	}
+	if placement := r.host.config.GetRegistry().GetPlacement(r.id); r.host.isOnBoard() || placement == nil || len(placement.Replicas) != 1 || count <= r.machine.GetRestartCount() {
+		return true
+	}
+	r.proposeCommand(custody.Command{RecordRestarts: count}, nil, func(*custody.Result) { r.startServing() })
+	return false
+}
+
 // getKeyLossTime returns the time of the latest restore or recovery override, or 0 once the idempotency keys that it may have lost would have expired.
 // A counted epoch is from an earlier release, which recorded no time.
 func (r *replica) getKeyLossTime() fleet.Time {

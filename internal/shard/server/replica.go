@@ -165,7 +165,7 @@ func (r *replica) startServing() {
 		r.startTimer.Reset(clockPollInterval)
 		return
 	}
-	if !r.recordOverride() || !r.restoreKeys() {
+	if !r.recordOverride() || !r.recordRestarts() || !r.restoreKeys() {
 		return
 	}
 	r.queues, r.archiver = map[fleet.SpacecraftID]*queueLeader{}, startArchiver(r)
