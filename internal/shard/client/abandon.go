@@ -8,6 +8,7 @@ import (
 // Abandon implements Attachment.
 func (h *Handle) Abandon() {
 	h.host.config.Loop.Post(func() {
+		h.readInput()
 		command := custody.Command{Stream: h.info.ID, Abandon: true, RequestID: h.id, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}
 		options := buildOptions(h.info.Spec.Customer)
 		options.IsLongPoll = true

@@ -31,9 +31,11 @@ type Handle struct {
 	info           custody.StreamInfo
 	id, ownerEpoch uint64
 
-	mutex   sync.Mutex
-	status  shard.Status // written only on the loop
+	mutex  sync.Mutex
+	status shard.Status // written only on the loop
+	// changed is nil until GetStatus needs it.
 	changed chan struct{}
+	input   writeInput
 	// progress is committed once it reaches dueOffset, which is 0 while progressTimer is not armed.
 	progress  custody.MarkDelivered
 	dueOffset uint64
@@ -41,15 +43,14 @@ type Handle struct {
 	afterChange func()
 
 	// The remaining fields belong to the loop.
-	Version      protocol.StatusVersion
-	subscriber   func()
-	isClosed     bool
-	Calls        map[uint64]func()
-	lastCallID   uint64
-	writerDevice fleet.DeviceID
-	blockedEnd   uint64
-	writes       writeQueue
-	direct       directState
+	Version    protocol.StatusVersion
+	observer   func()
+	isClosed   bool
+	Calls      map[uint64]func()
+	lastCallID uint64
+	blockedEnd uint64
+	writes     writeQueue
+	direct     directState
 
 	sentProgress      custody.MarkDelivered
 	isProgressPending bool
@@ -63,7 +64,7 @@ func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint6
 	if reply.Info == nil {
 		return nil, shard.ErrNotFound
 	}
-	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, changed: make(chan struct{}), Calls: map[uint64]func(){}}
+	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, Calls: map[uint64]func(){}}
 	h.handleCount.Add(1)
 	h.LastCounter++
 	handle.id = h.Incarnation + h.LastCounter
@@ -72,6 +73,7 @@ func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint6
 	handle.writes.batcher = h.writes.getBatcher(handle)
 	if handle.info.IsHashed {
 		handle.writes.end, handle.writes.hash = handle.info.SavedBytes, api.ContentHash(handle.info.ContentHash)
+		handle.input.end = handle.writes.end
 	}
 	handle.acceptReply(reply, nil)
 	handle.watchStatus()
@@ -88,6 +90,9 @@ func (h *Handle) GetClusterTime() fleet.Time { return h.host.config.Clock.Now() 
 func (h *Handle) GetStatus() (shard.Status, <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.changed == nil {
+		h.changed = make(chan struct{})
+	}
 	return h.status, h.changed
 }
 
@@ -109,16 +114,24 @@ func (h *Handle) AfterChange(changed <-chan struct{}, callback func()) {
 	}
 }
 
-// Subscribe sets a callback that is posted to the loop after each change of the status.
-func (h *Handle) Subscribe(callback func()) { h.subscriber = callback }
+// SetObserver sets, on the loop, a callback that runs there right after each change of the status.
+// It must not block, and may call only the methods of Attachment that do not block either.
+func (h *Handle) SetObserver(callback func()) { h.observer = callback }
+
+// Subscribe is SetObserver for a callback that is posted, and so may call any method.
+func (h *Handle) Subscribe(callback func()) {
+	h.SetObserver(func() { h.host.config.Loop.Post(callback) })
+}
 
 func (h *Handle) publishStatus(status shard.Status) {
 	if status == h.status {
 		return
 	}
 	h.mutex.Lock()
-	close(h.changed)
-	h.status, h.changed = status, make(chan struct{})
+	if h.changed != nil {
+		close(h.changed)
+	}
+	h.status, h.changed = status, nil
 	if h.afterChange != nil {
 		h.afterChange()
 		h.afterChange = nil
@@ -127,8 +140,8 @@ func (h *Handle) publishStatus(status shard.Status) {
 	if h.direct.retryRead != nil {
 		h.direct.retryRead()
 	}
-	if h.subscriber != nil {
-		h.host.config.Loop.Post(h.subscriber)
+	if h.observer != nil {
+		h.observer()
 	}
 }
 

@@ -30,10 +30,11 @@ type batcherKey struct {
 type writeScheduler struct {
 	sends    *loop.FairQueue[fleet.CustomerID]
 	batchers map[batcherKey]*writeBatcher
+	inputs   *inputList
 }
 
 func newWriteScheduler(target loop.Loop) *writeScheduler {
-	return &writeScheduler{loop.NewFairQueue[fleet.CustomerID](target), map[batcherKey]*writeBatcher{}}
+	return &writeScheduler{loop.NewFairQueue[fleet.CustomerID](target), map[batcherKey]*writeBatcher{}, newInputList(target)}
 }
 
 func (s *writeScheduler) getBatcher(handle *Handle) *writeBatcher {

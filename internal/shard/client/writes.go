@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -14,40 +12,19 @@ const maxPartialCallCount = 2
 
 // writeQueue turns a handle's writes into pipelined appends.
 type writeQueue struct {
-	// parts holds the bytes not yet sent, which end at end.
-	parts       [][]byte
+	// The first queuedBytes of the handle's writeInput end at end.
 	queuedBytes int
 	end         uint64
-	// hash is that of the bytes before parts, if the stream IsHashed.
+	// hash is that of the bytes before those, if the stream IsHashed.
 	hash         api.ContentHash
 	isFINQueued  bool
+	writerDevice fleet.DeviceID
 	pendingCount int
 	batcher      *writeBatcher
 	// isWaiting says that batcher will send the queued bytes.
 	isWaiting  bool
 	onFlushed  []func()
 	stallTimer *quorumTimer
-}
-
-// Write implements Attachment.
-func (h *Handle) Write(offset uint64, data []byte) {
-	h.host.config.Loop.Post(func() {
-		queue, end := &h.writes, offset+uint64(len(data))
-		if h.isClosed || end <= queue.end {
-			return
-		}
-		data = data[max(queue.end, offset)-offset:]
-		queue.parts, queue.queuedBytes, queue.end = append(queue.parts, data), queue.queuedBytes+len(data), end
-		h.flushWrites()
-	})
-}
-
-// CloseWrite implements Attachment.
-func (h *Handle) CloseWrite(length uint64) {
-	h.host.config.Loop.Post(func() {
-		h.writes.end, h.writes.isFINQueued = max(h.writes.end, length), !h.isClosed
-		h.flushWrites()
-	})
 }
 
 func (q *writeQueue) canSend() bool {
@@ -61,8 +38,8 @@ func (q *writeQueue) isBulk() bool { return protocol.IsBulkPayload(q.getStartOff
 func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
 	queue := &h.writes
 	command := custody.Append{Offset: queue.getStartOffset()}
-	payload = queue.takeBytes(min(queue.queuedBytes, protocol.MaxAppendBytes))
-	if queue.queuedBytes == 0 {
+	payload = h.takeInput(min(queue.queuedBytes, protocol.MaxAppendBytes))
+	if queue.queuedBytes -= len(payload); queue.queuedBytes == 0 {
 		command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
 	}
 	if h.info.IsHashed {
@@ -71,7 +48,7 @@ func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
 		command.EndHash = uint64(queue.hash)
 	}
 	queue.pendingCount++
-	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, WriterDevice: h.writerDevice, ByteCount: uint32(len(payload))}, payload
+	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, WriterDevice: queue.writerDevice, ByteCount: uint32(len(payload))}, payload
 }
 
 func (h *Handle) finishAppend(reply protocol.StreamReply, err error) {
@@ -99,28 +76,14 @@ func (h *Handle) flushWrites() {
 	}
 }
 
-func (q *writeQueue) takeBytes(byteCount int) []byte {
-	wholeCount, restBytes := 0, byteCount
-	for ; wholeCount < len(q.parts) && len(q.parts[wholeCount]) <= restBytes; wholeCount++ {
-		restBytes -= len(q.parts[wholeCount])
-	}
-	if restBytes > 0 {
-		part := q.parts[wholeCount]
-		q.parts = slices.Replace(q.parts, wholeCount, wholeCount+1, part[:restBytes], part[restBytes:])
-		wholeCount++
-	}
-	taken := protocol.JoinParts(q.parts[:wholeCount])
-	q.parts, q.queuedBytes = slices.Delete(q.parts, 0, wholeCount), q.queuedBytes-byteCount
-	return taken
-}
-
 // runAfterWrites runs callback once every write so far is committed or discarded.
 func (h *Handle) runAfterWrites(callback func()) {
 	h.writes.onFlushed = append(h.writes.onFlushed, callback)
-	h.flushWrites()
+	h.readInput()
 }
 
 func (h *Handle) discardWrites() {
+	h.closeInput()
 	h.writes.stallTimer.stop()
 	h.writes = writeQueue{onFlushed: h.writes.onFlushed, stallTimer: h.writes.stallTimer}
 	h.flushWrites()
@@ -133,13 +96,4 @@ func (h *Handle) reportStall() {
 	_ = h.host.LocalEvents.reportUnknownOutcome(h.info.ID.Spacecraft, event)
 	status.IsStalled = true
 	h.publishStatus(status)
-}
-
-// This file applies revocations to the devices that write to a stream that another device opened.
-
-// SetWriterDevice implements Attachment.
-func (h *Handle) SetWriterDevice(device fleet.DeviceID) {
-	if device != h.info.Device {
-		h.host.config.Loop.Post(func() { h.writerDevice = device })
-	}
 }
