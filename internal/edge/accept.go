@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -24,17 +25,21 @@ func (p *peer) handleSYN(request *tcp.Request) bool {
 		request.Reset()
 		return true
 	}
-	return p.workers.startTask(func() { p.acceptConnection(request) })
+	p.admitSYN(request)
+	return true
 }
 
-func (p *peer) acceptConnection(request *tcp.Request) {
+// acceptConnection finishes admission.
+func (p *peer) acceptConnection(request *tcp.Request, admission *overload.Request) {
 	defer request.Ignore()
 	epoch, mayOpen := p.waitForEpoch()
 	if !mayOpen {
+		p.edge.limiter.Finish(admission)
 		return
 	}
 	encoded := request.Record.Encode()
 	attachment, isReserved, err := p.openStream(request.Record, encoded, epoch)
+	p.edge.limiter.Finish(admission)
 	if errors.Is(err, shard.ErrFenced) {
 		p.cancel(err)
 	}

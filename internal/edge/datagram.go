@@ -2,7 +2,6 @@ package edge
 
 import (
 	"bytes"
-	"errors"
 	"net/netip"
 	"slices"
 
@@ -70,21 +69,21 @@ func (p *peer) saveDatagram(packet header.IPv4) {
 	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
 	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, int64(shard.CountFrames(packet))
 	if p.edge.pendingDatagrams.Load() >= maxPendingFrames && p.pendingFrames.Load() >= minPendingFrames {
-		p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: device, PayloadAddress: payload, Reason: shard.ReasonQueueFull, IsDatagram: true})
-		p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
+		p.refuseDatagram(datagram, shard.ReasonQueueFull)
 		return
 	}
 	p.edge.pendingDatagrams.Add(frameCount)
 	p.pendingFrames.Add(frameCount)
-	p.edge.service.SendDatagram(datagram, func(err error) {
+	p.admitDatagram(datagram, func() {
 		p.edge.pendingDatagrams.Add(-frameCount)
 		p.pendingFrames.Add(-frameCount)
-		if errors.Is(err, shard.ErrForbidden) {
-			p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
-		} else if err != nil && !errors.Is(err, shard.ErrOutcomeUnknown) {
-			p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
-		}
 	})
+}
+
+// refuseDatagram gives a datagram that custody has not seen its event and its ICMP error.
+func (p *peer) refuseDatagram(datagram shard.Datagram, reason string) {
+	p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress, Reason: reason, IsDatagram: true})
+	p.rejectDatagram(datagram.Packet, icmpRefused, refusedDatagrams)
 }
 
 // rejectDatagram counts a packet, which may be truncated after its IP header, and reports it to the peer.

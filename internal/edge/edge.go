@@ -29,15 +29,18 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // Edge is the running edge of one node.
 type Edge struct {
 	// records is nil on a gateway.
-	records                   shard.RecordStore
-	service                   shard.Service
-	policy                    policy
+	records shard.RecordStore
+	service shard.Service
+	policy  policy
+	// limiter is nil on a spacecraft.
+	limiter                   *overload.Limiter
 	ctx                       context.Context
 	cancel                    context.CancelFunc
 	workers                   taskGroup
@@ -90,7 +93,6 @@ const (
 	fencedDevices
 	startedMoves
 	pausedConnections
-	droppedInputSegments
 	counterCount
 )
 
@@ -99,7 +101,7 @@ var counterNames = [counterCount]string{
 	refusedConnections: "refused_connections", rebuiltConnections: "rebuilt_connections", unknownFlowResets: "unknown_flow_resets",
 	refusedDatagrams: "refused_datagrams", oversizeDatagrams: "oversize_datagrams", expiredDatagrams: "expired_datagrams",
 	undeliverableNotices: "undeliverable_notices", adoptedDevices: "adopted_devices", fencedDevices: "fenced_devices",
-	startedMoves: "offered_devices", pausedConnections: "paused_connections", droppedInputSegments: "overload_segments",
+	startedMoves: "offered_devices", pausedConnections: "paused_connections",
 }
 
 // Counters describes an edge's load and history.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -48,6 +49,7 @@ type fixture struct {
 	listener          net.Listener
 	offerLog          offerLog
 	handshakeTimeout  time.Duration
+	limiter           *overload.Limiter
 	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
 	floatingAddress netip.Addr
 	floatingHolder  atomic.Value
@@ -126,7 +128,7 @@ func (f *fixture) startGateway(name string, service shard.Service) (*Edge, netip
 	}
 	edge := requireValue(NewGateway(GatewayConfig{
 		Name: name, Service: service, Registry: f.Registry.Load, Server: server, HoldsFloatingAddress: func() bool { return f.floatingHolder.Load() == name },
-		HandshakeTimeout: f.handshakeTimeout,
+		HandshakeTimeout: f.handshakeTimeout, Limiter: f.limiter,
 	}))
 	f.closeAtEnd(edge)
 	return edge, netip.AddrPortFrom(loopback.Addr(), server.GetPort())

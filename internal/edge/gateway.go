@@ -13,6 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -25,6 +26,8 @@ type GatewayConfig struct {
 	Service shard.Service
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
+	// Limiter, if set, admits the devices' traffic.
+	Limiter *overload.Limiter
 	// Server becomes the property of the edge.
 	Server *tunnel.Server
 	// HoldsFloatingAddress defaults to that of Server.
@@ -39,7 +42,6 @@ type gateway struct {
 	*Edge
 	config        GatewayConfig
 	network       *netInterface
-	inputQueues   []*inputQueue
 	gate          transmitGate
 	withheld      withheldTable
 	verification  verification
@@ -99,12 +101,12 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})
-	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers, deferSegment: g.deferSegment}
+	g.limiter = config.Limiter
+	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers}
 	g.network.handshakeTimeout = config.HandshakeTimeout
 	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}
-	g.startInputQueues()
 	config.Server.SetSessionHandler(g)
 	config.Server.SetReceiver(g.network.receivePackets)
 	config.Service.SetNoticeHandler(g.handleNotice)
@@ -173,6 +175,9 @@ func (g *gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) 
 	defer g.mutex.Unlock()
 	if g.devices[record.Address] == nil {
 		device := &ownedDevice{peer: newPeer(g.network, record.Address, record.ID), activity: make(chan struct{}, 1)}
+		if engineer := g.config.Registry().GetEngineer(record.Engineer); engineer != nil {
+			device.customer = engineer.Customer
+		}
 		device.adoptions = make(chan *custody.DeviceOwner, 1)
 		g.devices[record.Address] = device
 		g.workers.startTask(func() { g.serveDevice(device, adopted) })

@@ -23,8 +23,6 @@ type netInterface struct {
 	findPeer func(source netip.Addr) *peer
 	// sendPackets retains no packet.
 	sendPackets func(packets [][]byte)
-	// deferSegment, if set, returns true for a TCP packet that it passes to stack later.
-	deferSegment func(sender *peer, packet header.IPv4) bool
 	// serveLocally, if set, returns true for a datagram that the edge answers itself.
 	serveLocally func(header.IPv4) bool
 	// refusesAll, if set, returns true while findPeer admits nobody, and senders must be told so.
@@ -75,14 +73,10 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 		case n.stack.InputICMP(packet): // Its source may be a router.
 		case sender == nil && !n.isRefusing():
 			n.edge.incrementCounter(forbiddenPackets)
-		case sender == nil && ip.TransportProtocol() == header.TCPProtocolNumber:
+		case ip.TransportProtocol() == header.TCPProtocolNumber:
 			segments = append(segments, packet)
 		case sender == nil:
 			n.refuseDatagram(ip[:ip.TotalLength()])
-		case ip.TransportProtocol() == header.TCPProtocolNumber:
-			if n.deferSegment == nil || len(segments) > 0 || !n.deferSegment(sender, ip) { // No segment overtakes an earlier one.
-				segments = append(segments, packet)
-			}
 		case n.serveLocally != nil && n.serveLocally(ip):
 		default:
 			sender.forwardDatagram(ip[:ip.TotalLength()])

@@ -25,8 +25,9 @@ type peer struct {
 	edge    *Edge
 	network *netInterface
 	address netip.Addr
-	// device is 0 for a payload.
-	device fleet.DeviceID
+	// device and customer are 0 for a payload.
+	device   fleet.DeviceID
+	customer fleet.CustomerID
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -52,8 +53,6 @@ type peer struct {
 	output                     datagramOutput
 	// pendingFrames is the peer's part of Edge.pendingDatagrams.
 	pendingFrames atomic.Int64
-	// queuedFlowCount counts the flows in an inputQueue, and in its current turn.
-	queuedFlowCount atomic.Int64
 
 	mutex sync.Mutex
 	dials map[orderClass]*dialQueue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
@@ -32,6 +33,9 @@ type pump struct {
 	// confirmation is nil unless the stream has yet to be confirmed.
 	confirmation *confirmation
 	delivery     delivery
+	// writer admits the peer's bytes. isPaused says that conn has a zero window because it has refused them.
+	writer   overload.Writer
+	isPaused bool
 }
 
 // commitPoint holds the arguments of tcp.Conn.Commit.
@@ -51,10 +55,13 @@ func (s *stream) startPump() {
 		p.delivery.lastWrite = time.Now()
 	}
 	p.queueStep = func() { s.peer.edge.steps.requestStep(&p.stepper) }
+	p.writer.Limiter = s.peer.edge.limiter
+	p.writer.Request = overload.Request{Customer: s.peer.customer, Kind: overload.KindPausable, Notify: func(overload.Verdict) { p.queueStep() }}
 	stopWatchingPeer, startEnding := func() bool { return false }, s.peer.workers.reserveTask()
 	p.step = func() bool {
 		isEnded, err := p.advanceConnection()
 		if isEnded {
+			p.writer.Close()
 			p.endConfirmation()
 			p.queueFIN()
 			startEnding(func() {
@@ -98,7 +105,9 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	}
 	state := p.conn.PeekState()
 	if p.confirmInTurn() {
-		p.saveBytes(&status)
+		if p.admitBytes(&status) {
+			p.saveBytes(&status)
+		}
 		p.saveFIN(&status)
 		p.saveLogin()
 	}

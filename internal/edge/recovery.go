@@ -12,6 +12,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
@@ -229,11 +230,14 @@ func (p *peer) startRebuild(connection recordedConnection) <-chan struct{} {
 			order = p.getDialQueue(connection.class).appendCommitted(connection.stream, connection.record.Flow)
 		}
 	}
-	p.workers.startTask(func() {
-		s := p.commitAttachment(connection.stream, order)
-		if close(finished); s != nil {
-			s.serveAttachment()
-		}
+	p.submitRequest(overload.KindRebuild, overload.RebuildCost, func(admission *overload.Request, _ bool) {
+		p.startAdmittedTask(admission, func() {
+			s := p.commitAttachment(connection.stream, order)
+			p.edge.limiter.Finish(admission)
+			if close(finished); s != nil {
+				s.serveAttachment()
+			}
+		})
 	})
 	return finished
 }

@@ -46,9 +46,9 @@ type Config struct {
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
 	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.
 	CertificateLifetimeSeconds uint32 `json:"certificate_lifetime_s,omitempty"`
-	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means 400 to 800 MiB, by the size of the fleet.
+	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means half of the cgroup's or the machine's memory.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
-	// StreamLimit is the count of streams from which this gateway admits only those that each customer is guaranteed. 0 means 131,072.
+	// StreamLimit is the count of streams from which this gateway admits only those that each customer is guaranteed. 0 means one for each 32 KiB of the memory limit.
 	StreamLimit uint32 `json:"stream_limit,omitempty"`
 	// StagingLeadSeconds is how long before AOS a station's spool is filled. Without it, that is 120. 0 stages nothing.
 	StagingLeadSeconds *uint32 `json:"staging_lead_s,omitempty"`

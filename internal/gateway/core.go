@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/server"
@@ -33,6 +34,8 @@ type CoreConfig struct {
 	FS            vfs.FS
 	ReadWallClock func() time.Time
 	Random        *rand.Rand
+	// ReadProcessorTime, unless nil, returns the mean time for which each processor has run this gateway.
+	ReadProcessorTime func() time.Duration
 	// Entropy supplies key material, to all loops.
 	Entropy         io.Reader
 	Logger          *slog.Logger
@@ -75,6 +78,8 @@ type Core struct {
 	Backhaul    *backhaul.Backhaul
 	Shards      *server.Node
 	Replication *replication.Host
+	// Limiter admits the traffic of this gateway's clients. It is safe for concurrent use.
+	Limiter *overload.Limiter
 
 	config     CoreConfig
 	partitions []*partition
@@ -82,6 +87,7 @@ type Core struct {
 	// checkedAt is the main loop's time of the last checkDataLoops.
 	checkedAt  atomic.Int64
 	routeQuery routeQuery
+	load       *loadMonitor
 	recorder   *membershipRecorder
 	// renewal is nil on a simulated network, which has no certificates.
 	renewal *renewal.Service
@@ -123,6 +129,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	core.startRouteReports()
+	core.startLoadMonitor()
 	loop.StartTicker(config.Loop, diskProbeInterval, core.Replication.ProbeDisk)
 	membersMethod.Handle(core.Router, core.handleMembers)
 	for _, p := range core.partitions {

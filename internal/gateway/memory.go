@@ -2,27 +2,44 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
-	// The default limit grows with the fleet, because each collection must mark the whole plan and registry.
-	minDefaultMemoryLimitBytes, maxDefaultMemoryLimitBytes = 400 << 20, 800 << 20
-	memoryBytesPerSpacecraft                               = 275 << 10
-	// The live heap is small and most garbage is payload buffers, so the memory limit should set the pace of collection.
+	// The collector may use this part of the machine's or the cgroup's memory. The rest is for the kernel, and for peaks.
+	memoryLimitRatio = 0.5
+	// Most garbage is payload buffers, so the heap may grow to five times the live data before a collection.
 	garbagePercent     = 400
 	memoryPollInterval = 200 * time.Millisecond
+	// A cluster can hold twice its stream limit, and a stream takes up to half of this on a gateway.
+	memoryBytesPerStream = 32 << 10
 )
 
-func computeDefaultMemoryLimit(spacecraftCount int64) int64 {
-	return min(max(minDefaultMemoryLimitBytes, spacecraftCount*memoryBytesPerSpacecraft), maxDefaultMemoryLimitBytes)
+// findMemoryLimit returns configuredBytes, or the default if that is 0.
+func findMemoryLimit(configuredBytes int64) (int64, error) {
+	if configuredBytes != 0 {
+		return configuredBytes, nil
+	}
+	limitBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), memoryLimitRatio)()
+	if err != nil {
+		return 0, fmt.Errorf("cannot read the size of the machine's memory, so set memory_limit_bytes: %w", err)
+	}
+	return int64(min(limitBytes, math.MaxInt64)), nil
 }
 
-// adjustMemoryLimit keeps the runtime's soft limit at getLimitBytes, or higher if live data needs it, until ctx ends.
+func computeStreamLimit(memoryLimitBytes int64) int {
+	return int(min(memoryLimitBytes/memoryBytesPerStream, math.MaxInt32))
+}
+
+// adjustMemoryLimit keeps the runtime's soft limit at limitBytes, or higher if live data needs it, until ctx ends.
 // Under a limit near the live heap the collector runs continuously, and its assists stall the loop.
-func adjustMemoryLimit(ctx context.Context, getLimitBytes func() int64) {
+func adjustMemoryLimit(ctx context.Context, limitBytes int64) {
 	debug.SetGCPercent(garbagePercent)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
@@ -36,6 +53,6 @@ func adjustMemoryLimit(ctx context.Context, getLimitBytes func() int64) {
 		for _, sample := range samples {
 			neededBytes += sample.Value.Uint64()
 		}
-		debug.SetMemoryLimit(max(getLimitBytes(), int64(neededBytes)))
+		debug.SetMemoryLimit(max(limitBytes, int64(neededBytes)))
 	}
 }

@@ -67,6 +67,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		reports.describeCounters(&status)
 		reports.describeLinkKeys(&status)
 		reports.describeStalledLoops(&status)
+		reports.describeOverload(&status)
 		reports.describeReplicaHealth(&status)
 		return status
 	})

@@ -52,6 +52,8 @@ type routeReport struct {
 	SpacecraftWithFullDisk []string `cbor:",omitempty"`
 	// LinkProblems are those of the spacecraft that the gateway leads.
 	LinkProblems []api.Problem `cbor:",omitempty"`
+	// OverloadedCustomers names the customers that the gateway refuses for lack of CPU time.
+	OverloadedCustomers []string `cbor:",omitempty"`
 
 	// links is not sent to other gateways.
 	links []linkdriver.LinkStatus
@@ -83,7 +85,7 @@ func (c *Core) addLinks(report *routeReport, p *partition) {
 
 func (c *Core) answerRouteRequest(request routeRequest) {
 	report := routeReport{From: c.config.Name, QueryID: request.QueryID, Stations: map[string]bool{}, Paths: c.listPaths(), HasStalledLoop: c.hasStalledLoop()}
-	report.Replicas = c.getReplicaHealth()
+	report.Replicas, report.OverloadedCustomers = c.getReplicaHealth(), c.listOverloadedCustomers()
 	for _, status := range c.Backhaul.ListAllRoutes() {
 		report.Routes = append(report.Routes, reportedRoute{RouteStatus: status})
 	}

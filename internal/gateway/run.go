@@ -13,7 +13,6 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge"
@@ -52,10 +51,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	var spacecraftCount atomic.Int64
-	go adjustMemoryLimit(ctx, func() int64 {
-		return cmp.Or(config.MemoryLimitBytes, computeDefaultMemoryLimit(spacecraftCount.Load()))
-	})
+	memoryLimitBytes, err := findMemoryLimit(config.MemoryLimitBytes)
+	if err != nil {
+		return err
+	}
+	go adjustMemoryLimit(ctx, memoryLimitBytes)
+	readProcessorTime := buildProcessorClock()
 	if config.MinimizeCPU {
 		go adjustParallelism(ctx)
 	}
@@ -90,16 +91,15 @@ func Run(ctx context.Context, config Config) error {
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
-		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
+		StagingLead: config.getStagingLead(), StreamLimit: cmp.Or(int(config.StreamLimit), computeStreamLimit(memoryLimitBytes)), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
-		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers,
+		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime,
 	})
 	if err != nil {
 		return err
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.HasQuorum, Lifetime: lifetime})
-	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	core.Control.EnableStationWait(core.countShardCommits)
 	core.Control.StartChangeLog(pki.GeneratePrivateKey())
 	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
@@ -191,7 +191,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
-	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.GetCurrentRegistry, Server: server, CheckHealth: c.CheckHealth})
+	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.GetCurrentRegistry, Server: server, Limiter: c.Limiter, CheckHealth: c.CheckHealth})
 	if err != nil {
 		return nil, err
 	}

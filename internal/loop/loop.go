@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Loop runs callbacks one at a time. Now, Post, PostAndRun and CountCallbacks may be called from any
+// Loop runs callbacks one at a time. Now, Post, PostAndRun, CountCallbacks and GetBusyTime may be called from any
 // goroutine; everything else only from a callback, or before the loop starts.
 type Loop interface {
 	// Now returns monotonic time since an arbitrary origin. It includes time
@@ -34,6 +34,8 @@ type Loop interface {
 	RunInBackground(work, done func())
 	// CountCallbacks returns the number of callbacks that have returned.
 	CountCallbacks() uint64
+	// GetBusyTime returns the total time for which callbacks have been running, or waiting for a processor.
+	GetBusyTime() time.Duration
 }
 
 // Timer is a one-shot timer. After Stop or Reset the earlier deadline never fires.

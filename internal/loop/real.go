@@ -34,6 +34,8 @@ type Real struct {
 	posted []func()
 	// isIdle says that Run has started, and that no goroutine runs turns or was woken to do so.
 	isIdle bool
+	// busyTime is the total time without isIdle, up to busySince.
+	busyTime, busySince time.Duration
 
 	// turnMutex guards the following fields, and is held during callbacks.
 	turnMutex     sync.Mutex
@@ -48,7 +50,7 @@ type Real struct {
 
 // NewReal returns a loop that does nothing until Run is called.
 func NewReal() *Real {
-	return &Real{timers: timerQueue{now: ReadBootTime}, wakeup: make(chan struct{}, 1), sleepTimer: time.NewTimer(maxDelay)}
+	return &Real{busySince: ReadBootTime(), timers: timerQueue{now: ReadBootTime}, wakeup: make(chan struct{}, 1), sleepTimer: time.NewTimer(maxDelay)}
 }
 
 // Now implements Loop.
@@ -75,9 +77,15 @@ func (r *Real) PostFrom(source Loop, callback func()) {
 func (r *Real) claimIfDue() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isDue := r.isIdle && len(r.posted) > 0
-	r.isIdle = r.isIdle && !isDue
-	return isDue
+	return len(r.posted) > 0 && r.leaveIdleState()
+}
+
+// leaveIdleState requires r.mutex.
+func (r *Real) leaveIdleState() (wasIdle bool) {
+	if wasIdle = r.isIdle; wasIdle {
+		r.isIdle, r.busySince = false, r.Now()
+	}
+	return wasIdle
 }
 
 // runChain runs or wakes each of loops, and those that they post to.
@@ -111,8 +119,7 @@ func (r *Real) enqueueCallback(callback func()) (wasIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.posted = append(r.posted, callback)
-	wasIdle, r.isIdle = r.isIdle, false
-	return wasIdle
+	return r.leaveIdleState()
 }
 
 func (r *Real) signalWakeup() {
@@ -124,6 +131,16 @@ func (r *Real) signalWakeup() {
 
 // CountCallbacks implements Loop.
 func (r *Real) CountCallbacks() uint64 { return r.callbackCount.Load() }
+
+// GetBusyTime implements Loop.
+func (r *Real) GetBusyTime() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isIdle {
+		return r.busyTime
+	}
+	return r.busyTime + r.Now() - r.busySince
+}
 
 // NewTimer implements Loop.
 func (r *Real) NewTimer(callback func()) Timer { return r.timers.newTimer(callback) }
@@ -188,7 +205,8 @@ func (r *Real) runTurns(chainDeadline time.Duration) (successors []*Real) {
 
 func (r *Real) runTurn() {
 	r.mutex.Lock()
-	r.batch, r.posted, r.isIdle = r.posted, r.batch[:0], false
+	r.batch, r.posted = r.posted, r.batch[:0]
+	r.leaveIdleState()
 	r.mutex.Unlock()
 	for index, callback := range r.batch {
 		if r.ctx.Err() != nil {
@@ -224,6 +242,8 @@ func (r *Real) armSleepTimer() bool {
 func (r *Real) enterIdleState() (isIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isIdle = len(r.posted) == 0
+	if r.isIdle = len(r.posted) == 0; r.isIdle {
+		r.busyTime += r.Now() - r.busySince
+	}
 	return r.isIdle
 }

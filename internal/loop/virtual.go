@@ -126,6 +126,9 @@ func (v *Virtual) Now() time.Duration { return v.origin + v.scheduler.now }
 // CountCallbacks implements Loop. It includes the callbacks that a paused parent has deferred.
 func (v *Virtual) CountCallbacks() uint64 { return v.callbackCount }
 
+// GetBusyTime implements Loop. A callback takes no virtual time.
+func (v *Virtual) GetBusyTime() time.Duration { return 0 }
+
 // Post implements Loop.
 func (v *Virtual) Post(callback func()) { v.postAfter(v.busyUntil-v.scheduler.now, callback) }
 

@@ -1,28 +1,26 @@
 package tcp
 
-// PauseSenders advertises a zero window on the flows of packets, which have one source and have not been passed to Input.
-// It returns the flows that it has paused. A window reopens with the flow's next ACK or Commit, and bytes
-// within the earlier window are still accepted (RFC 9293, section 3.8.6).
-func (s *Stack) PauseSenders(packets [][]byte) (paused []Flow) {
-	var replies [][]byte
-	for _, packet := range packets {
-		var inbound segment
-		if !inbound.parsePacket(packet, !s.config.IsInputAuthenticated) {
-			continue
-		}
-		flow := inbound.getInboundFlow()
-		if conn := s.findConn(flow); conn != nil {
-			conn.runStep(func(m *machine) {
-				if m.phase == phaseOpen && !m.mayCompleteHandshake() && m.receiver.finOffset == noFIN {
-					ack := m.buildSocketACK()
-					ack.window, m.receiver.advertisedEnd = 0, m.receiver.acked
-					replies, paused = append(replies, ack.encodePacket()), append(paused, flow)
-				}
-			})
-		}
+// PeekReceivedEnd returns the offset up to which TryRead can return the stream, in which a FIN counts as one byte.
+func (c *Conn) PeekReceivedEnd() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return uint64(c.machine.receiver.next)
+}
+
+// PauseSender advertises a zero window, at once and in answer to each retransmission or probe.
+// Bytes within the earlier window are still accepted (RFC 9293, section 3.8.6).
+func (c *Conn) PauseSender() {
+	c.runStep(func(m *machine) {
+		m.receiver.isPaused = true
+		m.sendZeroWindow()
+	})
+}
+
+// ResumeSender ends a pause. The window reopens with the next ACK or Commit.
+func (c *Conn) ResumeSender() { c.runStep(func(m *machine) { m.receiver.isPaused = false }) }
+
+func (m *machine) sendZeroWindow() {
+	if m.phase == phaseOpen && !m.mayCompleteHandshake() {
+		m.sendACK(sackList{})
 	}
-	if len(replies) > 0 {
-		s.config.Output(replies)
-	}
-	return paused
 }

@@ -45,6 +45,8 @@ type receiver struct {
 	heldACKs []heldACK
 	// isACKDue says that next has advanced since the last heldACK.
 	isACKDue bool
+	// isPaused closes the window.
+	isPaused bool
 	// recentTimestamp is TS.Recent (RFC 7323), and timestampEcho its value at the latest released ACK.
 	recentTimestamp, timestampEcho uint32
 }
@@ -113,6 +115,11 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if m.config.IsEndHost && len(r.heldACKs) > 0 && offset < r.acked {
 		m.sendACK(sackList{}) // An application may withhold ACKs for any time, and the answer to a probe must not wait for them.
 	}
+	end := offset + int64(len(inbound.payload))
+	if isNewFIN := inbound.hasFlag(flagFIN) && r.finOffset == noFIN; r.isPaused && offset < r.next && end <= r.next && !isNewFIN {
+		m.sendZeroWindow() // The answer to a retransmission or a probe must not wait for the commit.
+		return
+	}
 	if len(inbound.payload) == 0 && !inbound.hasFlag(flagFIN) {
 		// Keepalives and window probes are one below SND.UNA. Other old ACKs are just reordered.
 		if offset < r.acked {
@@ -121,7 +128,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 		return
 	}
 
-	end, limit := offset+int64(len(inbound.payload)), m.getReceiveLimit()
+	limit := m.getReceiveLimit()
 	if end > limit && limit < min(r.windowEnd, r.finOffset) {
 		m.bufferDrops.Add(1)
 	}
@@ -253,6 +260,9 @@ func (m *machine) sendWithSACK(ack segment, sack sackList) {
 // computeWindow returns the window's end, and its size in units of 2^scale bytes, rounded down.
 func (m *machine) computeWindow(scale uint8) (end, units int64) {
 	r := &m.receiver
+	if r.isPaused {
+		return r.windowEnd, 0
+	}
 	end = max(r.windowEnd, r.acked, min(r.credit, r.acked+m.budget.getBufferLimit()))
 	return end, min((end-r.acked)>>scale, math.MaxUint16)
 }

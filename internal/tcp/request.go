@@ -22,6 +22,8 @@ type Request struct {
 	stack *Stack
 	// first is the segment that raised the request, without its payload.
 	first segment
+	// rejectsCopies is set by RefuseOnce.
+	rejectsCopies bool
 }
 
 // Accept sends the SYN-ACK, with a window of at most credit bytes.
@@ -39,7 +41,15 @@ func (r *Request) Reset() {
 
 // Refuse is Reset for a SYN. The peer cannot confirm that RST, and may send its next
 // SYN only a minute later, so the RST is repeated until the flow is used again.
-func (r *Request) Refuse() {
+func (r *Request) Refuse() { r.startRefusal(maxRefusalDelay) }
+
+// RefuseOnce is Reset for a SYN whose peer repeats it soon. The copies that have crossed the RST get another, and raise no request.
+func (r *Request) RefuseOnce() {
+	r.rejectsCopies = true
+	r.startRefusal(0)
+}
+
+func (r *Request) startRefusal(maxDelay time.Duration) {
 	if !r.stack.resolveRequest(r) {
 		return
 	}
@@ -48,20 +58,20 @@ func (r *Request) Refuse() {
 	defer r.stack.mutex.Unlock()
 	if len(r.stack.refusals) < maxRequests {
 		r.stack.refusals[r.Flow] = r
-		r.scheduleRefusal(minRefusalDelay)
+		r.scheduleRefusal(minRefusalDelay, maxDelay)
 	}
 }
 
-func (r *Request) scheduleRefusal(delay time.Duration) {
+func (r *Request) scheduleRefusal(delay, maxDelay time.Duration) {
 	time.AfterFunc(delay, func() {
 		r.stack.mutex.Lock()
 		isCurrent := r.stack.refusals[r.Flow] == r
-		if isCurrent && delay < maxRefusalDelay {
-			r.scheduleRefusal(2 * delay)
+		if isCurrent && delay < maxDelay {
+			r.scheduleRefusal(2*delay, maxDelay)
 		} else if isCurrent {
 			delete(r.stack.refusals, r.Flow)
 		}
-		if r.stack.mutex.Unlock(); isCurrent {
+		if r.stack.mutex.Unlock(); isCurrent && delay <= maxDelay {
 			r.stack.sendSegment(new(r.first.buildReset()))
 		}
 	})
@@ -96,6 +106,10 @@ func (s *Stack) raiseRequest(inbound *segment) {
 		s.rejectedSegments.Add(1)
 		return
 	}
+	if s.isRefusedSYN(inbound) {
+		s.sendSegment(new(inbound.buildReset()))
+		return
+	}
 	request := s.addRequest(inbound)
 	switch {
 	case request == nil:
@@ -105,6 +119,13 @@ func (s *Stack) raiseRequest(inbound *segment) {
 		request.Record = s.newRecord(request.Flow).applySYN(inbound)
 		s.config.OnSYN(request)
 	}
+}
+
+func (s *Stack) isRefusedSYN(inbound *segment) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	refused := s.refusals[inbound.getInboundFlow()]
+	return refused != nil && refused.rejectsCopies && !inbound.hasFlag(flagACK) && inbound.sequence == refused.first.sequence
 }
 
 // addRequest returns nil if the flow has a request or a connection, or at a limit.

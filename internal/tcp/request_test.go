@@ -26,6 +26,18 @@ func TestRefusalIsRepeatedUntilItsFlowIsUsedAgain(t *testing.T) {
 	})
 }
 
+func TestCopyOfASYNThatWasRefusedOnceGetsOnlyAReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t, Config{})
+		s.sendSYN().RefuseOnce()
+		s.sendSegments(s.buildSegment(flagSYN, -1, 0, ""))
+		time.Sleep(time.Hour)
+		expectEqual(t, "RST count", len(s.output), 2)
+		expectEqual(t, "request count", len(s.requests), 0)
+		s.sendSYN().Ignore()
+	})
+}
+
 func TestHandshakeTimeoutEndsOnlyAnUnansweredHandshake(t *testing.T) {
 	for expected, isAnswered := range map[error]bool{ErrTimeout: false, nil: true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -17,7 +17,6 @@ const (
 	udpBufferBytes = 7 << 20
 	// maxSegmentCount full-size messages fit in one UDP write.
 	maxSegmentCount = 44
-	backlogTimeout  = 100 * time.Millisecond
 )
 
 // DatagramSocket is a UDP socket as package ipv4 wraps it. Each buffer of a written message is one datagram.
@@ -107,7 +106,6 @@ type datagramDecoder func(packets [][]byte, now time.Time, datagram []byte, segm
 func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPackets datagramDecoder) {
 	var datagrams []ipv4.Message
 	var packets [][]byte
-	var backlog backlogDetector
 	for count := 0; !p.isClosed(); {
 		// The batch grows only when it is filled, so an idle socket has few buffers.
 		if count == len(datagrams) && count < maxReadCount {
@@ -118,7 +116,6 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 			count = 0
 		}
 		now := time.Now()
-		backlog.recordRead(p, now, count == len(datagrams))
 		for _, datagram := range datagrams[:count] {
 			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
 			segmentSize, local := decodeControl(datagram.OOB[:datagram.NN], bufferBytes)
@@ -130,31 +127,6 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 		packets = packets[:0]
 	}
 }
-
-// backlogDetector belongs to the reader of one socket.
-type backlogDetector struct {
-	// fullSince is the time of the first of the latest reads that each filled their batch, or zero.
-	fullSince    time.Time
-	isBacklogged bool
-}
-
-func (d *backlogDetector) recordRead(p *port, now time.Time, isFull bool) {
-	switch {
-	case !isFull:
-		if d.isBacklogged {
-			p.backloggedCount.Add(-1)
-		}
-		*d = backlogDetector{}
-	case d.fullSince.IsZero():
-		d.fullSince = now
-	case !d.isBacklogged && now.Sub(d.fullSince) >= backlogTimeout:
-		d.isBacklogged = true
-		p.backloggedCount.Add(1)
-	}
-}
-
-// IsBacklogged reports whether packets arrive faster than the receiver takes them.
-func (p *port) IsBacklogged() bool { return p.backloggedCount.Load() > 0 }
 
 // writeArguments holds what a call through DatagramSocket would move to the heap.
 type writeArguments struct {

@@ -60,8 +60,6 @@ type port struct {
 	closed    chan struct{}
 	closeOnce sync.Once
 	answers   answerTimer
-	// backloggedCount counts the readers that have not emptied their socket for backlogTimeout.
-	backloggedCount atomic.Int32
 
 	queueMutex  sync.Mutex
 	queue       [][]byte

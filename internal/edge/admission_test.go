@@ -1,0 +1,70 @@
+package edge
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
+)
+
+func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing.T) {
+	var now atomic.Int64
+	records := shardtest.NewRecords()
+	f, icmpErrors := startSpaceSegment(t, records), make(chan tunnel.ICMPError, 1)
+	f.limiter = overload.NewLimiter(func() time.Duration { return time.Duration(now.Load()) })
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startEngineer()
+	f.engineer.SetICMPErrorHandler(func(message tunnel.ICMPError) { icmpErrors <- message })
+	client, server := f.connectPair()
+
+	backlog := &overload.Request{Customer: records.Customers[0].ID}
+	f.limiter.Submit(backlog, f.limiter.GetStatus().WindowCost)
+	dialErr := make(chan error)
+	go func() {
+		_, err := f.engineer.DialTCP(f.ctx, payloadService)
+		dialErr <- err
+	}()
+	requireValue(client.Write([]byte("command")))
+	requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write([]byte("data")))
+	f.waitUntil("all three wait", func() bool { return f.limiter.GetStatus().DelayedRequests == 3 })
+	requireValue(server.Write([]byte("reply")))
+	f.expectBytes(client, []byte("reply")) // A download does not wait.
+
+	now.Store(int64(overload.MaxWait))
+	f.limiter.Tick(true)
+	f.limiter.DecideRequests()
+	if err := <-dialErr; !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("the dial returned %v, expected a refusal", err)
+	}
+	if message := <-icmpErrors; (icmpError{header.ICMPv4Type(message.Type), header.ICMPv4Code(message.Code)}) != icmpRefused {
+		t.Errorf("the datagram got %+v, expected %+v", message, icmpRefused)
+	}
+	f.waitUntil("each refusal has its event", func() bool {
+		events, _, err := f.Ground.ListEvents(f.ctx, shard.EventFilter{Limit: 1000})
+		var count uint64
+		for _, event := range requireValue(events, err) {
+			if event.Kind == custody.EventRefused && event.Reason == shard.ReasonOverloaded && event.Engineer != 0 {
+				count += event.Count
+			}
+		}
+		return count == 3
+	})
+	if acked, _ := client.GetAckedBytes(); acked != 0 || f.gateway.GetCounters().Totals["paused_connections"] != 1 {
+		t.Errorf("%d bytes are acknowledged with counters %v, expected none and one paused connection", acked, f.gateway.GetCounters().Totals)
+	}
+
+	go sendAndClose(client, []byte(" continued"))
+	f.limiter.Finish(backlog)
+	f.expectBytes(server, []byte("command continued"))
+	f.waitUntil("no work is in flight", func() bool { return f.limiter.GetStatus().InFlightCost == 0 })
+}

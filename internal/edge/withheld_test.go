@@ -1,0 +1,24 @@
+package edge
+
+import (
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+func buildDataSegment(port uint16, sequence uint32, length int) header.IPv4 {
+	packet := header.IPv4(buildPacket(deviceAddress, payloadService.Addr(), header.IPv4MinimumSize+header.TCPMinimumSize+length, 0))
+	header.TCP(packet.Payload()).Encode(&header.TCPFields{SrcPort: port, DstPort: 7, SeqNum: sequence, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagAck})
+	return packet
+}
+
+func TestSuspensionKeepsAnACKForEachOfThousandsOfConnections(t *testing.T) {
+	const connectionCount = 8000
+	table, device := withheldTable{byPeer: map[*peer]*withheldOutput{}}, &peer{}
+	for port := range uint16(connectionCount) {
+		table.addPackets(device, [][]byte{buildDataSegment(port, 0, 0)})
+	}
+	if count := len(table.byPeer[device].packets); count != connectionCount {
+		t.Errorf("%d ACKs are withheld, expected %d", count, connectionCount)
+	}
+}

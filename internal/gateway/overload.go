@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+)
+
+// This file tells the overload.Limiter whether a gateway lacks CPU time, and reports its state.
+
+// saturationNotification is sent in each tick by a saturated gateway, which slows the commits of all that call it.
+const saturationNotification rpc.Notification[struct{}] = "gateway.saturation"
+
+const (
+	// A gateway is saturated while it uses this part of its processors, or one of its loops is running or runnable for this part of the time.
+	// The second condition covers a single hot loop, and processors that other programs take.
+	saturatedUtilization = 0.85
+	// utilizationWeight is the weight of the latest tick in the mean.
+	utilizationWeight = 0.5
+	// remoteSaturationTimeout bridges a late notification.
+	remoteSaturationTimeout = 3 * overload.TickInterval
+)
+
+// loadMonitor runs on the main loop.
+type loadMonitor struct {
+	core        *Core
+	resources   []resourceLoad
+	sampledAt   time.Duration
+	decideTimer loop.Timer
+	// utilization is that of the busiest resource.
+	utilization           float64
+	remoteSaturationUntil time.Duration
+}
+
+// resourceLoad describes a loop, or all processors.
+type resourceLoad struct {
+	readBusyTime func() time.Duration
+	busyTime     time.Duration
+	utilization  float64
+}
+
+// buildProcessorClock returns a function that returns the CPU time of the process, divided by the processors that it could use at its start.
+func buildProcessorClock() func() time.Duration {
+	processorCount := time.Duration(runtime.GOMAXPROCS(0))
+	return func() time.Duration { return readCPUTime() / processorCount }
+}
+
+func (c *Core) startLoadMonitor() {
+	main := c.config.Loop
+	m := &loadMonitor{core: c, sampledAt: main.Now()}
+	for _, target := range append([]loop.Loop{main}, c.config.DataLoops...) {
+		m.resources = append(m.resources, resourceLoad{readBusyTime: target.GetBusyTime})
+	}
+	if c.config.ReadProcessorTime != nil {
+		m.resources = append(m.resources, resourceLoad{readBusyTime: c.config.ReadProcessorTime})
+	}
+	c.Limiter, c.load, m.decideTimer = overload.NewLimiter(main.Now), m, main.NewTimer(m.decideRequests)
+	saturationNotification.Handle(c.Router, func(struct{}) { m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout })
+	loop.StartTicker(main, overload.TickInterval, m.runTick)
+}
+
+func (m *loadMonitor) runTick() {
+	c := m.core
+	now := c.config.Loop.Now()
+	m.utilization = 0
+	for index := range m.resources {
+		load := &m.resources[index]
+		busyTime := load.readBusyTime()
+		sample := min(float64(busyTime-load.busyTime)/float64(now-m.sampledAt), 1)
+		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
+		m.utilization = max(m.utilization, load.utilization)
+	}
+	m.sampledAt = now
+	isSaturated := m.utilization >= saturatedUtilization
+	for _, name := range c.Router.ListLiveGateways() {
+		if isSaturated && name != c.config.Name {
+			saturationNotification.Send(c.Router, name, struct{}{})
+		}
+	}
+	c.Limiter.Tick(isSaturated || now < m.remoteSaturationUntil)
+	m.decideRequests()
+}
+
+func (m *loadMonitor) decideRequests() {
+	if m.core.Limiter.DecideRequests() {
+		m.decideTimer.Reset(0)
+	}
+}
+
+func (m *loadMonitor) addMetrics(set *metrics.Set) {
+	status := m.core.Limiter.GetStatus()
+	set.AddCounters("overload", &status.Counters)
+	set.AddGauge("cpu_utilization", "Use of the processors, or of the busiest event loop if that is higher.", m.utilization, nil)
+	set.AddGauge("overload_commit_delay_seconds", "Mean time from the admission of customers' traffic to its commit.", status.CommitDelay.Seconds(), nil)
+	set.AddGauge("overload_window_cost", "Work that may wait for its commit, in small writes.", float64(status.WindowCost), nil)
+	set.AddGauge("overload_queued_cost", "Work that waits for admission, in small writes.", float64(status.QueuedCost), nil)
+	set.AddGauge("overload_refused_customers", "Customers that were refused as overloaded in the last 10 s.", float64(len(status.RefusedCustomers)), nil)
+}
+
+func (c *Core) listOverloadedCustomers() (names []string) {
+	for _, id := range c.Limiter.GetStatus().RefusedCustomers {
+		if customer := c.Control.GetRegistry().GetCustomer(id); customer != nil {
+			names = append(names, customer.Name)
+		}
+	}
+	return names
+}
+
+func (r routeReports) describeOverload(status *api.Status) {
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		if customers := r[name].OverloadedCustomers; len(customers) > 0 {
+			addProblem(status, api.SeverityWarning, "gateway_overloaded", "add gateways or cores, or ask those customers to send less",
+				"%s refuses traffic of %s for lack of CPU time", name, strings.Join(customers, ", "))
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package loop
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBusyTimeCountsCallbacksButNotIdleTime(t *testing.T) {
+	const duration = 20 * time.Millisecond
+	target := NewReal()
+	go target.Run(t.Context())
+	busyTime, _ := Call(t.Context(), target, func() time.Duration {
+		before := target.GetBusyTime()
+		time.Sleep(duration)
+		return target.GetBusyTime() - before
+	})
+	if busyTime < duration {
+		t.Errorf("a callback of %s added %s", duration, busyTime)
+	}
+	for previous := time.Duration(0); previous != target.GetBusyTime(); time.Sleep(time.Millisecond) { // It ends once the loop is idle.
+		previous = target.GetBusyTime()
+	}
+}

@@ -1,0 +1,229 @@
+// Package overload bounds, in time, the customers' work that a gateway has accepted but not yet committed.
+//
+// A Limiter admits work while the cost in flight fits a window, which follows the commit delay (window.go).
+// Other work waits in its customer's queue. What has waited for MaxWait on saturated gateways is refused.
+// Customers share the window max-min, so only those who offer more than their share wait.
+//
+// The package has no goroutine, timer or I/O. See journal/overload.md.
+package overload
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+const (
+	// MaxWait is how long a request waits before it is refused.
+	MaxWait = time.Second
+	// TickInterval is the interval between the calls of Limiter.Tick.
+	TickInterval = 100 * time.Millisecond
+
+	// maxBatchLength bounds the requests that one call decides.
+	maxBatchLength = 256
+	// minCustomerCost may be in flight for each customer, however full the window is.
+	minCustomerCost = 2 * OpenCost
+	// A customer's recentCost forgets a part of 1/recentCostTicks in each tick.
+	recentCostTicks = 20
+	// A customer whose recentCost is below half of the largest sees a window that is lightWindowFactor times as large.
+	// Its requests then pass while a failover holds up the commits of the heavy ones.
+	lightWindowFactor = 3
+	// A customer's queue takes no refusable request beyond queueWindowFactor windows, which outlast MaxWait at the target delay.
+	queueWindowFactor = 3
+	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
+	chargeEpoch = 1500 * time.Millisecond
+	// reportDuration is how long Status names a customer after a refusal.
+	reportDuration = 10 * time.Second
+)
+
+// Costs are in units of the CPU time of one small write.
+const (
+	// OpenCost covers a stream's open, its confirmation and its end.
+	OpenCost = 8
+	// RebuildCost covers the attachment of a connection that another gateway has served.
+	RebuildCost  = 4
+	bytesPerCost = 8 << 10
+)
+
+// ComputeWriteCost returns the cost of saving byteCount bytes of a stream, or a datagram.
+func ComputeWriteCost(byteCount uint64) int {
+	return 1 + int(min(byteCount/bytesPerCost, maxWindowCost))
+}
+
+// Limiter is safe for concurrent use. A nil Limiter admits everything.
+type Limiter struct {
+	readTime func() time.Duration
+
+	mutex  sync.Mutex
+	window window
+	// customers has the values of customersByID, in the order of their next turn.
+	customers     []*customer
+	customersByID map[fleet.CustomerID]*customer
+	inFlightCost  int
+	maxRecentCost float64
+	epoch         int64
+	counters      Counters
+}
+
+type customer struct {
+	id fleet.CustomerID
+	// queues are served in the order of their indexes.
+	queues     [queueCount]list.List
+	queuedCost int
+	// inFlightCosts is indexed by the parity of a charge's epoch.
+	inFlightCosts [2]int
+	recentCost    float64
+	// reportedUntil is reportDuration after the latest refusal.
+	reportedUntil time.Duration
+}
+
+const (
+	rebuildQueue = iota
+	pausedQueue
+	waitingQueue
+	queueCount
+)
+
+// Counters counts requests since the start.
+type Counters struct {
+	// DelayedRequests have entered a queue. RefusedRequests include the writes that were paused.
+	AdmittedRequests, DelayedRequests, RefusedRequests uint64
+}
+
+// Status describes a Limiter.
+type Status struct {
+	Counters
+	IsSaturated                          bool
+	WindowCost, InFlightCost, QueuedCost int
+	CommitDelay                          time.Duration
+	// RefusedCustomers lists, sorted, the customers that are being refused, or were in the last 10 s.
+	RefusedCustomers []fleet.CustomerID
+}
+
+// NewLimiter returns an idle limiter. readTime returns monotonic time, on any goroutine.
+func NewLimiter(readTime func() time.Duration) *Limiter {
+	return &Limiter{readTime: readTime, window: window{cost: restingWindowCost}, customersByID: map[fleet.CustomerID]*customer{}}
+}
+
+func (l *Limiter) getCustomer(id fleet.CustomerID) *customer {
+	c := l.customersByID[id]
+	if c == nil {
+		c = &customer{id: id}
+		l.customersByID[id], l.customers = c, append(l.customers, c)
+	}
+	return c
+}
+
+func (c *customer) getInFlightCost() int { return c.inFlightCosts[0] + c.inFlightCosts[1] }
+
+func (c *customer) getNextRequest() *Request {
+	for index := range c.queues {
+		if front := c.queues[index].Front(); front != nil {
+			return front.Value.(*Request)
+		}
+	}
+	return nil
+}
+
+// hasRoom applies a dynamic threshold (Choudhury and Hahne, 1998): a customer may have as much in flight as the window has free.
+// All backlogged customers therefore get the same share, and the others all that they offer.
+func (l *Limiter) hasRoom(c *customer) bool {
+	windowCost := int(l.window.cost)
+	if 2*c.recentCost < l.maxRecentCost {
+		windowCost *= lightWindowFactor
+	}
+	return c.getInFlightCost() < max(windowCost-l.inFlightCost, minCustomerCost)
+}
+
+// admitQueued admits up to maxCount requests of c that have room.
+func (l *Limiter) admitQueued(c *customer, now time.Duration, maxCount int) (count int) {
+	for ; c.queuedCost > 0 && count < maxCount && l.hasRoom(c); count++ {
+		request := c.getNextRequest()
+		l.admitRequest(request, now)
+		request.Notify(Admitted)
+	}
+	return count
+}
+
+// decideOverdue refuses up to maxCount requests of c that have newly waited for MaxWait.
+// Unless a gateway is saturated, the commits are slow for another reason, so it admits them.
+func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (count int) {
+	for queue := &c.queues[waitingQueue]; queue.Len() > 0 && count < maxCount; count++ {
+		request := queue.Front().Value.(*Request)
+		switch {
+		case now-request.queuedAt < MaxWait:
+			return count
+		case l.window.isSaturated(now):
+			l.refuseRequest(request, now)
+		default:
+			l.admitRequest(request, now)
+		}
+		request.Notify(request.verdict)
+	}
+	return count
+}
+
+// Tick adapts the window. isSaturated says that some gateway has lacked CPU time since the last call. DecideRequests must follow.
+func (l *Limiter) Tick(isSaturated bool) {
+	now := l.readTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.expireCharges(now)
+	l.maxRecentCost = 0
+	l.customers = slices.DeleteFunc(l.customers, func(c *customer) bool {
+		c.recentCost -= c.recentCost / recentCostTicks
+		l.maxRecentCost = max(l.maxRecentCost, c.recentCost)
+		if c.queues[pausedQueue].Len() > 0 {
+			c.reportedUntil = now + reportDuration
+		}
+		isIdle := c.recentCost < 1 && c.queuedCost == 0 && c.getInFlightCost() == 0 && now >= c.reportedUntil
+		if isIdle {
+			delete(l.customersByID, c.id)
+		}
+		return isIdle
+	})
+	l.window.update(now, isSaturated, l.countQueuedCost() > 0)
+}
+
+func (l *Limiter) countQueuedCost() (cost int) {
+	for _, c := range l.customers {
+		cost += c.queuedCost
+	}
+	return cost
+}
+
+// DecideRequests admits the queued requests that have room, and refuses the overdue ones.
+// It handles a bounded number. If it returns true, the caller calls it again in its next turn.
+func (l *Limiter) DecideRequests() (hasMore bool) {
+	now, budget := l.readTime(), maxBatchLength
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for remaining := len(l.customers); remaining > 0 && budget > 0; remaining-- {
+		c := l.customers[0]
+		l.customers = append(l.customers[1:], c)
+		budget -= l.admitQueued(c, now, budget)
+		budget -= l.decideOverdue(c, now, budget)
+	}
+	return budget == 0
+}
+
+// GetStatus returns the current state.
+func (l *Limiter) GetStatus() Status {
+	now := l.readTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := Status{
+		Counters: l.counters, IsSaturated: l.window.isSaturated(now), CommitDelay: l.window.commitDelay,
+		WindowCost: int(l.window.cost), InFlightCost: l.inFlightCost, QueuedCost: l.countQueuedCost(),
+	}
+	for _, c := range l.customers {
+		if now < c.reportedUntil {
+			status.RefusedCustomers = append(status.RefusedCustomers, c.id)
+		}
+	}
+	slices.Sort(status.RefusedCustomers)
+	return status
+}

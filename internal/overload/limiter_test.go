@@ -1,0 +1,223 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+const step = time.Millisecond
+
+// model is a limiter in front of one FIFO server, with open-loop customers.
+type model struct {
+	*Limiter
+	now    time.Duration
+	random *rand.Rand
+	// capacity is the server's cost per second. baseDelay follows each service, and takes no CPU time.
+	capacity          float64
+	baseDelay         time.Duration
+	credit            float64
+	serving, replying []*job
+	busyStepCount     int
+	rates             []float64
+	results           []result
+}
+
+type job struct {
+	Request
+	submittedAt, repliedAt time.Duration
+}
+
+type result struct {
+	savedCount, refusedCount int
+	maxAnswerDelay           time.Duration
+}
+
+func newModel(capacity float64, rates ...float64) *model {
+	m := &model{random: rand.New(rand.NewPCG(1, 2)), capacity: capacity, rates: rates}
+	m.Limiter = NewLimiter(func() time.Duration { return m.now })
+	return m
+}
+
+func (m *model) recordAnswer(j *job) *result {
+	outcome := &m.results[j.Customer]
+	outcome.maxAnswerDelay = max(outcome.maxAnswerDelay, m.now-j.submittedAt)
+	return outcome
+}
+
+func (m *model) submitJob(customer int) {
+	j := &job{submittedAt: m.now}
+	j.Request = Request{Customer: fleet.CustomerID(customer), Notify: func(verdict Verdict) {
+		if verdict == Admitted {
+			m.serving = append(m.serving, j)
+		} else {
+			m.recordAnswer(j).refusedCount++
+		}
+	}}
+	if verdict := m.Submit(&j.Request, 1); verdict != Queued {
+		j.Notify(verdict)
+	}
+}
+
+// runFor returns each customer's results in the period.
+func (m *model) runFor(duration time.Duration) []result {
+	m.results = make([]result, len(m.rates))
+	for end := m.now + duration; m.now < end; m.now += step {
+		for customer, rate := range m.rates {
+			for range int(rate*step.Seconds() + m.random.Float64()) {
+				m.submitJob(customer)
+			}
+		}
+		for m.credit += m.capacity * step.Seconds(); m.credit >= 1 && len(m.serving) > 0; m.credit, m.serving = m.credit-1, m.serving[1:] {
+			m.serving[0].repliedAt, m.replying = m.now+m.baseDelay, append(m.replying, m.serving[0])
+		}
+		if m.credit = min(m.credit, 1); len(m.serving) > 0 {
+			m.busyStepCount++
+		}
+		for ; len(m.replying) > 0 && m.replying[0].repliedAt <= m.now; m.replying = m.replying[1:] {
+			m.recordAnswer(m.replying[0]).savedCount++
+			m.Finish(&m.replying[0].Request)
+		}
+		if m.now%TickInterval == 0 {
+			m.Tick(time.Duration(m.busyStepCount)*step > TickInterval*8/10)
+			for m.busyStepCount = 0; m.DecideRequests(); {
+				continue
+			}
+		}
+	}
+	return m.results
+}
+
+func sumResults(results []result) (total result) {
+	for _, one := range results {
+		total = result{total.savedCount + one.savedCount, total.refusedCount + one.refusedCount, max(total.maxAnswerDelay, one.maxAnswerDelay)}
+	}
+	return total
+}
+
+func TestOverloadIsAnsweredInTimeAndSharedMaxMin(t *testing.T) {
+	const duration = 10 * time.Second
+	for _, capacity := range []float64{4000, 20000} {
+		for _, factor := range []float64{2, 4} {
+			// The max-min share is 0.3 of the capacity.
+			m := newModel(capacity, 0.7*factor*capacity, 0.3*factor*capacity, 0.2*capacity, 0.1*capacity, 0.05*capacity, 0.05*capacity)
+			m.baseDelay = 20 * time.Millisecond
+			results := m.runFor(duration)
+			total := sumResults(results)
+			if goodput := float64(total.savedCount) / duration.Seconds() / capacity; goodput < 0.98 || total.maxAnswerDelay > 2*time.Second {
+				t.Errorf("capacity %.0f, factor %.0f: goodput %.2f and answers within %s, expected 0.98 and 2 s", capacity, factor, goodput, total.maxAnswerDelay)
+			}
+			if ratio := float64(results[0].savedCount) / float64(results[1].savedCount); ratio < 0.9 || ratio > 1.1 || sumResults(results[2:]).refusedCount > 0 {
+				t.Errorf("capacity %.0f, factor %.0f: results are %+v, expected equal shares of the first two, and no refusal of the others", capacity, factor, results)
+			}
+			if refused := m.GetStatus().RefusedCustomers; !slices.Equal(refused, []fleet.CustomerID{0, 1}) {
+				t.Errorf("RefusedCustomers is %v, expected [0 1]", refused)
+			}
+			m.rates[0], m.rates[1] = 0, 0
+			m.runFor(2 * time.Second)
+			if total := sumResults(m.runFor(duration)); total.maxAnswerDelay > 2*m.baseDelay || total.refusedCount > 0 || m.GetStatus().RefusedCustomers != nil {
+				t.Errorf("after the overload: %+v and status %+v, expected no wait or refusal", total, m.GetStatus())
+			}
+		}
+	}
+}
+
+func TestBurstOfManyCustomersIsAnsweredInTime(t *testing.T) {
+	m := newModel(10000, slices.Repeat([]float64{500}, 100)...)
+	if total := sumResults(m.runFor(5 * time.Second)); total.maxAnswerDelay > 2*time.Second || total.savedCount < 49000 {
+		t.Errorf("results are %+v, expected answers within 2 s and 49000 saved", total)
+	}
+}
+
+func TestFailoverDuringAnOverloadRefusesNoLightCustomer(t *testing.T) {
+	m := newModel(10000, append([]float64{20000, 20000}, slices.Repeat([]float64{100}, 10)...)...)
+	m.runFor(5 * time.Second)
+	m.capacity = 0
+	results := m.runFor(1500 * time.Millisecond)
+	m.capacity = 6000
+	if results = append(results[2:], m.runFor(5 * time.Second)[2:]...); sumResults(results).refusedCount > 0 {
+		t.Errorf("the light customers have %+v, expected no refusal", results)
+	}
+}
+
+func TestSlowCommitsWithoutSaturationRefuseNothing(t *testing.T) {
+	for _, baseDelay := range []time.Duration{600 * time.Millisecond, 6 * time.Second} {
+		m := newModel(1e6, 10000, 100)
+		m.baseDelay = baseDelay
+		results := m.runFor(15 * time.Second)
+		if total := sumResults(results); total.refusedCount > 0 || total.maxAnswerDelay > baseDelay+MaxWait+2*TickInterval {
+			t.Errorf("with a commit delay of %s the results are %+v, expected no refusal, and a wait of at most MaxWait", baseDelay, results)
+		}
+	}
+}
+
+// fillWindow holds all of a customer's share until the returned request is finished.
+func fillWindow(l *Limiter, id fleet.CustomerID) *Request {
+	request := &Request{Customer: id}
+	l.Submit(request, restingWindowCost)
+	return request
+}
+
+func TestPausedWriteKeepsItsPositionBehindRebuilds(t *testing.T) {
+	m := newModel(0)
+	var log []string
+	build := func(name string, kind Kind) Request {
+		return Request{Kind: kind, Notify: func(verdict Verdict) { log = append(log, name+map[Verdict]string{Refused: " refused"}[verdict]) }}
+	}
+	backlog, writer := fillWindow(m.Limiter, 0), &Writer{Limiter: m.Limiter, Request: build("write", KindPausable)}
+	writer.AdmitBytes(100)
+	m.Submit(new(build("open", KindRefusable)), OpenCost)
+	m.Submit(new(build("rebuild", KindRebuild)), RebuildCost)
+	withdrawn := new(build("withdrawn", KindRefusable))
+	m.Submit(withdrawn, OpenCost)
+	m.Finish(withdrawn)
+	m.now = MaxWait
+	m.Tick(true)
+	m.DecideRequests()
+	m.Submit(new(build("later open", KindRefusable)), OpenCost)
+	if verdict := writer.AdmitBytes(3 * bytesPerCost); verdict != Refused {
+		t.Errorf("the paused write has verdict %d, expected Refused", verdict)
+	}
+	m.Finish(backlog)
+	if expected := []string{"write refused", "open refused", "rebuild", "write", "later open"}; !slices.Equal(log, expected) {
+		t.Errorf("the order is %q, expected %q", log, expected)
+	}
+	if verdict := writer.AdmitBytes(3 * bytesPerCost); verdict != Admitted || m.GetStatus().InFlightCost != RebuildCost+4+OpenCost {
+		t.Errorf("verdict %d with status %+v, expected an admitted write of cost 4", verdict, m.GetStatus())
+	}
+	if writer.RecordSaved(3 * bytesPerCost); m.GetStatus().InFlightCost != RebuildCost+OpenCost {
+		t.Errorf("status is %+v after the save, expected no charge for the write", m.GetStatus())
+	}
+}
+
+func TestDecideRequestsDoesBoundedWork(t *testing.T) {
+	m, refusedCount := newModel(0), 0
+	fillWindow(m.Limiter, 0)
+	for range 10 * maxBatchLength {
+		m.Submit(&Request{Notify: func(Verdict) { refusedCount++ }}, 1)
+	}
+	m.now = MaxWait
+	if m.Tick(true); !m.DecideRequests() || refusedCount != maxBatchLength {
+		t.Errorf("one call refused %d requests, expected %d and more to come", refusedCount, maxBatchLength)
+	}
+}
+
+func TestWaitEndsWithItsContextOrARefusal(t *testing.T) {
+	m := newModel(0)
+	fillWindow(m.Limiter, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := m.Wait(ctx, 0, 1); !errors.Is(err, context.Canceled) || m.GetStatus().QueuedCost != 0 {
+		t.Errorf("Wait returned %v with status %+v, expected context.Canceled and an empty queue", err, m.GetStatus())
+	}
+	m.Submit(&Request{}, queueWindowFactor*restingWindowCost)
+	m.Tick(true)
+	if _, err := m.Wait(t.Context(), 0, 1); !errors.Is(err, ErrRefused) {
+		t.Errorf("Wait returned %v behind a full queue, expected ErrRefused", err)
+	}
+}

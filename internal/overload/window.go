@@ -1,0 +1,57 @@
+package overload
+
+import "time"
+
+// The window follows the update rule of FAST TCP (Wei et al., 2006). On saturated gateways it settles where the
+// commit delay is just above targetDelay. Gateways that share a bottleneck see the same delay, and so get the same window.
+const (
+	// targetDelay keeps the batches of a commit large, and the turns of a loop far below the liveness timeout.
+	targetDelay = 200 * time.Millisecond
+	// windowGain is below 1, because a change shows in the delay only some ticks later.
+	windowGain = 0.25
+	// maxWindowGrowth is the factor of one tick.
+	maxWindowGrowth = 1.25
+	// minWindowCost is the window at an unlimited delay, and restingWindowCost the one to which an unused window returns.
+	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
+	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
+	saturationMemory = time.Second
+)
+
+// window is the cost that may be in flight.
+type window struct {
+	cost           float64
+	saturatedUntil time.Duration
+	// delaySum and sampleCount cover the commits since the last update. commitDelay is the mean that this found.
+	delaySum, commitDelay time.Duration
+	sampleCount           int
+}
+
+func (w *window) isSaturated(now time.Duration) bool { return now < w.saturatedUntil }
+
+func (w *window) addSample(delay time.Duration) {
+	w.delaySum, w.sampleCount = w.delaySum+delay, w.sampleCount+1
+}
+
+// update shrinks the window only while CPU time is scarce. With a slow disk or a distant replica, a smaller one would only lose throughput.
+func (w *window) update(now time.Duration, isSaturated, hasQueue bool) {
+	if isSaturated {
+		w.saturatedUntil = now + saturationMemory
+	}
+	hasSamples := w.sampleCount > 0
+	if hasSamples {
+		w.commitDelay, w.delaySum, w.sampleCount = w.delaySum/time.Duration(w.sampleCount), 0, 0
+	}
+	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay, 1)) + minWindowCost
+	switch {
+	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
+		return
+	case isSaturated && goal < w.cost:
+	case !hasQueue:
+		goal = restingWindowCost
+	case !w.isSaturated(now):
+		goal = maxWindowCost
+	default:
+		goal = max(goal, w.cost)
+	}
+	w.cost = min(w.cost+windowGain*(goal-w.cost), w.cost*maxWindowGrowth, maxWindowCost)
+}
