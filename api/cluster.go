@@ -100,6 +100,8 @@ type Quota struct {
 	QueueBytes uint64 `json:"queue_bytes,omitempty"`
 	// EventCount limits the events of the last 30 days for each spacecraft.
 	EventCount uint32 `json:"event_count,omitempty"`
+	// BlobBytes limits the blob store, which has the content of pushes.
+	BlobBytes uint64 `json:"blob_bytes,omitempty"`
 }
 
 // KeyUpdate gives one gateway the keys that all gateways share. Both fields are base64 in JSON.

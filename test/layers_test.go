@@ -17,10 +17,10 @@ var layers = [][]string{
 	{"cmd", "client", "cli", "connect", "filetransfer", "agent", "demo", "bench", "sim", "examples", "guest"},
 	{"deploy"},
 	{"gateway", "station", "recorder", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
-	{"edge", "shard", "history", "fileservice"},
+	{"edge", "shard", "history", "fileservice", "blob", "job", "delta"},
 	{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "overload", "tunnel", "tcp", "radio", "transport", "clock"},
-	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},
+	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "task", "rawio", "congestion", "connlimit"},
 	{"api"},
 }
 

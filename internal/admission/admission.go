@@ -36,7 +36,9 @@ const (
 
 // Usage is what one customer holds in one queue.
 type Usage struct {
-	OutboundBytes, InboundBytes             int64
+	OutboundBytes, InboundBytes int64
+	// SourceBytes is the part of OutboundBytes that is in a blob store, and so takes no disk space.
+	SourceBytes                             int64
 	OutboundExtentCount, InboundExtentCount int
 	StreamCount, DatagramCount              int
 	// PayloadStreamCount is the part of StreamCount that payloads opened, and InboxStreamCount the part of that for the inbox, on the ground.

@@ -94,8 +94,8 @@ func describeRecords(registry *fleet.Registry, records *fleet.Records, report fu
 	}
 	for _, row := range records.Customers {
 		quota := row.Quota.ApplyDefaults()
-		report("customer", row.ID, addFlag(fmt.Sprintf("%s with %d port rules and a quota of %d accounts, %d devices, %d tokens, queue_bytes %d, event_count %d",
-			row.Name, len(row.PortRules), quota.AccountCount, quota.DeviceCount, quota.TokenCount, quota.QueueBytes, quota.EventCount),
+		report("customer", row.ID, addFlag(fmt.Sprintf("%s with %d port rules and a quota of %d accounts, %d devices, %d tokens, queue_bytes %d, event_count %d, blob_bytes %d",
+			row.Name, len(row.PortRules), quota.AccountCount, quota.DeviceCount, quota.TokenCount, quota.QueueBytes, quota.EventCount, quota.BlobBytes),
 			row.Bucket.URL != "", "bucket "+row.Bucket.URL+" at "+row.Bucket.Endpoint))
 	}
 	for _, row := range records.Engineers {

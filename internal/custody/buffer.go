@@ -54,7 +54,9 @@ func (b *Buffer) appendExtent(extent Extent) bool {
 func (b *Buffer) freeBytesBelow(offset uint64, result *Result) {
 	b.Start = max(b.Start, min(offset, b.Saved))
 	for len(b.Extents) > 0 && b.Extents[0].End <= b.Start {
-		result.FreedPayloads = append(result.FreedPayloads, b.Extents[0].Index)
+		if b.Extents[0].Index != SourceIndex {
+			result.FreedPayloads = append(result.FreedPayloads, b.Extents[0].Index)
+		}
 		b.Extents = b.Extents[1:]
 	}
 	if len(b.Extents) == 0 {
@@ -117,12 +119,12 @@ func PickEarlier(a, b fleet.Time) fleet.Time {
 	return a
 }
 
-// IteratePayloads yields the Index of each extent and datagram, in no order.
+// IteratePayloads yields the Index of each extent, datagram and chunk of a blob, in no order.
 func (m *Machine) IteratePayloads(yield func(uint64) bool) {
 	for _, queue := range m.queues {
 		for _, stream := range queue.streams {
 			for _, extents := range [...][]Extent{stream.Out.Extents, stream.In.Extents} {
-				if slices.ContainsFunc(extents, func(extent Extent) bool { return !yield(extent.Index) }) {
+				if slices.ContainsFunc(extents, func(extent Extent) bool { return extent.Index != SourceIndex && !yield(extent.Index) }) {
 					return
 				}
 			}
@@ -133,4 +135,5 @@ func (m *Machine) IteratePayloads(yield func(uint64) bool) {
 			}
 		}
 	}
+	m.blobs.IteratePayloads(yield)
 }

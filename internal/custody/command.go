@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -54,6 +55,7 @@ type Command struct {
 	Release     *Release        `cbor:",omitempty"`
 	Receive     *Receive        `cbor:",omitempty"`
 	Merge       *Merge          `cbor:",omitempty"`
+	Fill        *Fill           `cbor:",omitempty"`
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
 	// RaiseReadLimit, unless 0, is a new Inbound.ReadLimit.
@@ -109,11 +111,12 @@ type Command struct {
 	RecordRestarts uint64 `cbor:",omitempty"`
 
 	// Operations on the shard.
-	Archive     *Archive     `cbor:",omitempty"`
-	RestoreKeys *RestoreKeys `cbor:",omitempty"`
-	AddEvent    *Event       `cbor:",omitempty"`
-	PutRecord   *PutRecord   `cbor:",omitempty"`
-	ClaimDevice *ClaimDevice `cbor:",omitempty"`
+	Archive     *Archive           `cbor:",omitempty"`
+	RestoreKeys *RestoreKeys       `cbor:",omitempty"`
+	AddEvent    *Event             `cbor:",omitempty"`
+	PutRecord   *PutRecord         `cbor:",omitempty"`
+	Blob        *blobtable.Command `cbor:",omitempty"`
+	ClaimDevice *ClaimDevice       `cbor:",omitempty"`
 }
 
 func (c *Command) getSliceLength() int { return cmp.Or(max(c.SliceLength, 0), math.MaxInt) }
@@ -310,4 +313,5 @@ type Result struct {
 	ExpiredDatagrams []Datagram
 	// Owner and PreviousOwner result from ClaimDevice.
 	Owner, PreviousOwner DeviceOwner
+	Blob                 blobtable.Result
 }

@@ -1,5 +1,5 @@
 // Package custody is the replicated state of a shard: the streams and datagrams
-// held for its spacecraft, their outcomes, the owners of devices, and the records of jobs.
+// held for its spacecraft, their outcomes, the owners of devices, the records of jobs, and the index of blob stores.
 //
 // It is a deterministic state machine without I/O, the same on the ground and
 // on board. It holds no payload bytes, only the log indexes that do. Invariants:
@@ -20,6 +20,7 @@ package custody
 import (
 	"github.com/google/btree"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -31,6 +32,7 @@ type Machine struct {
 	devices   map[fleet.DeviceID]DeviceOwner
 	history   history
 	records   recordTable
+	blobs     *blobtable.Table
 	captures  []*streamCapture
 	// outbox and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
 	outbox           eventOutbox
@@ -52,6 +54,7 @@ func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
 		history:     newHistory(),
 		records:     newRecordTable(),
+		blobs:       blobtable.Snapshot{}.BuildTable(),
 	}
 }
 
@@ -152,6 +155,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.restoreKeys(command.RestoreKeys)
 	case command.PutRecord != nil:
 		t.putRecord(command.PutRecord)
+	case command.Blob != nil:
+		t.changeBlobs(command.Blob)
 	case command.ClaimDevice != nil:
 		t.claimDevice(command.ClaimDevice)
 	}
@@ -193,6 +198,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.releaseStream(stream, command.Release, command.getSliceLength())
 	case command.Receive != nil:
 		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
+	case command.Fill != nil:
+		t.updateStream(stream, func() { t.fillStream(stream, command.Fill) })
 	case command.SaveDeadlines != nil:
 		t.updateStream(stream, func() { t.addPeerDeadlines(stream, command.SaveDeadlines...) })
 	case command.Merge != nil:

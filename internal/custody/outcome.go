@@ -70,6 +70,9 @@ func (t *transaction) settleStream(stream *Stream) {
 	if out.Stop == StopComplete || stream.State == StateExpired {
 		out.freeAllBytes(t.result)
 	}
+	if len(out.Extents) == 0 {
+		out.Source = nil
+	}
 }
 
 func (t *transaction) settleOnBoard(stream *Stream) {

@@ -48,6 +48,7 @@ func (t *transaction) recordOverride(epoch uint64) {
 		h.RestartCount = 0
 		t.overrideQueues()
 		t.records.markOverridden()
+		t.blobs.MarkRewound(t.now)
 	}
 }
 

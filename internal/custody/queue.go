@@ -183,6 +183,9 @@ func (q *Queue) chargeStream(stream *Stream, sign int) {
 	usage.OutboundExtentCount += sign * len(stream.Out.Extents)
 	usage.InboundExtentCount += sign * len(stream.In.Extents)
 	usage.OutboundBytes += int64(sign) * int64(stream.Out.CountHeldBytes())
+	if stream.Out.Source != nil {
+		usage.SourceBytes += int64(sign) * int64(stream.Out.CountHeldBytes())
+	}
 	usage.InboundBytes += int64(sign) * int64(stream.In.CountHeldBytes())
 	usage.AddPending(stream.Spec.Priority, int64(sign)*int64(stream.Out.CountPendingBytes()))
 }

@@ -37,7 +37,10 @@ type Record struct {
 	IsPending bool `cbor:",omitempty"`
 	// IsOverridden says that commands which a recovery override lost may have done or cancelled that work.
 	IsOverridden bool `cbor:",omitempty"`
-	Value        []byte
+	// Blobs are kept in the customer's blob store: for good, or until BlobsExpireAt unless that is 0.
+	Blobs         []fleet.Digest `cbor:",omitempty"`
+	BlobsExpireAt fleet.Time     `cbor:",omitempty"`
+	Value         []byte
 }
 
 // PutRecord writes Record and publishes Events, if the stored record has Record.Version (0 for none).
@@ -87,7 +90,9 @@ func newRecordTable() recordTable {
 	return recordTable{byKey: btree.NewG(treeDegree, hasLowerKey), pending: newSet(), settled: newSet()}
 }
 
-func (r *Record) countBytes() int { return recordOverheadBytes + len(r.Key) + len(r.Value) }
+func (r *Record) countBytes() int {
+	return recordOverheadBytes + len(r.Key) + len(r.Value) + len(r.Blobs)*len(fleet.Digest{})
+}
 
 func (t *recordTable) selectSet(record *Record) recordSet {
 	if record.IsPending {
@@ -179,6 +184,23 @@ func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
 		}
 		return record.CreatedAt < minCreatedAt[record.RecordScope]
 	})
+}
+
+// ListBlobs returns the distinct Record.Blobs of a customer, except those of settled records on removed spacecraft.
+func (v RecordView) ListBlobs(customer fleet.CustomerID, now fleet.Time, isRemoved func(fleet.SpacecraftID) bool) (digests []fleet.Digest) {
+	isListed := map[fleet.Digest]bool{}
+	v.byKey.Ascend(func(record *Record) bool {
+		if record.Customer != customer || isDue(record.BlobsExpireAt, now) || !record.IsPending && isRemoved(record.Spacecraft) {
+			return true
+		}
+		for _, digest := range record.Blobs {
+			if !isListed[digest] {
+				isListed[digest], digests = true, append(digests, digest)
+			}
+		}
+		return true
+	})
+	return digests
 }
 
 // ListPendingRecords returns the pending records of all kinds.

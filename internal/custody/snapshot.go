@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -24,10 +25,11 @@ type Snapshot struct {
 	Devices          map[fleet.DeviceID]DeviceOwner
 	History          history
 	FinishedCount    int
-	Records          []Record    `cbor:",omitempty"`
-	Outbox           eventOutbox `cbor:",omitzero"`
-	DatagramLockBoot uint64      `cbor:",omitempty"`
-	Finished         []*Stream   `cbor:"-"`
+	Records          []Record           `cbor:",omitempty"`
+	Outbox           eventOutbox        `cbor:",omitzero"`
+	DatagramLockBoot uint64             `cbor:",omitempty"`
+	Blobs            blobtable.Snapshot `cbor:",omitzero"`
+	Finished         []*Stream          `cbor:"-"`
 }
 
 // QueueSnapshot is the stored form of a Queue.
@@ -48,7 +50,7 @@ type QueueSnapshot struct {
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
 func (m *Machine) Snapshot() (encode func() []byte) {
-	finished, records := m.finished.Clone(), m.records.byKey.Clone()
+	finished, records, blobs := m.finished.Clone(), m.records.byKey.Clone(), m.blobs.GetView()
 	state := Snapshot{Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
 	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
@@ -66,7 +68,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		for _, queue := range state.Queues {
 			sizeBytes += len(queue.Streams) * typicalStreamBytes
 		}
-		state.Records = collectRecords(records)
+		state.Records, state.Blobs = collectRecords(records), blobs.BuildSnapshot()
 		encoded := slices.Grow(wire.AppendEncoded([]byte{snapshotVersion}, &state), sizeBytes)
 		var current Stream
 		for _, queue := range state.Queues {
@@ -110,6 +112,7 @@ func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machin
 	machine := NewMachine(shard, isOnBoard)
 	maps.Copy(machine.devices, state.Devices)
 	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
+	machine.blobs = state.Blobs.BuildTable()
 	for _, record := range state.Records {
 		machine.records.insertRecord(&record)
 	}

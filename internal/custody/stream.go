@@ -92,7 +92,9 @@ type Stream struct {
 // Outbound is the direction from the local edge to the link.
 type Outbound struct {
 	Buffer
-	SendLimit uint64 `cbor:",omitempty"`
+	// Source, unless nil, has the bytes of Buffer. It is never modified.
+	Source    *Source `cbor:",omitempty"`
+	SendLimit uint64  `cbor:",omitempty"`
 	// Hash is that of the bytes below Saved, if IsHashed.
 	IsHashed bool   `cbor:",omitempty"`
 	Hash     uint64 `cbor:",omitempty"`

@@ -148,11 +148,13 @@ type Quota struct {
 	QueueBytes uint64 `json:"queue_bytes,omitempty"`
 	// EventCount limits the retained events for each spacecraft. Each stream has at least one.
 	EventCount uint32 `json:"event_count,omitempty"`
+	// BlobBytes limits the blob store.
+	BlobBytes uint64 `json:"blob_bytes,omitempty"`
 }
 
 // ApplyDefaults returns the quota with each zero count replaced by its default.
 func (q Quota) ApplyDefaults() Quota {
-	return Quota{cmp.Or(q.AccountCount, 2000), cmp.Or(q.DeviceCount, 4000), cmp.Or(q.TokenCount, 8000), q.QueueBytes, cmp.Or(q.EventCount, 5_000_000)}
+	return Quota{cmp.Or(q.AccountCount, 2000), cmp.Or(q.DeviceCount, 4000), cmp.Or(q.TokenCount, 8000), q.QueueBytes, cmp.Or(q.EventCount, 5_000_000), cmp.Or(q.BlobBytes, 32<<30)}
 }
 
 // PortRule sets the defaults for traffic to one port. A zero Lifetime means the

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // ErrRecordLimit reports that a scope has too many pending records.
@@ -16,6 +17,9 @@ type RecordStore interface {
 	PutRecord(ctx context.Context, put custody.PutRecord) error
 	// ListRecords is linearizable.
 	ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error)
+	// FillStream admits and saves the whole content of an empty stream, and does nothing with another stream.
+	// A *RefusalError has failed the stream, and each repeat gets one too.
+	FillStream(ctx context.Context, id fleet.StreamID, fill custody.Fill) error
 	// ListLeaderWork describes the shards that this gateway leads, or has just led. It makes no call.
 	ListLeaderWork(ctx context.Context) (LeaderWork, error)
 }

@@ -58,6 +58,8 @@ type LocalReplica interface {
 	FindLocalExtents(request *protocol.ReadRequest) []custody.Extent
 	// ReadExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 	ReadExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte))
+	// ReadBlob passes done the bytes from location to the end of its chunk, or nil. It may do so before it returns.
+	ReadBlob(location shard.BlobLocation, done func(data []byte))
 	// WaitForStream calls tryFinish now and after each change of the stream, until it returns true.
 	WaitForStream(id fleet.StreamID, tryFinish func() bool) (cancel func())
 }

@@ -17,9 +17,6 @@ func (r *reader) enterWindow(start func()) (leave func()) {
 		start()
 		return func() {}
 	}
-	if h.readWindows[leader] == nil {
-		h.readWindows[leader] = credit.NewWindow(h.config.Loop, h.budgets.getReadBudget(leader))
-	}
 	// The reply is a whole extent if the bytes have been stored.
 	transfer := &credit.Transfer{Customer: r.request.Customer, ByteCount: int64(max(r.request.MaxBufferedBytes, protocol.MaxAppendBytes))}
 	timeout := h.config.Loop.NewTimer(transfer.Finish)
@@ -27,10 +24,17 @@ func (r *reader) enterWindow(start func()) (leave func()) {
 		timeout.Reset(credit.LeaseTime) // The read may wait for bytes that a new leader does not have.
 		start()
 	}
-	h.readWindows[leader].ExtendCapacity(int64(h.router.GetPath(leader).GetPipeBytes()), h.config.Loop.Now())
-	h.readWindows[leader].AddTransfer(transfer)
+	h.getReadWindow(leader).AddTransfer(transfer)
 	return func() {
 		timeout.Stop()
 		transfer.Finish()
 	}
+}
+
+func (h *Host) getReadWindow(leader string) *credit.Window {
+	if h.readWindows[leader] == nil {
+		h.readWindows[leader] = credit.NewWindow(h.config.Loop, h.budgets.getReadBudget(leader))
+	}
+	h.readWindows[leader].ExtendCapacity(int64(h.router.GetPath(leader).GetPipeBytes()), h.config.Loop.Now())
+	return h.readWindows[leader]
 }

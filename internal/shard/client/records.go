@@ -23,6 +23,13 @@ func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) err
 	return err
 }
 
+// FillStream implements RecordStore.
+func (s recordService) FillStream(ctx context.Context, id fleet.StreamID, fill custody.Fill) error {
+	call := protocol.FillCall{Stream: id, Fill: fill}
+	reply, err := protocol.MethodFill.Invoke(ctx, s.GetSpacecraftHost(id.Spacecraft).router, s.FindShard(id.Spacecraft), call, s.getCallOptions())
+	return reply.GetError(err)
+}
+
 // ListRecords implements RecordStore.
 func (s recordService) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListRecords, filter)

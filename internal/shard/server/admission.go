@@ -35,8 +35,8 @@ func newAdmitter(context *queueContext, estimates *estimator) *admitter {
 	}
 }
 
-func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
-	if record := a.host.config.GetRegistry().GetCustomer(customer); record != nil {
+func (h *Host) getQuota(customer fleet.CustomerID) fleet.Quota {
+	if record := h.config.GetRegistry().GetCustomer(customer); record != nil {
 		return record.Quota.ApplyDefaults()
 	}
 	return fleet.Quota{}.ApplyDefaults()
@@ -47,7 +47,7 @@ func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
 func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int64, string) {
 	smallBytes := countSmallBytes(offset)
 	freeBytes, reason := a.countFreeQueueBytes(spec, smallBytes, a.countUsedBytes), shard.ReasonQueueFull
-	if diskBytes := max(a.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
+	if diskBytes := max(a.shard.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
 		freeBytes, reason = diskBytes, shard.ReasonDiskFull
 	}
 	if volumeBytes, isKnown := a.side.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
@@ -71,17 +71,17 @@ func (a *admitter) countFreeDiskBytes() int64 {
 }
 
 // countUnpromisedDiskBytes returns the disk space that the customer may add to its credit and reservations.
-func (a *admitter) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
-	totals := a.host.totals
+func (r *replica) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
+	totals := r.host.totals
 	promisedBytes, own := totals.reservedBytes.Load()+totals.uncreditedBytes.Load(), totals.getCustomerTotals(customer)
-	return a.describeDisk(a.shard.getFreeBytes(), promisedBytes).CountFreeBytes(own.heldBytes.Load() + own.promisedBytes.Load())
+	return r.describeDisk(r.getFreeBytes(), promisedBytes).CountFreeBytes(own.heldBytes.Load() + own.promisedBytes.Load())
 }
 
 // describeDisk returns the state of a disk on which promisedBytes of freeBytes count as used.
-func (c *queueContext) describeDisk(freeBytes, promisedBytes int64) admission.Disk {
+func (r *replica) describeDisk(freeBytes, promisedBytes int64) admission.Disk {
 	return admission.Disk{
-		FreeBytes: freeBytes - promisedBytes, UsedBytes: c.host.totals.heldBytes.Load() + promisedBytes,
-		CustomerCount: len(c.host.config.GetRegistry().Customers),
+		FreeBytes: freeBytes - promisedBytes, UsedBytes: r.host.totals.heldBytes.Load() + promisedBytes,
+		CustomerCount: len(r.host.config.GetRegistry().Customers),
 	}
 }
 
@@ -100,7 +100,7 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 	if spec.Priority == fleet.PriorityNormal {
 		freeBytes = max(freeBytes, min(smallBytes, sizes.CountFreeBytes(spec.Customer, true)))
 	}
-	if quotaBytes := a.getQuota(spec.Customer).QueueBytes; quotaBytes > 0 {
+	if quotaBytes := a.host.getQuota(spec.Customer).QueueBytes; quotaBytes > 0 {
 		freeBytes = min(freeBytes, max(int64(min(quotaBytes, 1<<62))-sizes.UsedBytes[spec.Customer], 0))
 	}
 	return freeBytes
@@ -109,7 +109,7 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 // findEventQuotaEnd returns when a customer's count of events next falls, or 0 if it is below its quota.
 func (a *admitter) findEventQuotaEnd(customer fleet.CustomerID) fleet.Time {
 	count, decreasesAt := a.shard.machine.CountEvents(a.spacecraft.ID, customer, a.host.config.Clock.Now())
-	if count < uint64(a.getQuota(customer).EventCount) {
+	if count < uint64(a.host.getQuota(customer).EventCount) {
 		return 0
 	}
 	return decreasesAt

@@ -98,11 +98,25 @@ func (p *bulkProposer) requestCredit(number uint64) {
 		p.proposeNext(number, transfer.Finish)
 		p.requestCredit(number)
 	}
-	shortest, _ := p.shard.log.GetCommitTimes()
-	p.window.ExtendCapacity(int64(bulkBytesPerSecond*shortest.Seconds()), p.loop.Now())
-	if p.window.AddTransfer(transfer); p.window.HasBacklog() {
-		p.host.flusher.EndDeferral() // Only commits return credit.
+	p.shard.addBulkTransfer(p.window, transfer)
+}
+
+func (r *replica) addBulkTransfer(window *credit.Window, transfer *credit.Transfer) {
+	shortest, _ := r.log.GetCommitTimes()
+	window.ExtendCapacity(int64(bulkBytesPerSecond*shortest.Seconds()), r.host.config.Loop.Now())
+	if window.AddTransfer(transfer); window.HasBacklog() {
+		r.host.flusher.EndDeferral() // Only commits return credit.
 	}
+}
+
+// recordBulkDelay follows the commit of a transfer of window.
+func (r *replica) recordBulkDelay(window *credit.Window, byteCount int, isUpload bool) {
+	maxDelay := maxQueueDelay
+	if isUpload {
+		maxDelay *= 2
+	}
+	shortest, latest := r.log.GetCommitTimes()
+	window.RecordDelay(byteCount, latest-shortest, maxDelay+shortest)
 }
 
 // isDelayed reports whether a payload must wait for a client or a follower. Expedited streams and the first bytes of a stream wait for no follower.
@@ -118,14 +132,10 @@ func (p *bulkProposer) isDelayed(number, offset uint64) bool {
 // proposeNext proposes a stream's first waiting payload, and calls returnCredit once that is applied or the leadership ends.
 func (p *bulkProposer) proposeNext(number uint64, returnCredit func()) {
 	next := p.takeProposal(number)
-	done, byteCount, maxDelay := next.done, len(next.payload), maxQueueDelay
-	if next.command.Append != nil {
-		maxDelay *= 2
-	}
+	done, byteCount, isUpload := next.done, len(next.payload), next.command.Append != nil
 	p.shard.submitProposal(*next.command, next.payload, func(result *custody.Result) {
 		if result != nil {
-			shortest, latest := p.shard.log.GetCommitTimes()
-			p.window.RecordDelay(byteCount, latest-shortest, maxDelay+shortest)
+			p.shard.recordBulkDelay(p.window, byteCount, isUpload)
 			done(result)
 		}
 		returnCredit()

@@ -46,6 +46,7 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, protocol.MethodListQueues, withBarrier((*replica).handleListQueues))
 	handleMethod(h, protocol.MethodListRecentKeys, withBarrier((*replica).handleListRecentKeys))
 	handleMethod(h, protocol.MethodListArchivedKeys, (*replica).handleListArchivedKeys)
+	h.registerBlobHandlers()
 }
 
 // findStream returns a stream and its queue's leader, or nils.

@@ -47,7 +47,7 @@ func (g *groundSide) observeResult(command *custody.Command, result *custody.Res
 	if command.WriterDevice != 0 && result.Stream != nil { // The scan after a revocation may have preceded this command.
 		g.isolation.cutIfForbidden(result.Stream)
 	}
-	if command.Append != nil {
+	if command.Append != nil || command.Fill != nil {
 		g.estimates.scheduleUpdate()
 	}
 }

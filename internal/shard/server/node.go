@@ -1,6 +1,8 @@
 package server
 
 import (
+	"sync/atomic"
+
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -12,6 +14,8 @@ type Node struct {
 	*client.Node
 	hosts  []*Host
 	totals nodeTotals
+	// blobHandler is that of SetBlobLeaderHandler.
+	blobHandler atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
 }
 
 // NewNode returns a node without replicas. It takes one configuration, or one for each of fleet.PartitionCount.

@@ -166,7 +166,7 @@ func hasBacklog(stream *custody.Stream) bool {
 
 // countReceivableDiskBytes returns the disk space that the customer's received bytes may take before its streams are paused.
 func (p *backpressure) countReceivableDiskBytes(customer fleet.CustomerID) int64 {
-	disk := p.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
+	disk := p.shard.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
 	return disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load())
 }
 

@@ -25,11 +25,11 @@ func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]cust
 	if stream == nil {
 		return nil, protocol.Failure(custody.FailureNotFound)
 	}
-	buffer := &stream.In.Buffer
+	buffer, extents := &stream.In.Buffer, stream.In.FindExtents(request.Offset)
 	if request.IsOutbound {
-		buffer = &stream.Out.Buffer
+		buffer, extents = &stream.Out.Buffer, stream.Out.FindExtents(request.Offset)
 	}
-	if extents := selectRead(buffer.FindExtents(request.Offset), request.Offset); extents != nil {
+	if extents = selectRead(extents, request.Offset); extents != nil {
 		return extents, 0
 	}
 	switch {
@@ -63,6 +63,10 @@ func (r *replica) isReadOverdue(request *protocol.ReadRequest) bool {
 
 // ReadExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte)) {
+	if extents[0].Index == custody.SourceIndex {
+		r.readSource(id, offset, extents[0].End, done)
+		return
+	}
 	payloads := make([]commandlog.Payload, len(extents))
 	for position, extent := range extents {
 		payloads[position] = commandlog.Payload{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
@@ -73,7 +77,10 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 			return
 		}
 		for position, extent := range extents {
-			if r.observeRead(id, extent.Index, parts[position] != nil); parts[position] == nil {
+			if r.observeRead(extent.Index, parts[position] != nil) {
+				r.proposeCommand(r.host.buildLossCommand(id, extent.Index), nil, nil)
+			}
+			if parts[position] == nil {
 				done(nil)
 				return
 			}
@@ -83,19 +90,20 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 	})
 }
 
-// observeRead fails a stream once one of its extents has been unreadable on every replica for lostExtentTimeout.
-func (r *replica) observeRead(id fleet.StreamID, index uint64, hasSucceeded bool) {
+// observeRead reports whether a payload has been unreadable on every replica for lostExtentTimeout.
+func (r *replica) observeRead(index uint64, hasSucceeded bool) (isLost bool) {
 	if hasSucceeded {
 		delete(r.unreadableSince, index)
-		return
+		return false
 	}
 	now := r.host.config.Loop.Now()
 	if r.unreadableSince[index] = cmp.Or(r.unreadableSince[index], now); now-r.unreadableSince[index] >= lostExtentTimeout {
 		delete(r.unreadableSince, index)
-		r.proposeCommand(r.host.buildLossCommand(id, index), nil, nil)
+		isLost = true
 	}
 	// An extent that was freed during its read is never read again.
 	maps.DeleteFunc(r.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })
+	return isLost
 }
 
 func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.Failure]) {

@@ -19,7 +19,9 @@ type reservation struct {
 	class custody.Class
 	// uncreditedBytes is the part of unsavedBytes that a writer's credit does not cover.
 	unsavedBytes, uncreditedBytes int64
-	timer                         loop.Timer
+	// sourceBytes replaces uncreditedBytes for a custody.Source, which needs no disk.
+	sourceBytes int64
+	timer       loop.Timer
 	// These count a stream or a datagram until it is in the queue's usage.
 	streamCount, datagramCount int
 }
@@ -59,7 +61,8 @@ func countUnsavedBytes(stream *custody.Stream) int64 {
 // chargeReservation adds a reservation to the totals (sign +1) or removes it (sign -1).
 func (t *reservationTable) chargeReservation(r *reservation, sign int64) {
 	usage := t.admission.reserved[r.class.Customer]
-	usage.OutboundBytes += sign * r.uncreditedBytes
+	usage.OutboundBytes += sign * (r.uncreditedBytes + r.sourceBytes)
+	usage.SourceBytes += sign * r.sourceBytes
 	usage.AddPending(r.class.Priority, sign*r.unsavedBytes)
 	usage.StreamCount += int(sign) * r.streamCount
 	usage.DatagramCount += int(sign) * r.datagramCount
@@ -141,8 +144,8 @@ func (t *reservationTable) removeAllReservations() {
 		t.removeReservation(number)
 	}
 	for customer, usage := range t.admission.reserved {
-		t.host.totals.getCustomerTotals(customer).promisedBytes.Add(-usage.OutboundBytes)
-		t.host.totals.uncreditedBytes.Add(-usage.OutboundBytes)
+		t.host.totals.getCustomerTotals(customer).promisedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
+		t.host.totals.uncreditedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
 	}
 	clear(t.admission.reserved)
 }

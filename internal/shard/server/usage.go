@@ -61,9 +61,14 @@ func (m *usageMeter) updateTotals() {
 			sum := current[customer]
 			sum.streamCount += int64(usage.StreamCount)
 			sum.extentCount += int64(usage.OutboundExtentCount + usage.InboundExtentCount)
-			sum.heldBytes += usage.OutboundBytes + usage.InboundBytes
+			sum.heldBytes += usage.OutboundBytes - usage.SourceBytes + usage.InboundBytes
 			sum.extentIndexBytes += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
 			sum.datagramIndexBytes += usage.CountDatagramIndexBytes()
+			current[customer] = sum
+		}
+		for customer, byteCount := range shard.machine.GetBlobTable().GetUsedBytes() {
+			sum := current[customer]
+			sum.heldBytes += int64(byteCount)
 			current[customer] = sum
 		}
 	}
