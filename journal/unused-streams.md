@@ -60,3 +60,9 @@ By a model that wrote none of this, with real processes. One script made 17 sequ
 By another model. The first use's event is accepted: it is added only as a finished stream stops being unused, so only once, and its test passes.
 The recorded load's order check now starts an API stream's position at the answer to its first upload, not its open. That is weaker by exactly the stated limit, and it does not check a position that a read alone takes.
 One more load of 21 faults passed the unchanged check of the order too. Its only four lines came from a bound that counts the expiry events of downlink datagrams against uplink ones; with both directions counted, it has none.
+
+## The missing `delayed` event
+
+The run was never reproduced, so its cause is inferred. Reading found two ways in which a client got an estimate that only the leader's memory had: the log already held a later pass, as after a station had seemed unreachable;
+or the estimate changed between its proposal and the query's barrier. A new leader then saw no slip. A query now replies only once the log has a baseline that is no later than its answer.
+`TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader` shows the first way, and failed before. A listing and an unfinished upload still give estimates that are logged only within 5 s.

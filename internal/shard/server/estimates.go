@@ -142,15 +142,16 @@ func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet
 	}
 }
 
-// logFirstEstimate precedes the barrier of a query, so that a later leader has the baseline that the client is about to get.
+// logBaseline calls done once the log has a baseline that is not later than arrival, so that any leader can detect a slip from it.
 // It leaves out an upload in progress, whose estimate is not for all of its bytes.
-func (e *estimator) logFirstEstimate(stream *custody.Stream) {
-	if stream.GetBaselinePassEnd() != 0 || stream.Out.CountPendingBytes() == 0 || stream.Out.End == custody.EndNone && stream.Connection == nil {
-		return
+func (e *estimator) logBaseline(stream *custody.Stream, arrival fleet.Time, done func()) {
+	if arrival != 0 && stream.Out.CountPendingBytes() > 0 && (stream.Out.End != custody.EndNone || stream.Connection != nil) {
+		if reported, baseline := e.buildEstimate(stream, arrival), stream.GetBaselinePassEnd(); baseline == 0 || reported.PassEnd != 0 && reported.PassEnd < baseline {
+			e.proposeCommand(0, custody.Command{SetEstimates: []custody.Estimate{reported}}, nil, func(*custody.Result) { done() })
+			return
+		}
 	}
-	if arrival := e.side.estimateDelivery(stream); arrival != 0 {
-		e.proposeCommand(0, custody.Command{SetEstimates: []custody.Estimate{e.buildEstimate(stream, arrival)}}, nil, nil)
-	}
+	done()
 }
 
 func (e *estimator) buildEstimate(stream *custody.Stream, arrival fleet.Time) custody.Estimate {

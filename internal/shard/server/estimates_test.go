@@ -166,6 +166,25 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 	}
 }
 
+func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing.T) {
+	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{})
+	config, stream := q.estimates.forecaster.config, saveUpload(l, q, 4)
+	q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+	l.RunFor(3*estimate.EstimateInterval - time.Second)
+	config.Routes = fixedRoutes{isReachable: true}
+	l.RunFor(time.Second)
+	reply := callLocalLeader(&groundLeader{localLeader: l, t: t}, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: stream.ID})
+	if delay := reply.Info.EstimatedDelivery.Sub(estimateTestTime); delay > time.Hour {
+		t.Fatalf("delivery is estimated in %s, expected the first pass", delay)
+	}
+	config.Routes = fixedRoutes{}
+	earlierCount := countDelayedEvents(l, stream)
+	l.restartLeadership()
+	if l.RunFor(3 * estimate.EstimateInterval); countDelayedEvents(l, stream) != earlierCount+1 {
+		t.Errorf("there are %d further delayed events, expected 1", countDelayedEvents(l, stream)-earlierCount)
+	}
+}
+
 func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
 	l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 200_000})
 	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Release: &custody.Release{Limit: 200_000}}, nil, nil)

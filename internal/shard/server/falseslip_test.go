@@ -52,7 +52,7 @@ func TestFadeDelaysOnlyAStreamThatWasEstimatedBeforeIt(t *testing.T) {
 			stream := saveUpload(l, q, 4)
 			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: isLogged}}, nil, nil)
 			l.RunFor(0)
-			q.estimates.logFirstEstimate(stream)
+			q.estimates.logBaseline(stream, q.side.estimateDelivery(stream), func() {})
 			l.RunFor(0)
 			q.estimates.describeStream(stream)
 			q.estimates.forecaster.config.Routes = fixedRoutes{isReachable: true}

@@ -25,7 +25,7 @@ func (groundNode) newQueueSide(q *queueLeader) queueSide { return newGroundSide(
 
 func (groundNode) describeCurrentStream(shard *replica, call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
 	if q, stream := shard.findStream(call.Request.Stream); q != nil && stream != nil {
-		q.estimates.logFirstEstimate(stream)
+		q.estimates.logBaseline(stream, q.side.estimateDelivery(stream), func() {}) // It shares the barrier's commit.
 	}
 	shard.describeAfterBarrier(call)
 }

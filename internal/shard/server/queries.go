@@ -33,7 +33,14 @@ func (r *replica) handleGetStream(call *rpc.Incoming[protocol.GetStreamRequest, 
 }
 
 func (r *replica) describeAfterBarrier(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
-	lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) { call.Reply(r.describeStream(stream), nil) })
+	lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) {
+		reply := r.describeStream(stream)
+		if reply.Info == nil {
+			call.Reply(reply, nil)
+			return
+		}
+		r.queues[stream.ID.Spacecraft].estimates.logBaseline(stream, reply.Info.EstimatedDelivery, func() { call.Reply(reply, nil) })
+	})
 }
 
 func (r *replica) describeStream(stream *custody.Stream) protocol.StreamReply {
