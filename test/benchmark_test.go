@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -23,7 +24,7 @@ import (
 func TestScenariosKeepPromises(t *testing.T) {
 	executable := getExecutable(t)
 	// A light scenario mostly waits for its passes. A heavy one can use two cores.
-	heavyNames := []string{"standard", "field", "mass-los", "overfull-queue", "link-fast", "ingest"}
+	heavyNames := []string{"standard", "field", "mass-los", "overfull-queue", "link-fast", "ingest", "overload"}
 	coreCount := min(runtime.GOMAXPROCS(0), 12)
 	heavySlots, lightSlots := make(chan struct{}, max(coreCount/2, 1)), make(chan struct{}, coreCount)
 	var scenarios sync.WaitGroup
@@ -69,7 +70,7 @@ func TestGroundNetworkImpairsEveryPath(t *testing.T) {
 
 func buildShortWorkload(t *testing.T, name string) *workload.Workload {
 	options := generate.DefaultOptions()
-	options.IsShort = true
+	options.IsShort, options.HasRecorders = true, false
 	source, err := generate.BuildWorkload(name, options)
 	requireSuccess(t, err)
 	return source
@@ -84,7 +85,8 @@ func runInOwnProcess(ctx context.Context, t *testing.T, executable string, sourc
 	if output, err := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", benchPath, "../cmd/passvpn-bench").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	run := exec.CommandContext(ctx, benchPath, "run", workloadDirectory, "--output", outputDirectory, "--binary", executable)
+	hasBucket := strings.HasSuffix(t.Name(), "imaging")
+	run := exec.CommandContext(ctx, benchPath, "run", workloadDirectory, "--output", outputDirectory, "--binary", executable, fmt.Sprint("--bucket=", hasBucket))
 	run.Stderr = t.Output()
 	_ = run.Run() // The caller judges the history.
 }

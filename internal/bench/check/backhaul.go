@@ -35,6 +35,18 @@ func (g *groundNetwork) findBestRate(node string, time float64) (best float64) {
 	return best
 }
 
+// findLineRate returns the highest rate limit between station and a gateway, in bytes a second, or 0 if a path has none.
+func (g *groundNetwork) findLineRate(station string, time float64) (highest float64) {
+	for _, gateway := range g.gateways {
+		if path := g.FindPath(station, gateway, time, 0); !path.IsOutage() {
+			if highest = max(highest, float64(path.RateBPS)/8); path.RateBPS == 0 {
+				return 0
+			}
+		}
+	}
+	return highest
+}
+
 // findDelay returns the shortest one-way delay from an engineer to station, in seconds.
 func (g *groundNetwork) findDelay(station string, time float64) float64 {
 	delayMS := never

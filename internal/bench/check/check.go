@@ -60,11 +60,15 @@ func BuildReport(input io.Reader) (*Report, error) {
 		r.checkSYNOrder(craft)
 		for _, pass := range craft.passes.clipToWindow(interval{0, r.Duration}) {
 			r.checkUplinkPassUsed(craft, pass)
-			r.checkDownlinkPassUsed(craft, pass)
+			r.checkDownlinkPassUsed(craft, craft.rows, pass)
+			r.checkDownlinkPassUsed(craft, craft.files, pass)
 		}
 	}
 
 	r.scorePasses()
+	r.measureRadioYield()
+	r.measureFiles()
+	r.measureBackhauls()
 	r.measureCommands()
 	r.measureAnswers()
 	r.measureHandovers()

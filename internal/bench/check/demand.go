@@ -83,11 +83,9 @@ func (t *loadTable) addRow(customer *customerLoad, row *row) {
 		t.addOperations(customer.served, next.time, float64(growth)/unitBytes)
 	}
 	// The radio limits the downlink, so its bytes are offered when they are served.
-	for _, counter := range []series{row.received, row.stored} {
-		for next, growth := range counter.iterateChanges() {
-			t.addOperations(customer.offered, next.time, float64(growth)/operationBytes)
-			t.addOperations(customer.served, next.time, float64(growth)/operationBytes)
-		}
+	for next, growth := range row.getDownlinkCounter().iterateChanges() {
+		t.addOperations(customer.offered, next.time, float64(growth)/operationBytes)
+		t.addOperations(customer.served, next.time, float64(growth)/operationBytes)
 	}
 	switch totalBytes, start := float64(row.getUplinkBytes()), row.startedAt; {
 	case row.isDatagram():

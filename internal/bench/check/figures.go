@@ -112,7 +112,7 @@ func (r *run) countTotals() {
 	totals := &r.report.Totals
 	totals.RowCount = len(r.rows) + len(r.files)
 	for _, file := range r.files {
-		totals.DownlinkBytes += file.stored.getValueAt(r.Duration)
+		totals.DownlinkBytes += r.getScoredBytes(file).getValueAt(r.Duration)
 	}
 	for _, row := range r.rows {
 		totals.SavedBytes += row.acknowledged.getValueAt(r.Duration)

@@ -26,6 +26,7 @@ type run struct {
 	lastEventAt map[eventKey]float64
 	tallies     map[tallyKey]*eventTally
 
+	sites  map[string]*site
 	phases []history.Phase
 	// saturated is the time in which any gateway's CPUs were, by cpuLoads.
 	saturated      intervalSet
@@ -64,6 +65,7 @@ func loadRun(input io.Reader) (*run, error) {
 		rowsByNumber:     map[int]*row{},
 		spacecraftByName: map[string]*spacecraft{},
 		unmatchedStates:  map[string]notice{},
+		sites:            map[string]*site{},
 		report:           newReport(),
 	}
 	r.QueueLimitBytes = cmp.Or(r.QueueLimitBytes, defaultQueueLimitBytes)
@@ -101,6 +103,8 @@ func (r *run) addRecord(record *history.Record) {
 		r.phases = append(r.phases, *record.Phase)
 	case history.TypeCPULoad:
 		r.addCPULoad(record)
+	case history.TypeSite:
+		r.addSiteSample(record)
 	case history.TypeLeader:
 		r.leaderRecords = append(r.leaderRecords, *record)
 	case history.TypeDrain:
@@ -193,6 +197,10 @@ func (r *run) buildIndexes() error {
 	r.network.backhaulDelayMS, r.network.end = r.BackhaulDelayMS, r.drainAt
 	r.faults.buildIndexes(&r.network)
 	r.saturated = newIntervalSet(r.saturated...)
+	for _, counters := range r.sites {
+		counters.recorded.normalizeCounter()
+		counters.sent.normalizeCounter()
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.spacecraftByName)) {
 		craft := r.spacecraftByName[name]
 		craft.buildTimeline(&r.faults, &r.network)

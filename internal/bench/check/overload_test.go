@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -79,10 +78,7 @@ func TestOverloadRefusals(t *testing.T) {
 			f := newOverloadFixture(interval{130, 150})
 			test.build(f)
 			report := f.buildReport(t)
-			isFound := slices.ContainsFunc(report.Violations, func(violation Violation) bool { return strings.Contains(violation.Detail, test.expectedDetail) })
-			if report.IsValid != (test.expectedDetail == "") || !report.IsValid && !isFound {
-				t.Errorf("the violations are %v and the invalid reasons %v, expected %q", report.Violations, report.InvalidReasons, test.expectedDetail)
-			}
+			expectViolation(t, report, test.expectedDetail)
 			if isCounted := report.RefusalsWithinShareCount == 1; isCounted != strings.Contains(name, "within the share") {
 				t.Errorf("%d refusals are within their share", report.RefusalsWithinShareCount)
 			}

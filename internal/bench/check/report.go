@@ -56,6 +56,11 @@ type Report struct {
 	GatewayCPUPerGB       *float64 `json:"gateway_cpu_s_per_gb"`
 	Ingest                *Ingest  `json:"ingest"`
 
+	DownlinkRadioYield    *float64 `json:"downlink_radio_yield"`
+	BackhaulUtilization   *float64 `json:"backhaul_utilization"`
+	ExpeditedFileDelayP99 *float64 `json:"expedited_file_delay_p99_s"`
+	FileAgeP90            *float64 `json:"file_age_p90_s"`
+
 	AnswerDelayMax           float64 `json:"answer_delay_max_s"`
 	OverloadRefusalCount     int64   `json:"overload_refusal_count"`
 	RefusalsWithinShareCount int64   `json:"refusals_within_share_count"`

@@ -54,6 +54,8 @@ type row struct {
 	synAt, attachedAt, payloadFINAt, payloadResetAt float64
 
 	acknowledged, delivered, received, stored series
+	// objects has the size of each object of a file.
+	objects series
 	// windowChanges has the value 0 for a zero window and 1 for an open one.
 	windowChanges series
 	acceptTimes   []float64
@@ -103,6 +105,8 @@ func (r *row) addRecord(record *history.Record) {
 		addSample(&r.received, record.Bytes)
 	case history.TypeStored:
 		addSample(&r.stored, record.Bytes)
+	case history.TypeObject:
+		addSample(&r.objects, record.Bytes)
 	case history.TypeClientFIN:
 		setFirst(&r.clientFINAt)
 	case history.TypeClientReset:
@@ -141,6 +145,7 @@ func (r *row) sortRecords() {
 	r.delivered.normalizeCounter()
 	r.received.normalizeCounter()
 	r.stored.normalizeCounter()
+	r.objects.sortByTime()
 	r.windowChanges.sortByTime()
 	slices.Sort(r.acceptTimes)
 	slices.SortStableFunc(r.events, func(a, b notice) int { return cmp.Compare(a.time, b.time) })
@@ -151,6 +156,14 @@ func (r *row) getUplinkBytes() int64 { return history.GetUplinkBytes(r.Traffic) 
 func (r *row) isDatagram() bool { return r.Kind == history.KindDatagram }
 
 func (r *row) isPull() bool { return r.Kind == history.KindPull }
+
+// getDownlinkCounter returns the bytes of a reply that the client has read, or those of a file that the ground has saved.
+func (r *row) getDownlinkCounter() series {
+	if r.Kind == history.KindFile {
+		return r.stored
+	}
+	return r.received
+}
 
 func (r *row) getPriorityRank() int {
 	switch r.Priority {

@@ -40,6 +40,8 @@ type segment struct {
 	bestRate [2]float64
 	// stagedRate is the same for the uplink of the stations without a backhaul.
 	stagedRate float64
+	// radioDownlinkRate is the largest rate x (1 - loss) of any link with carrier.
+	radioDownlinkRate float64
 	// plannedUplinkRate is the largest uplink rate in the plan.
 	plannedUplinkRate float64
 }
@@ -168,6 +170,9 @@ func (s *spacecraft) addRates(link *link, network *groundNetwork) {
 				segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
 			}
 			share := 1 - lossByStart[segment.start]
+			if link.carrier.containsTime(segment.start) {
+				segment.radioDownlinkRate = max(segment.radioDownlinkRate, rates[downlink]*share)
+			}
 			if link.available.containsTime(segment.start) {
 				segment.bestRate[uplink] = max(segment.bestRate[uplink], rates[uplink]*share)
 				segment.bestRate[downlink] = max(segment.bestRate[downlink], min(rates[downlink]*share, network.findBestRate(link.station, segment.start)))

@@ -85,11 +85,12 @@ func (r *run) checkWait(craft *spacecraft, waiting *row, wait interval) {
 	}
 }
 
-// checkDownlinkPassUsed checks that a pass through which a reply or a file waited carried other downlink bytes (P5).
-func (r *run) checkDownlinkPassUsed(craft *spacecraft, pass interval) {
+// checkDownlinkPassUsed checks that a pass through which one of rows waited carried other downlink bytes (P5).
+// rows are the spacecraft's streams or its files. Only for a file do the bytes count that a recorder has taken.
+func (r *run) checkDownlinkPassUsed(craft *spacecraft, rows []*row, pass interval) {
 	var oldest *row
 	wait := interval{pass.end, pass.end}
-	for _, row := range slices.Concat(craft.rows, craft.files) {
+	for _, row := range rows {
 		offered := interval{row.startedAt, min(row.stored.findTime(row.Bytes), row.payloadFINAt)}
 		if row.Kind != history.KindFile {
 			offered = interval{row.findArrivalTime(), min(row.received.findTime(row.Bytes), row.clientFINAt, row.clientResetAt, row.findCutTime(), row.findEventTime(kindReplyExpired))}
@@ -112,8 +113,11 @@ func (r *run) checkDownlinkPassUsed(craft *spacecraft, pass interval) {
 	})
 	var deliveredBytes int64
 	for _, row := range slices.Concat(craft.rows, craft.files) {
-		for _, counter := range []series{row.received, row.stored} {
-			deliveredBytes += counter.computeGrowth(interval{wait.start, wait.end + maxLateSeconds})
+		deliveredBytes += row.getDownlinkCounter().computeGrowth(interval{wait.start, wait.end + maxLateSeconds})
+	}
+	if oldest.Kind == history.KindFile {
+		if deliveredBytes += r.countRecordedBytes(craft, wait); r.hasRecordedAllFiles(craft, wait.end) {
+			return
 		}
 	}
 	if deliveredBytes == 0 || capacity >= smallStreamBytes && float64(deliveredBytes) < minUsedShare*capacity {

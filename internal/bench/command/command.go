@@ -84,6 +84,7 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 	flags.StringVar(&options.SpacecraftDataDirectory, "spacecraft-data-dir", "", "`directory` for the data of the spacecraft (default: --data-dir)")
 	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
 	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
+	flags.BoolVar(&options.HasBucket, "bucket", false, "send files on to a verifying S3 server in the runner")
 	cpuLists := flags.StringArray(gatewayCPUsFlag, nil, "`LIST...` of CPUs, such as 0-3,8, for each gateway; the rest of the run uses the others")
 	// It is off because it costs that memory, and needed from about ten saturated passes on 8 cores. See journal/scaling.md.
 	heapMiB := flags.Uint16("heap-mib", 0, "memory that the runner takes at its start, so that garbage collection does not stall it")
@@ -155,6 +156,8 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.BaseWriteRate, "base-write-rate", 0, "writes a second that the gateways can serve, of which overload offers multiples (default 20000; 500 with --short)")
 	flags.BoolVar(&options.HasZipfCustomers, "zipf-customers", false, "give a few customers payloads on many spacecraft")
 	flags.BoolVar(&options.HasLiveCommands, "live-commands", false, "expedite the commands that are sent during a pass, so that their delay is scored")
+	flags.BoolVar(&options.HasRecorders, "recorders", options.HasRecorders, "give the stations of imaging recorders")
+	flags.BoolVar(&options.HasRecorderFaults, "recorder-faults", options.HasRecorderFaults, "apply every fault to those recorders")
 	flags.BoolVar(&options.IsShort, "short", false, "write the form of at most 30 s, which fits two cores")
 	return command
 }

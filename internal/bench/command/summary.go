@@ -57,6 +57,12 @@ func printSummary(output io.Writer, report *check.Report) {
 	printLine := func(name string, value any) { fmt.Fprintf(output, "%-24s %v\n", name, value) }
 	printLine("uplink yield", formatYield(report.UplinkYield))
 	printLine("downlink yield", formatYield(report.DownlinkYield))
+	printLine("downlink radio yield", formatFigure("%.4f", report.DownlinkRadioYield))
+	if report.FileAgeP90 != nil {
+		printLine("backhaul utilization", formatFigure("%.3f", report.BackhaulUtilization))
+		printLine("expedited file delay p99", formatFigure("%.3f s", report.ExpeditedFileDelayP99))
+		printLine("file age p90", formatFigure("%.1f s", report.FileAgeP90))
+	}
 	printLine("command delay p99", formatFigure("%.3f s", report.CommandDelayP99))
 	printLine("live command delay p99", formatFigure("%.3f s", report.LiveCommandDelayP99))
 	printLine("uplink idle max", formatFigure("%.3f s", &report.UplinkIdleMax))

@@ -42,13 +42,15 @@ type Options struct {
 	HasZipfCustomers bool
 	// HasLiveCommands expedites the commands that are sent during a pass.
 	HasLiveCommands bool
+	// HasRecorders and HasRecorderFaults select those of the imaging scenario.
+	HasRecorders, HasRecorderFaults bool
 	// IsShort selects the form of at most 30 s, with a fleet that fits two cores.
 	IsShort bool
 }
 
 // DefaultOptions returns the options of the standard run.
 func DefaultOptions() Options {
-	return Options{Seed: 1, Scale: 1, GatewayCount: 3, DownlinkShare: 0.25, WriteBytes: 100, WritesPerSecond: 1}
+	return Options{Seed: 1, Scale: 1, GatewayCount: 3, DownlinkShare: 0.25, WriteBytes: 100, WritesPerSecond: 1, HasRecorders: true, HasRecorderFaults: true}
 }
 
 // Scenario is a named kind of workload.
@@ -82,6 +84,7 @@ func ListScenarios() []Scenario {
 		{"ingest", "30 unpaced pushes saturate the gateways, beside small commands", addIngest},
 		{"open-streams", "10,000 streams stay open in a gap while a gateway is killed", addOpenStreams},
 		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
+		{"imaging", "radios of up to 1.6 Gbit/s behind slower backhauls, with recorders and every fault of those", addImaging},
 		{"overload", "three customers offer up to 4 times what the gateways serve, and a gateway is killed", addOverload},
 	}
 }

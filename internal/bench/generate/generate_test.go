@@ -179,3 +179,38 @@ func TestSlicesAreEvenInNodesRowsAndContacts(t *testing.T) {
 		}
 	}
 }
+
+func TestImagingRadiosOutrunTheirBackhauls(t *testing.T) {
+	for _, isShort := range []bool{false, true} {
+		built, actions := buildForm(t, "imaging", isShort, 1), map[string]bool{}
+		for _, contact := range built.Contacts {
+			if ratio := float64(contact.DownlinkBPS) / float64(built.Network.FindPath(contact.Station, "gateway-1", 0, 0).RateBPS); ratio < 3 || ratio > 6 {
+				t.Errorf("%+v is %g times as fast as its backhaul, expected 3 to 6", contact, ratio)
+			}
+		}
+		for _, fault := range built.Faults {
+			if slices.Contains(built.ListRecorders(), fault.Target) {
+				actions[fault.Action] = true
+			}
+		}
+		if len(actions) != 13 {
+			t.Errorf("the recorders get the actions %v, expected 13", actions)
+		}
+	}
+}
+
+func TestOverloadMultipliesTheBaseRate(t *testing.T) {
+	built := buildForm(t, "overload", false, 1)
+	for index, multiple := range []float64{0.1, 1, 2, 4, 4, 4, 0.1} {
+		phase, writeRate := built.Phases[index], 0.0
+		middle := (phase.Start + phase.End) / 2
+		for _, row := range built.Traffic {
+			if row.WriteBytes > 0 && row.Start <= middle && middle < row.Start+8*float64(row.Bytes)/float64(row.RateBPS) {
+				writeRate += float64(row.RateBPS) / 8 / float64(row.WriteBytes)
+			}
+		}
+		if math.Abs(writeRate-multiple*defaultBaseWriteRate) > 2 {
+			t.Errorf("phase %q offers %g writes a second, expected %g", phase.Name, writeRate, multiple*defaultBaseWriteRate)
+		}
+	}
+}

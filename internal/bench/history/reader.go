@@ -75,6 +75,8 @@ func (r *Record) validateFields() error {
 		hasBody = r.Traffic != nil && r.Row > 0
 	case TypeFault:
 		hasBody = r.Fault != nil
+	case TypeSite:
+		hasBody = r.Site != nil
 	case TypeUsage:
 		hasBody = r.Usage != nil
 	case TypeEvent, TypeStream:
@@ -83,7 +85,7 @@ func (r *Record) validateFields() error {
 		hasBody = r.Link != nil
 	case TypeSaturation, TypeInvalid, TypeDrain, TypeEnd, TypeCPULoad, TypeLeader,
 		TypeStart, TypeConnected, TypeRefused, TypeFirstByte, TypeAcknowledged, TypeZeroWindow,
-		TypeWindowOpen, TypeReceived, TypeClientFIN, TypeClientReset, TypeICMP, TypeStored,
+		TypeWindowOpen, TypeReceived, TypeClientFIN, TypeClientReset, TypeICMP, TypeStored, TypeObject,
 		TypeSYN, TypeAttached, TypeAccepted, TypeDelivered, TypePayloadFIN, TypePayloadReset, TypeDatagram, TypeMismatch:
 	default:
 		return fmt.Errorf("unknown record type %q", r.Type)

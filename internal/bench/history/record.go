@@ -20,6 +20,7 @@
 //   - datagram: the client sends one UDP packet of Content(row, Uplink).
 //   - file: the payload writes Content(row, Downlink) to the inbox, again after any failure,
 //     until it reads the inbox's FIN. The client reads it through the API in the drain.
+//     With a bucket, the payload sends it in the agent's format, and the bucket verifies it.
 //
 // A paced client writes, or for a pull reads, GetWriteBytes at a time until the drain. Otherwise
 // clients and payloads read at once. They never time out. The comment on each
@@ -64,6 +65,8 @@ const (
 	// TypeCPULoad (Time, Gateway, Share) is the share of the last second in which the CPUs
 	// that a running gateway may use were busy, with any process. Record it once a second.
 	TypeCPULoad Type = "cpu_load"
+	// TypeSite (Time, Site) samples each station that has a recorder, once a second.
+	TypeSite Type = "site"
 	// TypeSaturation (Time, Detail) says that the harness or a radio process did
 	// not keep up. It makes the run invalid if Time is before the drain.
 	TypeSaturation Type = "saturation"
@@ -145,8 +148,10 @@ const (
 	// second, since shards keep a bounded number, and to its end after the drain.
 	// Record each event once for each time that the cursor yields it.
 	TypeEvent Type = "event"
-	// TypeStored (Row, Bytes) samples, once a second, the bytes of a file that the inbox lists as saved.
+	// TypeStored (Row, Bytes) samples, at least once a second, the bytes of a file that the inbox lists as saved, or has confirmed.
 	TypeStored Type = "stored"
+	// TypeObject (Row, Bytes) is recorded for every object of a file that the bucket stores, after TypeReceived for its content.
+	TypeObject Type = "object"
 	// TypeLeader (Gateway, Detail: the Raft group) is a group's first leader, or another one. With
 	// phases, read the cluster's status once a second.
 	TypeLeader Type = "leader"
@@ -193,6 +198,7 @@ type Record struct {
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
 	Usage   *Usage   `json:"usage,omitempty"`
+	Site    *Site    `json:"site,omitempty"`
 	Notice  *Notice  `json:"notice,omitempty"`
 	Link    *Link    `json:"link,omitempty"`
 }
@@ -214,6 +220,15 @@ type Usage struct {
 	RSSBytes int64 `json:"rss_bytes"`
 	// CPUSeconds is the user and system time since the process started.
 	CPUSeconds float64 `json:"cpu_s"`
+}
+
+// Site holds the counters of a station and its recorder, since the start.
+type Site struct {
+	Station string `json:"station"`
+	// RecordedBytes is what the recorder's processes have passed to write calls, by the operating system's count.
+	RecordedBytes int64 `json:"recorded_bytes"`
+	// SentBytes is the size of the IP packets from both to the gateways that have used the ground network's rate.
+	SentBytes int64 `json:"sent_bytes"`
 }
 
 // Notice holds the fields of an api.Event or api.Stream that the checker needs.

@@ -60,7 +60,7 @@ var faultActions = map[string]faultAction{
 
 func validateFaults(source *workload.Workload) error {
 	stations, spacecraft := source.ListNodes()
-	names := slices.Concat(source.ListGateways(), stations, spacecraft)
+	names := slices.Concat(source.ListGateways(), stations, source.ListRecorders(), spacecraft)
 	for index, fault := range source.Faults {
 		switch _, isKnown := faultActions[fault.Action]; {
 		case !isKnown:
@@ -99,6 +99,8 @@ type scheduledFault struct {
 	faultAction
 	number int
 	node   *faultedNode
+	// recorder is that of a station which is partitioned, and is cut off with it.
+	recorder *faultedNode
 }
 
 func (f *scheduledFault) getBackupDirectory() string {
@@ -107,6 +109,12 @@ func (f *scheduledFault) getBackupDirectory() string {
 
 func (r *runner) startFaults(ctx context.Context, group *sync.WaitGroup) {
 	nodes := map[string]*faultedNode{}
+	getNode := func(description cluster.ManifestNode) *faultedNode {
+		if nodes[description.Name] == nil {
+			nodes[description.Name] = &faultedNode{ManifestNode: description, cluster: r.cluster, active: map[*scheduledFault]bool{}}
+		}
+		return nodes[description.Name]
+	}
 	for index, row := range r.Workload.Faults {
 		description, err := r.cluster.GetNode(row.Target)
 		if err != nil { // The target is valid, so another part runs it, and applies the fault at the same times.
@@ -115,10 +123,10 @@ func (r *runner) startFaults(ctx context.Context, group *sync.WaitGroup) {
 			}})
 			continue
 		}
-		if nodes[row.Target] == nil {
-			nodes[row.Target] = &faultedNode{ManifestNode: description, cluster: r.cluster, active: map[*scheduledFault]bool{}}
+		fault := &scheduledFault{Fault: row, faultAction: faultActions[row.Action], number: index + 1, node: getNode(description)}
+		if recorder, err := r.cluster.GetNode(workload.FormatRecorderName(row.Target)); err == nil && fault.Partition != (node.Partition{}) {
+			fault.recorder = getNode(recorder)
 		}
-		fault := &scheduledFault{Fault: row, faultAction: faultActions[row.Action], number: index + 1, node: nodes[row.Target]}
 		if row.Action == history.ActionClockSkew {
 			fault.clockOffset = workload.ToDuration(row.Value)
 		}
@@ -153,15 +161,16 @@ func (r *runner) runFault(ctx context.Context, fault *scheduledFault) (err error
 			r.Logger.Info("applying a fault", "at_s", fault.At, "action", fault.Action, "target", fault.Target, "duration_s", fault.Duration)
 			record.Start = r.readClock()
 		}
-		err = errors.Join(err, r.setFault(ctx, fault, index%2 == 0))
+		if err = errors.Join(err, r.setFault(ctx, fault.node, fault, index%2 == 0)); fault.recorder != nil {
+			err = errors.Join(err, r.setFault(ctx, fault.recorder, fault, index%2 == 0))
+		}
 	}
 	record.End = r.readClock()
 	r.recordNow(history.Record{Type: history.TypeFault, Fault: &record})
 	return err
 }
 
-func (r *runner) setFault(ctx context.Context, fault *scheduledFault, isActive bool) error {
-	target := fault.node
+func (r *runner) setFault(ctx context.Context, target *faultedNode, fault *scheduledFault, isActive bool) error {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	if delete(target.active, fault); isActive {

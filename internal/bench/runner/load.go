@@ -23,7 +23,7 @@ func (r *runner) sampleCPULoad(ctx context.Context) {
 			continue
 		}
 		for _, name := range r.Workload.ListGateways() {
-			if process, isFound := r.findGatewayProcess(name); !isFound {
+			if process, isFound := r.findProcess(name); !isFound {
 				continue
 			} else if status, err := process.NewStatus(); err == nil {
 				r.recordNow(history.Record{Type: history.TypeCPULoad, Gateway: name, Share: computeBusyShare(previous, current, status.CpusAllowedList)})

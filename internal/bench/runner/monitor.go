@@ -13,12 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/bench/history"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -44,20 +42,10 @@ func (r *runner) recordAllUsage() {
 	}
 }
 
-// findGatewayProcess finds nothing unless name is a running gateway.
-func (r *runner) findGatewayProcess(name string) (process procfs.Proc, isFound bool) {
-	description, err := r.cluster.GetNode(name)
-	if err != nil || description.Role != fleet.RoleGateway || r.cluster.CheckNode(name) != nil {
-		return process, false
-	}
-	process, err = procfs.NewProc(description.PID)
-	return process, err == nil
-}
-
 // recordUsage does nothing unless name is a running gateway.
 func (r *runner) recordUsage(name string) {
-	process, isFound := r.findGatewayProcess(name)
-	if !isFound {
+	process, isFound := r.findProcess(name)
+	if !isFound || !workload.IsGateway(name) {
 		return
 	}
 	times, timesErr := process.Stat()

@@ -26,14 +26,15 @@ type recorder struct {
 	openCounters     sync.Map // The keys are *byteCounter.
 }
 
-func createRecorder(outputDirectory string, source *workload.Workload) (*recorder, error) {
-	file, err := os.Create(filepath.Join(outputDirectory, history.FileName))
+func createRecorder(options Options) (*recorder, error) {
+	source := options.Workload
+	file, err := os.Create(filepath.Join(options.OutputDirectory, history.FileName))
 	if err != nil {
 		return nil, err
 	}
 	r := &recorder{file: file, writer: history.NewWriter(file, history.Header{
 		Duration: source.Duration, GatewayCount: source.GatewayCount, BackhaulDelayMS: source.BackhaulDelayMS, QueueLimitBytes: source.QueueLimitBytes,
-		HasEarlierContact: source.HasEarlierContact,
+		HasEarlierContact: source.HasEarlierContact, HasBucket: options.HasBucket,
 	})}
 	r.setOrigin(time.Now())
 	for _, contact := range slices.Concat(listEarlierContacts(source), source.Contacts) {

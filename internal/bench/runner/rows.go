@@ -31,7 +31,7 @@ type row struct {
 	deliveredBytes, receivedBytes atomic.Int64
 	isClientDone                  atomic.Bool
 	needsOutcome, hasOutcome      atomic.Bool
-	// settled is closed by markSettled, when the row's datagram has arrived or caused an ICMP error.
+	// settled is closed by markSettled, when the row's datagram has arrived or caused an ICMP error, or its file is in the bucket.
 	settled     chan struct{}
 	markSettled func()
 }
@@ -71,11 +71,11 @@ func (r *row) isPending() bool {
 
 // rowTable holds the rows of a workload.
 type rowTable struct {
-	byStart   []*row
-	pullCount int
-	hasFiles  bool
-	byPayload map[string][]*row
-	bySource  atomic.Pointer[map[netip.AddrPort]*row]
+	byStart                     []*row
+	pullCount                   int
+	hasFiles, hasExpeditedFiles bool
+	byPayload                   map[string][]*row
+	bySource                    atomic.Pointer[map[netip.AddrPort]*row]
 }
 
 // newRowTable gives each row a source port of its own, and a destination port
@@ -110,6 +110,7 @@ func newRowTable(traffic []workload.Traffic, customers []fleet.Customer) (*rowTa
 			table.pullCount++
 		}
 		table.hasFiles = table.hasFiles || entry.Kind == workload.KindFile
+		table.hasExpeditedFiles = table.hasExpeditedFiles || entry.Kind == workload.KindFile && entry.Priority == history.PriorityExpedited
 		table.byStart = append(table.byStart, added)
 		table.byPayload[added.getPayloadName()] = append(table.byPayload[added.getPayloadName()], added)
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	Executable string
 	// NodeCPUs gives, by node name, the CPUs to which a node is pinned.
 	NodeCPUs map[string][]int
+	// HasBucket gives the customers a bucket for their files.
+	HasBucket bool
 	// IsProfiled saves CPU and heap profiles of the gateways.
 	IsProfiled bool
 	// Logger gets progress. It defaults to slog.Default.
@@ -77,6 +79,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.IsGatewayPart() {
 		description.Stations = nil
 	}
+	if options.HasBucket && options.Part != nil && len(options.Workload.Network) == 0 {
+		return errors.New("a bucket on separate machines needs a workload with network.csv, because a slice has no open port")
+	}
 	if err := errors.Join(err, validateFaults(options.Workload)); err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		defer func() { err = errors.Join(err, os.RemoveAll(spacecraftDirectory)) }()
 	}
 	r := &runner{Options: options, rows: rows, files: fileTable{collectorSlots: make(chan struct{}, maxCollectorCount)}}
-	if r.recorder, err = createRecorder(options.OutputDirectory, options.Workload); err != nil {
+	if r.recorder, err = createRecorder(options); err != nil {
 		return err
 	}
 	err = r.runCluster(ctx, cluster.Options{
@@ -158,6 +163,12 @@ func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err e
 	if r.cluster, err = cluster.Start(ctx, options); err != nil {
 		return err
 	}
+	for _, name := range r.Workload.ListRecorders() {
+		if _, err := r.cluster.GetNode(name); err != nil {
+			r.cluster.Close()
+			return fmt.Errorf("recorder_limit_bytes is set, but %w", err)
+		}
+	}
 	r.setOrigin(r.cluster.GetStartTime())
 	r.hasStartTime.Store(true)
 	if len(earlier) > 0 && r.readClock() > (earlier[0].Start+earlier[0].End)/2 {
@@ -184,6 +195,13 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 	if r.tunnels, err = newTunnelPool(r.cluster, r.network, r.startEngineerHost); err != nil {
 		return err
 	}
+	if r.HasBucket && !r.IsGatewayPart() {
+		stopBucket, err := r.startBucket(parent)
+		if err != nil {
+			return err
+		}
+		defer stopBucket()
+	}
 	ctx, cancel := context.WithCancel(parent)
 	var tasks, faults sync.WaitGroup
 	defer func() {
@@ -195,7 +213,7 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 	}()
 	observers := []func(context.Context){r.sampleUsage, r.sampleCPULoad, r.collectProfiles}
 	if !r.IsGatewayPart() {
-		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.pollLeaders, r.detectSaturation, r.logProgress)
+		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.pollLeaders, r.sampleSites, r.detectSaturation, r.logProgress)
 	}
 	for _, task := range observers {
 		tasks.Go(func() { task(ctx) })

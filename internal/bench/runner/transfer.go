@@ -37,10 +37,10 @@ func (t transfer) writeContent(ctx context.Context, output io.Writer) (err error
 	if t.isPaced {
 		err = t.writeOnSchedule(ctx, &writer)
 	}
-	for err == nil && writer.offset < t.totalBytes {
-		err = writer.writeUntil(min(writer.offset+maxChunkBytes, t.totalBytes))
+	if err != nil {
+		return err
 	}
-	return err
+	return writer.writeChunks(t.totalBytes)
 }
 
 // writeOnSchedule makes each write at its history.GetWriteDelay, until ctx ends.
@@ -71,6 +71,13 @@ type contentWriter struct {
 	output  io.Writer
 	offset  int64
 	buffer  []byte
+}
+
+func (w *contentWriter) writeChunks(end int64) (err error) {
+	for err == nil && w.offset < end {
+		err = w.writeUntil(min(w.offset+maxChunkBytes, end))
+	}
+	return err
 }
 
 func (w *contentWriter) writeUntil(end int64) error {

@@ -52,6 +52,8 @@ type Network struct {
 type host struct {
 	*namespace
 	arrivals *delayQueue
+	// sentBytes counts the host's packets on impaired paths, except those that met a full queue.
+	sentBytes atomic.Int64
 }
 
 // IsIsolated reports whether the process is in an unused network namespace, as Start requires. See RunIsolated.
@@ -107,7 +109,7 @@ func (n *Network) createHosts() error {
 	if err != nil {
 		return err
 	}
-	n.hostByName[workload.Engineers] = &host{own, newDelayQueue(0)}
+	n.hostByName[workload.Engineers] = &host{namespace: own, arrivals: newDelayQueue(0)}
 	for name, address := range n.addressByName {
 		if findPart(address) != n.part {
 			continue
@@ -116,7 +118,7 @@ func (n *Network) createHosts() error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		n.hostByName[name] = &host{created, newDelayQueue(0)}
+		n.hostByName[name] = &host{namespace: created, arrivals: newDelayQueue(0)}
 		if workload.IsGateway(name) {
 			continue
 		}
@@ -166,6 +168,9 @@ func (n *Network) RunOnHost(node string, action func() error) error {
 func (n *Network) HasInitialOutage(first, second string) bool {
 	return n.config.Paths.FindPath(first, second, 0, 0).IsOutage()
 }
+
+// GetSentBytes returns the size of the packets with which station has used its paths, until EndImpairment.
+func (n *Network) GetSentBytes(station string) int64 { return n.hostByName[station].sentBytes.Load() }
 
 // EndImpairment makes every path perfect from now on.
 func (n *Network) EndImpairment() { n.isUnimpaired.Store(true) }

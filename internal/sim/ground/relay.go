@@ -82,16 +82,21 @@ func (r router) routePackets(packets [][]byte, now time.Time) {
 	}
 	path := r.selectShaper(sourceName, destinationName)
 	r.packetCount.Add(int64(len(packets)))
+	sentBytes := 0
 	queue.addPackets(packets, func(byteCount int) (time.Time, bool) {
 		arrival, result := path.schedulePacket(now, byteCount)
-		switch result {
+		switch sentBytes += byteCount; result {
 		case packetLost:
 			r.lostCount.Add(1)
 		case packetOverflowed:
 			r.overflowedCount.Add(1)
+			sentBytes -= byteCount
 		}
 		return arrival, result == packetDelivered
 	})
+	if sender := r.hostByName[sourceName]; sender != nil {
+		sender.sentBytes.Add(int64(sentBytes))
+	}
 }
 
 func (n *Network) findQueue(destination netip.Addr) *delayQueue {

@@ -118,7 +118,9 @@ func (w *Workload) readScenario(input io.Reader) error {
 	}
 	scenario := struct {
 		Scenario
-		QueueLimitBytes float64 `json:"queue_limit_bytes"` // It may be written as 1e9.
+		// The limits may be written as 1e9.
+		QueueLimitBytes    float64 `json:"queue_limit_bytes"`
+		RecorderLimitBytes float64 `json:"recorder_limit_bytes"`
 	}{Scenario: Scenario{GatewayCount: 3}}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -129,12 +131,13 @@ func (w *Workload) readScenario(input io.Reader) error {
 		return fmt.Errorf("unexpected text %.20q after the JSON object", rest)
 	}
 	w.Scenario = scenario.Scenario
-	w.QueueLimitBytes = int64(math.Ceil(scenario.QueueLimitBytes))
+	w.QueueLimitBytes, w.RecorderLimitBytes = int64(math.Ceil(scenario.QueueLimitBytes)), int64(math.Ceil(scenario.RecorderLimitBytes))
 	return cmp.Or(
 		checkRange("duration_s", w.Duration, 0.001, maxSeconds),
 		checkRange("gateways", float64(w.GatewayCount), 1, MaxGatewayCount),
 		checkRange("backhaul_delay_ms", w.BackhaulDelayMS, 0, node.MaxBackhaulDelayMS),
 		checkRange("queue_limit_bytes", scenario.QueueLimitBytes, 0, maxInteger),
+		checkRange("recorder_limit_bytes", scenario.RecorderLimitBytes, 0, maxInteger),
 	)
 }
 

@@ -16,7 +16,7 @@ func (w *Workload) SplitFleet(sliceCount int) ([]*Workload, error) {
 	for index := range result {
 		result[index] = &Workload{Scenario: w.Scenario, Network: w.Network, Phases: w.Phases}
 		for _, row := range w.Faults {
-			if owner, isAssigned := indexByNode[row.Target]; !isAssigned || owner == index {
+			if owner, isAssigned := indexByNode[findStation(row.Target)]; !isAssigned || owner == index {
 				result[index].Faults = append(result[index].Faults, row)
 			}
 		}

@@ -29,6 +29,8 @@ type Scenario struct {
 	GatewayCount    int     `json:"gateways"`
 	BackhaulDelayMS float64 `json:"backhaul_delay_ms"`
 	QueueLimitBytes int64   `json:"queue_limit_bytes"`
+	// RecorderLimitBytes, if not 0, gives each station a recorder with that much disk.
+	RecorderLimitBytes int64 `json:"recorder_limit_bytes,omitempty"`
 	// HasEarlierContact gives each spacecraft with a contact a short pass before second 0.
 	HasEarlierContact bool `json:"has_earlier_contact,omitempty"`
 }
@@ -108,6 +110,25 @@ func (s Scenario) ListGateways() []string {
 	return names
 }
 
+const recorderSuffix = "-recorder"
+
+// FormatRecorderName returns the name of the recorder of station.
+func FormatRecorderName(station string) string { return station + recorderSuffix }
+
+// findStation returns the station whose recorder is called name, or else name.
+func findStation(name string) string { return strings.TrimSuffix(name, recorderSuffix) }
+
+// ListRecorders returns the recorder of each station, if the workload has recorders.
+func (w *Workload) ListRecorders() (recorders []string) {
+	if w.RecorderLimitBytes > 0 {
+		stations, _ := w.ListNodes()
+		for _, station := range stations {
+			recorders = append(recorders, FormatRecorderName(station))
+		}
+	}
+	return recorders
+}
+
 // ListNodes returns the sorted names of all stations and spacecraft in any file.
 func (w *Workload) ListNodes() (stations, spacecraft []string) {
 	isStation, isSpacecraft := map[string]bool{}, map[string]bool{}
@@ -124,7 +145,7 @@ func (w *Workload) ListNodes() (stations, spacecraft []string) {
 		switch {
 		case isStation[row.Target] || isSpacecraft[row.Target]:
 		case strings.HasPrefix(row.Target, "gs-"):
-			isStation[row.Target] = true
+			isStation[findStation(row.Target)] = true
 		case strings.HasPrefix(row.Target, "sat-"):
 			isSpacecraft[row.Target] = true
 		}
