@@ -205,7 +205,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
 	})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-		Gateway: config.Name, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
+		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
 		AuthorityCertificate: runtime.Identity.AuthorityCertificate,
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -84,6 +85,8 @@ type Config struct {
 	Control Control
 	Monitor Monitor
 	Clock   fleet.Clock
+	// Limiter, if set, admits new streams and their bytes.
+	Limiter *overload.Limiter
 	// RequiresRecoveryKey is false only in a local cluster, whose operator owns the machine. A gateway without quorum may not know that a token is revoked.
 	RequiresRecoveryKey bool
 	// WireGuardPublicKey is the key that profiles should have.

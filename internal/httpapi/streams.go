@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -127,8 +128,12 @@ func (r *request) openStream() (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	finishAdmission, err := r.admitTraffic(overload.OpenCost, open.DeviceAddress, open.PayloadAddress)
+	if err != nil {
+		return nil, err
+	}
 	attachment, err := r.Shards.OpenStream(r.ctx, open)
-	switch {
+	switch finishAdmission(); {
 	case errors.Is(err, shard.ErrConflict):
 		return nil, newError(api.CodeConflict, "idempotency_key %q was used for another payload or port", body.IdempotencyKey)
 	case errors.Is(err, shard.ErrNotFound) && open.After != 0:
@@ -229,6 +234,15 @@ func (r *request) attachStream(action streamAction) (shard.Attachment, error) {
 	info, err := r.authorizeStream(action)
 	if err := cmp.Or(r.parameterErr, err); err != nil {
 		return nil, err
+	}
+	if action == actionWrite {
+		finishAdmission, err := r.admitTraffic(overload.RebuildCost, info.Spec.DeviceAddress, info.Spec.PayloadAddress)
+		if err != nil {
+			failure := r.convertError(err)
+			failure.StreamID, failure.SavedBytes = info.ID.String(), &info.SavedBytes
+			return nil, failure
+		}
+		defer finishAdmission()
 	}
 	attachment, err := r.Shards.Attach(r.ctx, info.ID, 0)
 	// The client has the stream's ID, so its open was not refused. The agent never speaks first, so only a byte connects it.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -33,6 +34,9 @@ type upload struct {
 	chunks      <-chan []byte
 	bodyErr     error
 	isFINQueued bool
+	admission   overload.Writer
+	// decided signals a new verdict of admission.
+	decided chan struct{}
 }
 
 func (r *request) uploadData() (any, error) {
@@ -56,6 +60,8 @@ func (r *request) uploadData() (any, error) {
 	if info.IsAbandoned {
 		u.attachment.Resume()
 	}
+	u.startAdmission()
+	defer u.admission.Close()
 	stopReading := u.startReading()
 	err = u.saveBody()
 	if hasLostClient := r.incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF); err != nil && hasLostClient && !u.isFINQueued {
@@ -158,13 +164,8 @@ func (u *upload) saveBody() error {
 		if status.IsFINSaved { // Another writer may have finished the stream since this one attached.
 			u.takePending(status.Saved)
 		}
-		if offset := u.offset; !status.IsFINSaved && !status.IsWriteCut {
-			if data := u.takePending(status.Credit); len(data) > 0 {
-				u.attachment.Write(offset, data)
-			}
-			if len(u.pending) > 0 && status.Saved >= u.offset {
-				u.attachment.ReportBlockedByte(u.offset)
-			}
+		if err := u.writePending(&status); err != nil {
+			return err
 		}
 		if isDone, err := u.checkCompletion(status); isDone || err != nil {
 			return err
@@ -179,6 +180,25 @@ func (u *upload) saveBody() error {
 			return err
 		}
 	}
+}
+
+// writePending writes as many pending bytes as the credit and the limiter allow.
+func (u *upload) writePending(status *shard.Status) error {
+	if status.IsFINSaved || status.IsWriteCut {
+		return nil
+	}
+	offset := u.offset
+	isAdmitted, err := u.admitBytes(status, min(offset+uint64(len(u.pending)), max(status.Credit, offset)))
+	if !isAdmitted {
+		return err
+	}
+	if data := u.takePending(status.Credit); len(data) > 0 {
+		u.attachment.Write(offset, data)
+	}
+	if len(u.pending) > 0 && status.Saved >= u.offset {
+		u.attachment.ReportBlockedByte(u.offset)
+	}
+	return nil
 }
 
 // takePending removes and returns the pending bytes below endOffset.
@@ -226,6 +246,7 @@ func (u *upload) waitForInput(changed <-chan struct{}) error {
 	}
 	select {
 	case <-changed:
+	case <-u.decided:
 	case <-u.ctx.Done():
 		return context.Cause(u.ctx)
 	case chunk, isOpen := <-chunks:

@@ -43,7 +43,7 @@ const (
 const (
 	// OpenCost covers a stream's open, its confirmation and its end.
 	OpenCost = 8
-	// RebuildCost covers the attachment of a connection that another gateway has served.
+	// RebuildCost covers the attachment to an existing stream.
 	RebuildCost  = 4
 	bytesPerCost = 8 << 10
 )

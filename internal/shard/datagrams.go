@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
@@ -32,8 +33,11 @@ func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort
 		netip.AddrPortFrom(netip.AddrFrom4(packet.DestinationAddress().As4()), destinationPort)
 }
 
-// ReasonOverloaded is the reason of a zero window from a gateway that lacks CPU time.
+// ReasonOverloaded is the reason of a refusal by gateways that lack CPU time.
 const ReasonOverloaded = "overloaded"
+
+// LocalRetryDelay gives the retry time of a refusal that no leader has decided.
+const LocalRetryDelay = 5 * time.Second
 
 // Refusal describes traffic that the edge has refused without asking custody.
 type Refusal struct {

@@ -27,6 +27,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/server"
@@ -50,6 +51,9 @@ const QueueLimitBytes = 16 << 20
 type Cluster struct {
 	// Control commits changes that the API cannot make.
 	Control httpapi.Control
+	// Limiter is that of all gateways. Its clock is LimiterTime, and nothing ticks it.
+	Limiter     *overload.Limiter
+	LimiterTime atomic.Int64
 	// OpenErrors has the errors that the next opens return.
 	OpenErrors chan error
 	// Passes, unless nil, replaces the records of the shards.
@@ -72,6 +76,7 @@ func Start(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	cluster := &Cluster{OpenErrors: make(chan error, 8), Cluster: shardtest.Start(t, state.GetView().Registry.Records), t: t}
+	cluster.Limiter = overload.NewLimiter(func() time.Duration { return time.Duration(cluster.LimiterTime.Load()) })
 	controlGroup := &localControl{state: state, cluster: cluster.Cluster, isStale: &cluster.IsRegistryStale}
 	cluster.Control = controlGroup
 	cluster.Plan.Store(state.GetView().Plan)
@@ -90,7 +95,7 @@ func Start(t testing.TB) *Cluster {
 		}
 		gateway := &Gateway{Server: &httptest.Server{Listener: listener}}
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster,
+			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster, Limiter: cluster.Limiter,
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
 			Files: fileservice.Start(ctx, fileservice.Config{
 				Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default(),

@@ -23,7 +23,6 @@ const (
 	localRepeatWindow        = 10 * time.Second
 	LocalEventCommitInterval = time.Second
 	maxCommittedEventCount   = 1024
-	noQuorumRetryDelay       = 5 * time.Second
 	// RefusalSaveTimeout is how long a refusal waits for a stalled disk.
 	RefusalSaveTimeout = 2 * time.Second
 )
@@ -57,7 +56,7 @@ func openLocalEvents(host *Host) *localEvents {
 
 // RefuseLocally records the refusal of traffic that can never be committed.
 func (l *localEvents) RefuseLocally(spacecraft fleet.SpacecraftID, event custody.Event, reason string) *shard.RefusalError {
-	event.Reason, event.RetryAt = reason, l.host.config.Clock.Now().Add(noQuorumRetryDelay)
+	event.Reason, event.RetryAt = reason, l.host.config.Clock.Now().Add(shard.LocalRetryDelay)
 	l.AddLocalEvent(spacecraft, event)
 	l.host.Counters.Refusals.Add(1)
 	return &shard.RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}

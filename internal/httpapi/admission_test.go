@@ -1,0 +1,65 @@
+package httpapi_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
+)
+
+func (c caller) pollUntil(isDone func() bool) {
+	for !isDone() && c.t.Context().Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestOverloadGets507WithRetryAfterAndTheSavedOffset(t *testing.T) {
+	c := newCaller(t)
+	limiter, running, idle := c.cluster.Limiter, c.openStream(echoRequest), c.openStream(echoRequest)
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	responses := make(chan response)
+	go func() { responses <- c.sendBody("PUT "+running+"/data", reader) }()
+	_, _ = io.WriteString(writer, "saved")
+	c.pollUntil(func() bool { return fetchJSON[api.Stream](c, http.StatusOK, "GET "+running, "").SavedBytes == 5 })
+
+	backlog := &overload.Request{Customer: 1}
+	limiter.Submit(backlog, limiter.GetStatus().WindowCost)
+	_, _ = io.WriteString(writer, "refused")
+	go func() { responses <- c.sendRequest("POST /v1/streams", echoRequest) }()
+	go func() { responses <- c.sendRequest("PUT "+idle+"/data", "refused") }()
+	c.pollUntil(func() bool { return limiter.GetStatus().DelayedRequests == 3 })
+	c.withToken(apitest.OtherCustomer).sendStream(`{"target": "sat-002", "port": 7}`, "within its share")
+	c.cluster.LimiterTime.Store(int64(overload.MaxWait))
+	limiter.Tick(true)
+	limiter.DecideRequests()
+	var bodies string
+	for range 3 {
+		refusal := <-responses
+		if bodies += refusal.body; refusal.status != http.StatusInsufficientStorage || refusal.header.Get("Retry-After") == "" || !strings.Contains(refusal.body, `"overloaded"`) {
+			t.Errorf("the response is %+v, expected 507 with Retry-After and the reason overloaded", refusal)
+		}
+	}
+	if compact := strings.ReplaceAll(bodies, " ", ""); !strings.Contains(compact, `"saved_bytes":5`) || !strings.Contains(compact, `"saved_bytes":0`) {
+		t.Errorf("the refusals are %s, expected saved_bytes of 5 and 0", bodies)
+	}
+	c.pollUntil(func() bool {
+		var count uint64
+		for _, event := range fetchJSON[api.EventPage](c, http.StatusOK, "GET /v1/events", "").Events {
+			if event.Kind == "refused" && event.Reason == "overloaded" {
+				count += event.Count
+			}
+		}
+		return count == 3
+	})
+
+	limiter.Finish(backlog)
+	if stream := fetchJSON[api.Stream](c, http.StatusOK, "PUT "+running+"/data?offset=5", "resumed"); stream.SavedBytes != 12 {
+		t.Errorf("the resumed stream has %d bytes, expected 12", stream.SavedBytes)
+	}
+}
