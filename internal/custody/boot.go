@@ -24,6 +24,8 @@ type KnownBoot struct {
 	// MinKeySerial is that of the ground's certificate in the handshake. The spacecraft has revoked the link keys below it.
 	MinKeySerial uint64        `cbor:",omitempty"`
 	Downlink     KnownDownlink `cbor:",omitzero"`
+	// DataSalt, unless 0, is that of the key of the downlink's data segments. Without it, no earlier segment can be opened.
+	DataSalt uint64 `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.

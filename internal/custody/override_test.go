@@ -140,12 +140,12 @@ func TestOverrideRefusesToExtendAnUpload(t *testing.T) {
 	}
 }
 
-func TestOverrideForgetsTheDownlinkSession(t *testing.T) {
+func TestOverrideForgetsTheDataKey(t *testing.T) {
 	pair := newTestPair(t)
-	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1, Downlink: KnownDownlink{PeerPublic: fleet.Key{1}}}}, 0)
+	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1, DataSalt: 7}}, 0)
 	pair.overrideFrom(pair.ground.Snapshot()())
-	if downlink := pair.ground.GetQueue(1).GetLastBoot().Downlink; downlink != (KnownDownlink{}) {
-		t.Errorf("the session is %+v, expected none: it does not mark streams that may have been delivered", downlink)
+	if salt := pair.ground.GetQueue(1).GetLastBoot().DataSalt; salt != 0 {
+		t.Errorf("the salt is %d, expected 0: its key's segments do not mark streams that may have been delivered", salt)
 	}
 }
 

@@ -22,7 +22,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	in, out := &stream.In, &stream.Out
 	view := LinkStream{
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
-		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
+		IsForInbox: stream.Spec.DeviceAddress.Addr() == fleet.InboxAddress, IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
 		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
@@ -118,7 +118,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		}
 		if report.IsDeviceForbidden {
 			t.updateStream(stream, func() {
-				t.mergeReport(stream, &report.Report, peer)
+				t.mergeReport(stream, report, peer)
 				if t.forbidDevice(stream); report.IsPayloadForbidden {
 					t.forbidStream(stream)
 				}
@@ -139,7 +139,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		}
 	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
-		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
+		t.updateStream(stream, func() { t.mergeReport(stream, report, peer) })
 		t.expireOverdueArrival(stream)
 	case !t.isOnBoard && !stream.IsPeerKnown && stream.isProvenUnconnected(&report.Report):
 		t.updateStream(stream, func() { stream.moveToBoot(peer.ID) })
@@ -151,8 +151,28 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	}
 }
 
-func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot) {
-	in, out := &stream.In, &stream.Out
+// mergePartialReport ignores a length that an earlier report has exceeded. Only a whole one can show a rollback.
+func (s *Stream) mergePartialReport(report *Report) {
+	if in := &s.In; in.IsReceiving() && report.Saved >= in.PeerSaved && in.PeerEnd == EndNone {
+		in.PeerSaved, in.PeerEnd = report.Saved, min(report.End, EndReset)
+	}
+	if s.ID.IsFromSpace() {
+		s.IsPeerKnown, s.IsReleased, s.IsUnattended = true, true, s.IsUnattended || report.IsUnattended
+	}
+}
+
+// HasStreamEnded reports whether a stream that the link does not serve can no longer be opened by the spacecraft.
+func (m *Machine) HasStreamEnded(id fleet.StreamID) bool {
+	key, bit := locateTombstone(id)
+	return !id.IsFromSpace() || m.GetStream(id) != nil || m.history.Tombstones[key].Bits&bit != 0
+}
+
+func (t *transaction) mergeReport(stream *Stream, received *PeerReport, peer PeerBoot) {
+	in, out, report := &stream.In, &stream.Out, &received.Report
+	if received.IsPartial {
+		stream.mergePartialReport(report)
+		return
+	}
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	stream.ConnectFallback = report.Fallback
 	if report.Stop == StopStateLost && !t.isOnBoard {

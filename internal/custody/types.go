@@ -108,6 +108,8 @@ type LinkStream struct {
 	Priority fleet.Priority
 	// Sequence orders streams by age.
 	Sequence uint64
+	// IsForInbox says that the stream has no reader that waits for it.
+	IsForInbox bool
 	// IsReleased is false until a release has been committed. Until then the
 	// link transmits nothing about the stream, not even Report.
 	IsReleased bool

@@ -40,6 +40,7 @@ var removedFields = map[string]string{
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
+	"KnownBoot.DataSalt":        "the next handshake chooses one",
 	"history.RestartCount":      "zero until a single gateway restarts",
 	"Inbound.OverdueAt":         "zero asks the edge for its progress at the next expiry",
 	"KnownBoot.MinKeySerial":    "0 reports a revocation as unconfirmed until the next handshake",
