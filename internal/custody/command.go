@@ -227,9 +227,6 @@ type PeerReport struct {
 	RegistryVersion uint64 `cbor:",omitempty"`
 	// A stream that Spec creates gets Command.ForbidDevice if IsDeviceForbidden, and also Command.Forbid if IsPayloadForbidden.
 	IsDeviceForbidden, IsPayloadForbidden bool `cbor:",omitempty"`
-	// IsPartial says that the report comes from a data segment, which can be hours old. It has only Number, a lower bound
-	// of Saved, End, and with a Spec also IsConnected and IsUnattended.
-	IsPartial bool `cbor:",omitempty"`
 }
 
 // SaveDatagram queues the entry's payload, unless the edge with this

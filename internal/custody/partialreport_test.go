@@ -8,7 +8,8 @@ import (
 )
 
 func (s *testSide) savePartialReport(report Report) *Result {
-	return s.apply(0, Command{SaveReports: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report, Device: fleet.InboxDevice, IsPartial: true}}}}, 0)
+	report.IsPartial = true
+	return s.apply(0, Command{SaveReports: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report, Device: fleet.InboxDevice}}}}, 0)
 }
 
 func buildInboxSpec() *Spec {

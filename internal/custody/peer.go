@@ -118,7 +118,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		}
 		if report.IsDeviceForbidden {
 			t.updateStream(stream, func() {
-				t.mergeReport(stream, report, peer)
+				t.mergeReport(stream, &report.Report, peer)
 				if t.forbidDevice(stream); report.IsPayloadForbidden {
 					t.forbidStream(stream)
 				}
@@ -139,7 +139,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		}
 	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
-		t.updateStream(stream, func() { t.mergeReport(stream, report, peer) })
+		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
 		t.expireOverdueArrival(stream)
 	case !t.isOnBoard && !stream.IsPeerKnown && stream.isProvenUnconnected(&report.Report):
 		t.updateStream(stream, func() { stream.moveToBoot(peer.ID) })
@@ -167,9 +167,9 @@ func (m *Machine) HasStreamEnded(id fleet.StreamID) bool {
 	return !id.IsFromSpace() || m.GetStream(id) != nil || m.history.Tombstones[key].Bits&bit != 0
 }
 
-func (t *transaction) mergeReport(stream *Stream, received *PeerReport, peer PeerBoot) {
-	in, out, report := &stream.In, &stream.Out, &received.Report
-	if received.IsPartial {
+func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot) {
+	in, out := &stream.In, &stream.Out
+	if report.IsPartial {
 		stream.mergePartialReport(report)
 		return
 	}

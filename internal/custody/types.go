@@ -96,6 +96,9 @@ type Report struct {
 	IsClosed bool `cbor:",omitempty"`
 	// IsUnknown says that the reporter has no record of the stream.
 	IsUnknown bool `cbor:",omitempty"`
+	// IsPartial says that the report comes from a data segment, which can be hours old. It has only Number, a lower bound
+	// of Saved, End, and with a Spec also IsConnected and IsUnattended.
+	IsPartial bool `cbor:",omitempty"`
 }
 
 // OpeningBytes is how much of a stream is released with its Spec, so that a
