@@ -69,8 +69,7 @@ func (p *peer) createInitiation(local *identity, timestamp time.Time) (message [
 	}
 	index := p.allocateIndex()
 	p.sentInitiations = append(p.sentInitiations, &initiation{state, curve, local, index})
-	label := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(tai64Epoch+timestamp.Unix())), uint32(timestamp.Nanosecond()))
-	if message, _, _, err = state.WriteMessage(appendWords(nil, device.MessageInitiationType, index), label); err != nil {
+	if message, _, _, err = state.WriteMessage(appendWords(nil, device.MessageInitiationType, index), encodeTimestamp(timestamp)); err != nil {
 		return nil, err
 	}
 	return p.appendMACs(message), nil
@@ -127,7 +126,7 @@ func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 func (p *peer) sendResponse(local *identity, state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 || !p.initiations.Allow() {
+	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 || !p.initiations.Allow() || !p.local.policy.acceptTimestamp(p, timestamp) {
 		return errInvalidMessage
 	}
 	localIndex := p.allocateIndex()

@@ -68,10 +68,12 @@ func (c *LightClient) scheduleHandshake(message []byte, source udpPath) {
 	c.handleHandshake(message, source)
 }
 
-func (c *LightClient) readHandshakeTime() time.Time   { return time.Now() }
-func (c *LightClient) isPacketExpired([]byte) bool    { return false }
-func (c *LightClient) mayTransmit(*peer, bool) bool   { return true }
-func (c *LightClient) observeKeepalive(*peer)         {}
+func (c *LightClient) readHandshakeTime() time.Time       { return time.Now() }
+func (c *LightClient) isPacketExpired([]byte) bool        { return false }
+func (c *LightClient) mayTransmit(*peer, bool) bool       { return true }
+func (c *LightClient) observeKeepalive(*peer)             {}
+func (c *LightClient) acceptTimestamp(*peer, []byte) bool { return true }
+
 func (c *LightClient) observeSession(*peer, *session) {}
 
 func (c *LightClient) observeUnknownSession([]byte, udpPath) {}

@@ -308,6 +308,10 @@ func (s *Server) readHandshakeTime() time.Time {
 	return s.config.Clock.Now().ToTime()
 }
 
+func (s *Server) acceptTimestamp(from *peer, timestamp []byte) bool {
+	return s.Sessions.acceptTimestamp(from.id, timestamp, s.readHandshakeTime())
+}
+
 func (s *Server) mayTransmit(to *peer, isUnsolicited bool) bool {
 	handler := s.handler.Load()
 	return handler == nil || (*handler).MayTransmit(to.address, isUnsolicited)

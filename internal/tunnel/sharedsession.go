@@ -32,6 +32,8 @@ type SharedSession struct {
 	Age        time.Duration
 	// MinCounter is above the counter of every message that has been received.
 	MinCounter uint64
+	// Timestamp is the greatest that the gateway knows of the device's initiations.
+	Timestamp []byte
 }
 
 type sharedEntry struct {
@@ -44,8 +46,10 @@ func (e *sharedEntry) isExpired(now time.Time) bool {
 	return e.Age+now.Sub(e.addedAt) >= device.RejectAfterTime
 }
 
-func (e *sharedEntry) exportSession() SharedSession {
+// exportSession requires t.mutex.
+func (t *SessionTable) exportSession(e *sharedEntry) SharedSession {
 	exported := e.SharedSession
+	exported.Timestamp = t.initiations[e.Device].timestamp
 	exported.Age, exported.MinCounter = e.Age+time.Since(e.addedAt), e.minCounter.Load()
 	return exported
 }
@@ -57,10 +61,15 @@ type SessionTable struct {
 	byDevice           map[fleet.DeviceID][]*sharedEntry
 	isNew              map[*sharedEntry]bool
 	isErasureScheduled bool
+	// initiations outlasts the sessions.
+	initiations map[fleet.DeviceID]latestInitiation
 }
 
 func newSessionTable() *SessionTable {
-	return &SessionTable{byIndex: map[uint32]*sharedEntry{}, byDevice: map[fleet.DeviceID][]*sharedEntry{}, isNew: map[*sharedEntry]bool{}}
+	return &SessionTable{
+		byIndex: map[uint32]*sharedEntry{}, byDevice: map[fleet.DeviceID][]*sharedEntry{}, isNew: map[*sharedEntry]bool{},
+		initiations: map[fleet.DeviceID]latestInitiation{},
+	}
 }
 
 // ImportSession adds a session that another gateway has listed.
@@ -73,6 +82,7 @@ func (t *SessionTable) ImportSession(shared SharedSession) {
 func (t *SessionTable) addSession(shared SharedSession, minCounter *atomic.Uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.recordTimestamp(shared.Device, shared.Timestamp)
 	if known := t.byIndex[shared.Index]; known != nil && known.ReceiveKey == shared.ReceiveKey {
 		return
 	} else if known != nil {
@@ -125,7 +135,7 @@ func (t *SessionTable) ListSessions() (sessions []SharedSession) {
 	defer t.mutex.Unlock()
 	for _, entries := range t.byDevice {
 		for _, entry := range entries {
-			sessions = append(sessions, entry.exportSession())
+			sessions = append(sessions, t.exportSession(entry))
 		}
 	}
 	return sessions
@@ -136,7 +146,7 @@ func (t *SessionTable) TakeNewSessions() (sessions []SharedSession) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for entry := range t.isNew {
-		sessions = append(sessions, entry.exportSession())
+		sessions = append(sessions, t.exportSession(entry))
 	}
 	clear(t.isNew)
 	return sessions

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -9,13 +10,16 @@ import (
 
 // This file has a peer's timers: section 6 of the WireGuard paper.
 
+// maxTickJitter spreads the repeats of initiations that started together, as in a takeover (section 6.1).
+const maxTickJitter = device.RekeyTimeoutJitterMaxMs * time.Millisecond
+
 func (p *peer) startTimer(since *time.Time) {
 	if since.IsZero() {
 		*since = time.Now()
 	}
 	if !p.isTickScheduled {
 		p.isTickScheduled = true
-		time.AfterFunc(peerTickInterval, p.runTick)
+		time.AfterFunc(peerTickInterval-rand.N(maxTickJitter), p.runTick)
 	}
 }
 

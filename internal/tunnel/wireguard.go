@@ -38,6 +38,8 @@ type wireGuardPolicy interface {
 	scheduleHandshake(message []byte, source udpPath)
 	// readHandshakeTime returns the timestamp for an initiation, or zero if none may be sent.
 	readHandshakeTime() time.Time
+	// acceptTimestamp returns false for an initiation that another server has answered. It is called with the mutex of from held.
+	acceptTimestamp(from *peer, timestamp []byte) bool
 	mayTransmit(to *peer, isUnsolicited bool) bool
 	isPacketExpired(packet []byte) bool
 	observeKeepalive(from *peer)
