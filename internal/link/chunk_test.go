@@ -45,8 +45,8 @@ func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 24 || specCount != 8 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 24 and 8, apart from IsUnstaged", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 25 || specCount != 8 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 25 and 8, apart from IsPartial and IsUnstaged", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 500 {
