@@ -153,7 +153,7 @@ type Event struct {
 	Time time.Time `json:"time"`
 	// Kind is delivered, truncated, expired, cancelled, failed, unconfirmed, refused, outcome_unknown,
 	// abandoned, delayed, reply_expired, reply_discarded, datagram_expired, restored, events_dropped,
-	// installed, job_completed, job_failed, stored or store_failed.
+	// installed, job_completed, job_failed, stored, store_failed or file_expired.
 	Kind   string `json:"kind"`
 	Reason string `json:"reason,omitempty"`
 	// IsFINUnconfirmed is that of the delivered Stream.
@@ -174,10 +174,12 @@ type Event struct {
 	RetryAt           time.Time      `json:"retry_at,omitzero"`
 	EstimatedDelivery time.Time      `json:"estimated_delivery,omitzero"`
 	JobID             string         `json:"job_id,omitempty"`
-	// Path is a job's path on the payload, or the URL of a stored file.
+	// Path is a job's path on the payload, the URL of a stored file, or the path of an expired file in its outbox.
 	Path string `json:"path,omitempty"`
 	// LagSeconds, for a bucket, is the time since the ground learned of the file, or of its last part.
 	LagSeconds float64 `json:"lag_s,omitempty"`
+	// AgeSeconds, for an outbox file, is the time since it was written.
+	AgeSeconds float64 `json:"age_s,omitempty"`
 	// Count is the number of repeats that the event stands for. It never changes: later repeats are another event.
 	Count uint64 `json:"count"`
 }
@@ -199,6 +201,8 @@ type Queue struct {
 	LimitBytes    uint64 `json:"limit_bytes"`
 	UplinkBytes   uint64 `json:"uplink_bytes"`
 	DownlinkBytes uint64 `json:"downlink_bytes"`
+	// OutboxBytes sums the customers' Outboxes.
+	OutboxBytes uint64 `json:"outbox_bytes"`
 	// EstimatedDrain is when the plan has carried these uplink bytes.
 	EstimatedDrain time.Time    `json:"estimated_drain,omitzero"`
 	Customers      []QueueUsage `json:"customers"`
@@ -213,6 +217,18 @@ type QueueUsage struct {
 	DownlinkBytes uint64 `json:"downlink_bytes"`
 	StreamCount   int    `json:"stream_count"`
 	DatagramCount int    `json:"datagram_count"`
+	// Outboxes has the files that wait on board, for each payload and priority.
+	Outboxes []OutboxUsage `json:"outboxes,omitempty"`
+}
+
+// OutboxUsage describes the files of one priority that the gateways had not confirmed when a payload's agent last reported.
+type OutboxUsage struct {
+	Payload         string    `json:"payload"`
+	Priority        string    `json:"priority"`
+	FileCount       uint64    `json:"file_count"`
+	Bytes           uint64    `json:"bytes"`
+	OldestWrittenAt time.Time `json:"oldest_written_at"`
+	ReportedAt      time.Time `json:"reported_at"`
 }
 
 // QueueList holds the queues that have traffic.

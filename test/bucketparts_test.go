@@ -18,6 +18,7 @@ import (
 
 func TestFileAboveTheDownlinkShareReachesBucketAcrossLeaders(t *testing.T) {
 	f := startCluster(t, func(options *cluster.Options) {
+		options.Fleet.Spacecraft[0].DownlinkLimitBytes = 16 << 30
 		for index := range 200 { // The share is then about 80 MiB.
 			name := fmt.Sprint("customer-", index)
 			options.Fleet.Customers = append(options.Fleet.Customers, fleet.Customer{Name: name})
@@ -65,6 +66,7 @@ func TestBucketChangeNeedsTheMovedParts(t *testing.T) {
 
 func TestCopiedPartsCompleteAFileWhoseOtherPartsHaveLeftTheInbox(t *testing.T) {
 	f := startCluster(t, func(options *cluster.Options) {
+		options.Fleet.Spacecraft[0].DownlinkLimitBytes = 16 << 30
 		for index := range 200 { // The share is then about 80 MiB.
 			name := fmt.Sprint("customer-", index)
 			options.Fleet.Customers = append(options.Fleet.Customers, fleet.Customer{Name: name})

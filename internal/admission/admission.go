@@ -13,7 +13,7 @@ const (
 	SmallStreamBytes = 16 << 10
 	// MaxStreamCount limits a customer's unfinished streams on one spacecraft. Those to the inbox have an equal limit of their own.
 	MaxStreamCount = 32768
-	// MaxPayloadStreamCount limits, on board, those that the customer's payloads opened. They can exceed a gateway's limit by this many.
+	// MaxPayloadStreamCount limits, on board, those that the customer's payloads opened, except to the inbox. They can exceed a gateway's limit by this many.
 	MaxPayloadStreamCount = 2048
 	// DefaultGatewayStreamLimit is the stream count of a gateway from which only guaranteed streams are admitted.
 	DefaultGatewayStreamLimit = 131072
@@ -41,7 +41,7 @@ type Usage struct {
 	SourceBytes                             int64
 	OutboundExtentCount, InboundExtentCount int
 	StreamCount, DatagramCount              int
-	// PayloadStreamCount is the part of StreamCount that payloads opened, and InboxStreamCount the part of that for the inbox, on the ground.
+	// PayloadStreamCount is the part of StreamCount that payloads opened, and InboxStreamCount the part of that for the inbox.
 	PayloadStreamCount, InboxStreamCount int
 
 	pendingBytes [fleet.PriorityExpedited - fleet.PriorityBulk + 1]int64

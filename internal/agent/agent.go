@@ -53,6 +53,8 @@ type Config struct {
 	BaseLimitBytes int64
 	// OutboxSettleTime is how long an outbox file must be unchanged before it is sent. The default is 10 seconds.
 	OutboxSettleTime time.Duration
+	// OutboxRules must be valid.
+	OutboxRules []OutboxRule
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
 	// Dial connects to the inbox, or to the listener's address for a command. The connection must have
@@ -65,6 +67,7 @@ type Config struct {
 
 type agent struct {
 	Config
+	clockOffset  clockOffset
 	removalMutex sync.Mutex
 	reserveMutex sync.Mutex
 	root         *os.Root

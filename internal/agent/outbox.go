@@ -1,128 +1,288 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 const (
 	defaultSettleTime = 10 * time.Second
 	maxScanInterval   = time.Second
-	outboxRetryDelay  = 5 * time.Second
+	// expeditedScanInterval is also the settle time of an expedited file that has no writer.
+	expeditedScanInterval = 100 * time.Millisecond
+	// A scan takes at most 1/scanTimeDivisor of the time.
+	scanTimeDivisor = 8
 	// delayedRemovalAge is how long a sent file must be unchanged before its removal if its
 	// writer may not have finished: the file is hidden, or open descriptors cannot be detected.
 	delayedRemovalAge = time.Hour
-	// Small files share a stream, up to maxBatchBytes.
-	maxBatchBytes = 4 << 20
+)
+
+// fileState is the progress of an outboxFile.
+type fileState uint8
+
+const (
+	fileIdle      fileState = iota
+	fileDue                 // the latest scan has offered it to the sender
+	fileSending             // a transfer runs
+	fileConfirmed           // the gateways have saved it
+	fileExpired             // its lifetime has ended
+	fileReported            // the gateways have saved the report of that
 )
 
 // outboxFile is one version of a file in the outbox.
 type outboxFile struct {
-	name        string
-	info        fs.FileInfo
-	firstSeenAt time.Time
+	name string
+	rule fileRule
+	size int64
+	// writtenAt is the modification time, or firstSeenAt if the payload's clock has been set back since.
+	firstSeenAt, writtenAt time.Time
+	confirmedBytes         atomic.Int64
+	// transferID belongs to the writer. It is that of the parts that were sent last.
+	transferID string
+
+	// mutex guards state. The other fields belong to the transfer while one runs, and otherwise to the scan.
+	mutex sync.Mutex
+	state fileState
+	info  fs.FileInfo
 	// digest is that of the content that was sent.
 	digest protocol.Digest
-	// isSending is set while a transfer runs, and isConfirmed once the gateways have saved the file.
-	isSending, isConfirmed atomic.Bool
+	// removalAge is for how long a confirmed file must have been seen unchanged.
+	removalAge time.Duration
 }
 
-// outbox finds the files that are finished. One goroutine scans and writes; others wait for the confirmations.
+func (f *outboxFile) getState() fileState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state
+}
+
+// changeState reports whether the file had the state from.
+func (f *outboxFile) changeState(from, to fileState) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.state != from {
+		return false
+	}
+	f.state = to
+	return true
+}
+
+// compareFiles gives the order of sending within a priority: the oldest first, and then those of rules for the newest first.
+func compareFiles(a, b *outboxFile) int {
+	switch {
+	case a.rule.isNewestFirst && b.rule.isNewestFirst:
+		return b.writtenAt.Compare(a.writtenAt)
+	case a.rule.isNewestFirst:
+		return 1
+	case b.rule.isNewestFirst:
+		return -1
+	default:
+		return a.writtenAt.Compare(b.writtenAt)
+	}
+}
+
+// outboxScan is the immutable result of a scan.
+type outboxScan struct {
+	time  time.Time
+	files map[string]*outboxFile
+	// due is in the order of compareFiles.
+	due []*outboxFile
+	// expired has the files whose lifetime has ended, and kept also the confirmed ones.
+	expired, kept []*outboxFile
+	// waitingCount, waitingBytes and the two times describe the files that are neither confirmed nor expired.
+	waitingCount, waitingBytes    int64
+	oldestWrittenAt, oldestSeenAt time.Time
+}
+
+// outbox sends the files of one priority. One goroutine scans, another writes, and others wait for the confirmations.
+// The priorities share none of them, so no file waits for one of a lower priority.
 type outbox struct {
 	*agent
-	files map[string]*outboxFile
-	// skippedNames has the entries that the last scan could not send, so that each is logged once.
-	skippedNames  map[string]bool
-	confirmations errgroup.Group
-	// unfinishedTransfers has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
-	unfinishedTransfers map[string]string
-	// savedFileCount and savedAt describe the last write of confirmedFilesName.
+	priority   fleet.Priority
+	latestScan atomic.Pointer[outboxScan]
+
+	// These belong to the scan. skippedNames has the entries that the last one could not send, so that each is logged once.
+	skippedNames map[string]bool
+	// savedFileCount and savedAt describe the last write of the record of kept files.
 	savedFileCount int
 	savedAt        time.Time
 	sentCheckedAt  time.Time
+
+	confirmations sync.WaitGroup
+	// streamSlots is a semaphore for the unconfirmed streams.
+	streamSlots chan struct{}
+	// unfinishedTransfers belongs to the writer. It has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
+	unfinishedTransfers map[string]string
+}
+
+func newOutbox(a *agent, priority fleet.Priority) *outbox {
+	return &outbox{agent: a, priority: priority, streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), unfinishedTransfers: map[string]string{}}
 }
 
 func (a *agent) watchOutbox(ctx context.Context) {
-	o := &outbox{agent: a}
-	defer func() { _ = o.confirmations.Wait() }()
-	o.confirmations.SetLimit(2 * maxConnectionCount)
-	for sleep.For(ctx, min(maxScanInterval, a.OutboxSettleTime)) == nil {
-		a.fillReserve()
-		o.sendFiles(ctx, o.scanFiles(time.Now()))
+	var group sync.WaitGroup
+	var outboxes []*outbox
+	for priority := fleet.PriorityExpedited; priority >= fleet.PriorityBulk; priority-- {
+		o, scans := newOutbox(a, priority), make(chan struct{}, 1)
+		group.Go(func() { o.repeatScans(ctx, scans) })
+		group.Go(func() {
+			for range scans {
+				o.sendFiles(ctx, o.latestScan.Load())
+			}
+			o.confirmations.Wait()
+		})
+		outboxes = append(outboxes, o)
+	}
+	a.reportOutboxes(ctx, outboxes)
+	group.Wait()
+}
+
+// repeatScans signals each scan to the writer, which may be blocked for a whole gap.
+func (o *outbox) repeatScans(ctx context.Context, scans chan<- struct{}) {
+	defer close(scans)
+	interval := min(maxScanInterval, o.getSettleTime())
+	for duration := time.Duration(0); sleep.For(ctx, max(interval, (scanTimeDivisor-1)*duration)) == nil; {
+		start := time.Now()
+		if o.priority == fleet.PriorityNormal {
+			o.fillReserve()
+		}
+		scan := o.scanFiles(start)
+		if duration = min(time.Since(start), maxScanInterval); len(scan.files) > 0 {
+			o.refreshClockOffset()
+		}
+		select {
+		case scans <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// scanFiles returns the files that are due to be sent, and removes the confirmed ones whose removal was delayed.
-func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
-	files, skippedNames := map[string]*outboxFile{}, map[string]bool{}
-	var confirmedFiles map[string]confirmedFile
-	if o.files == nil && o.loadRecord(confirmedFilesName, &confirmedFiles) == nil {
-		o.savedFileCount = len(confirmedFiles)
+func (o *outbox) getSettleTime() time.Duration {
+	if o.priority == fleet.PriorityExpedited {
+		return min(expeditedScanInterval, o.OutboxSettleTime)
 	}
-	if now.Sub(o.sentCheckedAt) >= sentCheckInterval {
+	return o.OutboxSettleTime
+}
+
+// scanFiles finds the files that are due to be sent, and removes the confirmed ones whose removal was delayed.
+func (o *outbox) scanFiles(now time.Time) *outboxScan {
+	previous, keptFiles := o.latestScan.Load(), map[string]keptFile{}
+	if previous == nil {
+		_ = o.loadRecord(o.getKeptFilesName(), &keptFiles) // Without it, files are sent or reported again.
+		previous, o.savedFileCount = &outboxScan{}, len(keptFiles)
+	}
+	if o.priority == fleet.PriorityNormal && now.Sub(o.sentCheckedAt) >= sentCheckInterval {
 		o.checkSentFiles()
 		o.sentCheckedAt = now
 	}
+	scan, skippedNames := &outboxScan{time: now, files: make(map[string]*outboxFile, len(previous.files))}, map[string]bool{}
 	o.walkOutbox(func(name string, info fs.FileInfo, err error) {
 		if err != nil {
-			if skippedNames[name] = true; !o.skippedNames[name] {
+			if skippedNames[name] = true; !o.skippedNames[name] && o.priority == fleet.PriorityNormal {
 				o.Logger.Warn("outbox entry is not sent", "path", name, "cause", err)
 			}
 			return
 		}
-		file := o.files[name]
-		if file == nil || !file.isSending.Load() && !o.refreshFileInfo(file, info) {
-			file = &outboxFile{name: name, info: info, firstSeenAt: now}
-			if record, isPresent := confirmedFiles[protocol.EncodePath(name)]; isPresent {
-				o.restoreConfirmation(file, record)
+		file := previous.files[name]
+		if file == nil || !o.refreshFileInfo(file, info) {
+			file = &outboxFile{name: name, rule: o.findRule(name), size: info.Size(), info: info, firstSeenAt: now, writtenAt: info.ModTime()}
+			if file.writtenAt.After(now) {
+				file.writtenAt = now
+			}
+			if record, isPresent := keptFiles[protocol.EncodePath(name)]; isPresent {
+				o.restoreState(file, record)
 			}
 		}
-		switch files[name] = file; {
-		case file.isSending.Load() || now.Sub(file.firstSeenAt) < o.OutboxSettleTime:
-		case !file.isConfirmed.Load():
-			due = append(due, file)
-		case now.Sub(file.firstSeenAt) >= delayedRemovalAge:
-			o.removeFile(file)
-		}
+		o.addFile(scan, file)
 	})
-	for name, file := range o.files {
-		if files[name] == nil && o.unfinishedTransfers[name] != "" && file.isSending.Load() {
-			files[name] = file // Its confirmations may still write its progress.
+	for name, file := range previous.files {
+		if scan.files[name] == nil && !file.changeState(fileDue, fileIdle) && file.getState() == fileSending {
+			scan.files[name] = file // Its confirmations may still write its progress.
 		}
 	}
-	o.files, o.skippedNames = files, skippedNames
-	o.saveConfirmedFiles(now)
-	return due
+	slices.SortStableFunc(scan.due, compareFiles)
+	o.skippedNames = skippedNames
+	o.saveKeptFiles(scan)
+	o.latestScan.Store(scan)
+	return scan
 }
 
-// refreshFileInfo sets file.info to latest and returns true, unless latest is another version of the file.
+// addFile advances the state of a file that scan has found.
+func (o *outbox) addFile(scan *outboxScan, file *outboxFile) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	scan.files[file.name] = file
+	switch seenFor := scan.time.Sub(file.firstSeenAt); {
+	case file.state == fileConfirmed && seenFor >= file.removalAge:
+		if o.removeFile(file) {
+			delete(scan.files, file.name) // A later file can have the same inode, size and modification time.
+			return
+		}
+	case file.state > fileDue || seenFor < o.getSettleTime():
+	case file.rule.lifetime > 0 && scan.time.Sub(file.writtenAt) >= file.rule.lifetime:
+		file.state = fileExpired
+		o.Logger.Warn("outbox file is not sent, because its lifetime has ended", "path", file.name, "lifetime", file.rule.lifetime)
+	default:
+		file.state, scan.due = fileDue, append(scan.due, file)
+	}
+	switch file.state {
+	case fileConfirmed:
+		scan.kept = append(scan.kept, file)
+	case fileExpired, fileReported:
+		scan.expired, scan.kept = append(scan.expired, file), append(scan.kept, file)
+	default:
+		if scan.waitingCount == 0 || file.writtenAt.Before(scan.oldestWrittenAt) {
+			scan.oldestWrittenAt = file.writtenAt
+		}
+		if scan.waitingCount == 0 || file.firstSeenAt.Before(scan.oldestSeenAt) {
+			scan.oldestSeenAt = file.firstSeenAt
+		}
+		scan.waitingCount, scan.waitingBytes = scan.waitingCount+1, scan.waitingBytes+file.size-file.confirmedBytes.Load()
+	}
+}
+
+// refreshFileInfo returns false if latest is another version of a file that is not being sent.
 // A new ctime may come from chmod or from another hard link, so for a confirmed file the digest decides.
 func (o *outbox) refreshFileInfo(file *outboxFile, latest fs.FileInfo) bool {
-	if !isUnchangedExceptCtime(file.info, latest) ||
-		file.isConfirmed.Load() && getChangeTime(file.info) != getChangeTime(latest) && !o.hasDigest(file.name, file.digest) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	switch {
+	case file.state == fileSending:
+	case !isUnchangedExceptCtime(file.info, latest),
+		file.state == fileConfirmed && getChangeTime(file.info) != getChangeTime(latest) && !o.hasDigest(file.name, file.digest):
+		file.state = fileIdle
 		return false
+	case getChangeTime(file.info) != getChangeTime(latest):
+		file.info = latest
 	}
-	file.info = latest
 	return true
 }
 
-// walkOutbox visits each file, with an error if it cannot be sent.
+// walkOutbox visits each file of the priority, and with an error each entry that cannot be sent.
 func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
-	_ = fs.WalkDir(rawNameFS{o.root}, outboxDirectory, func(name string, entry fs.DirEntry, err error) error {
+	directory := o.findScanDirectory(o.priority)
+	if info, err := o.root.Lstat(directory); directory != outboxDirectory && (err != nil || !info.IsDir()) {
+		return
+	}
+	_ = fs.WalkDir(rawNameFS{o.root}, directory, func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		switch {
 		case err != nil:
 		case entry.IsDir() && entry.Name() == removalDirectory:
-			o.restoreFiles(name)
+			if o.priority == fleet.PriorityNormal {
+				o.restoreFiles(name)
+			}
 			return fs.SkipDir
 		case strings.HasPrefix(name, outboxDirectory+"/."):
 			err = errors.New("a hidden name directly in the outbox marks unfinished output")
@@ -131,9 +291,12 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 		case !entry.Type().IsRegular():
 			err = errors.New("it is not a regular file")
 		default:
-			if _, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, outboxDirectory))); err == nil {
-				info, err = o.root.Lstat(name)
+			if _, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, outboxDirectory))); err == nil && o.findRule(name).priority != o.priority {
+				return nil
 			}
+			var infoErr error
+			info, infoErr = entry.Info()
+			err = cmp.Or(err, infoErr)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			visit(name, info, err)
@@ -145,68 +308,21 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 	})
 }
 
-// sendFiles skips the files that are being written, and groups small ones into batches.
-func (o *outbox) sendFiles(ctx context.Context, files []*outboxFile) {
-	var batch []*outboxFile
-	var batchBytes int64
-	for name := range o.unfinishedTransfers {
-		if o.files[name] == nil {
-			o.dropProgress(ctx, name)
-		}
+// findRemovalAge returns the removalAge of a file that has just been confirmed.
+func (o *outbox) findRemovalAge(name string) time.Duration {
+	if _, detectionErr := o.isOpenForWriting(name); detectionErr != nil || strings.Contains(name, "/.") {
+		return delayedRemovalAge
 	}
-	for _, file := range files {
-		isOpen, err := o.isOpenForWriting(file.name)
-		if isOpen || ctx.Err() != nil {
-			continue
-		}
-		if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
-			file.isSending.Store(true)
-			o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
-			continue
-		}
-		if file.info.Size() <= partBytes {
-			o.dropProgress(ctx, file.name)
-		}
-		if file.isSending.Store(true); file.info.Size() > protocol.MaxSmallFileBytes {
-			o.finishTransfer(ctx, o.sendLargeFile(ctx, file), file)
-			continue
-		}
-		if batch, batchBytes = append(batch, file), batchBytes+file.info.Size(); len(batch) == protocol.MaxOutboxBatchFileCount || batchBytes >= maxBatchBytes {
-			o.sendSmallFiles(ctx, batch)
-			batch, batchBytes = nil, 0
-		}
-	}
-	if len(batch) > 0 {
-		o.sendSmallFiles(ctx, batch)
-	}
+	return o.OutboxSettleTime
 }
 
-// finishTransfer removes files, in the background, once all their streams are confirmed.
-func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() error, files ...*outboxFile) {
-	o.confirmations.Go(func() error {
-		err := waitForConfirmation()
-		if err != nil && ctx.Err() == nil {
-			o.Logger.Warn("outbox files will be sent again", "first_path", files[0].name, "file_count", len(files), "error", err)
-			_ = sleep.For(ctx, outboxRetryDelay)
-		}
-		for _, file := range files {
-			file.isConfirmed.Store(err == nil)
-			if _, detectionErr := o.isOpenForWriting(file.name); err == nil && detectionErr == nil && !strings.Contains(file.name, "/.") {
-				o.removeFile(file)
-			}
-			file.isSending.Store(false)
-		}
-		return nil
-	})
-}
-
-func (o *outbox) removeFile(file *outboxFile) {
-	if file.info.Size() > partBytes {
+func (o *outbox) removeFile(file *outboxFile) (isRemoved bool) {
+	if file.size > partBytes {
 		_ = o.root.Remove(getProgressName(file.name))
 	}
-	if err := o.removeIfUnchanged(file.name, file.info, file.digest); err != nil {
+	err := o.removeIfUnchanged(file.name, file.info, file.digest)
+	if err != nil {
 		o.Logger.Debug("outbox file is kept", "path", file.name, "error", err)
-	} else {
-		file.isConfirmed.Store(false) // A later file can have the same inode, size and modification time.
 	}
+	return err == nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // recordedConnection is a stream to the inbox. Its Read is the confirmation.
@@ -29,7 +30,7 @@ func (*recordedConnection) Close() error                     { return nil }
 
 func newTestOutbox(t *testing.T) *outbox {
 	t.Helper()
-	o := &outbox{agent: newOutboxAgent(t)}
+	o := newOutbox(newOutboxAgent(t), fleet.PriorityNormal)
 	o.Logger, o.OutboxSettleTime = slog.New(slog.DiscardHandler), defaultSettleTime
 	if err := errors.Join(o.root.MkdirAll("outbox/day", 0o700), o.root.MkdirAll(partialDirectory, 0o700)); err != nil {
 		t.Fatal(err)
@@ -51,7 +52,7 @@ func sendAt(t *testing.T, o *outbox, elapsed time.Duration, confirmedCount int) 
 	ctx, cancel := context.WithCancel(t.Context())
 	o.sendFiles(ctx, o.scanFiles(time.Unix(0, 0).Add(elapsed)))
 	cancel()
-	_ = o.confirmations.Wait()
+	o.confirmations.Wait()
 	for _, connection := range connections {
 		header, err := protocol.ReadMessage[protocol.Receipt](&connection.written)
 		if err != nil {
@@ -112,7 +113,7 @@ func TestOutboxFileResumesAfterReboot(t *testing.T) {
 		t.Fatalf("the streams are %+v, expected three parts", headers)
 	}
 	requirePresence(t, o, "outbox/scene", true)
-	o = &outbox{agent: o.agent}
+	o = newOutbox(o.agent, o.priority)
 	if headers := append(sendAt(t, o, 0, 0), sendAt(t, o, time.Minute, 9)...); len(headers) != 1 || headers[0].Offset != 2*partBytes {
 		t.Fatalf("the streams after the reboot are %+v, expected the last part", headers)
 	}

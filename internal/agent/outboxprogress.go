@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"io"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -23,6 +25,8 @@ type outboxProgress struct {
 	// Generation is the inbox's answer to each of those parts. See fleet.EncodeInboxAnswer.
 	Generation string `cbor:",omitempty"`
 	TransferID string `cbor:",omitempty"`
+	// IsExpedited is that of the parts. The ground joins expedited parts apart from others.
+	IsExpedited bool `cbor:",omitempty"`
 	// isNew says that no part has had TransferID yet.
 	isNew bool
 }
@@ -34,9 +38,11 @@ func getProgressName(name string) string {
 // loadProgress drops the record of other content, and one that is old enough for the inbox to expire its first parts soon.
 func (o *outbox) loadProgress(ctx context.Context, name string, header protocol.Receipt) (progress outboxProgress) {
 	err := o.loadRecord(getProgressName(name), &progress)
-	if err != nil || progress.File != header.File || progress.ModifiedAt != header.ModifiedAt || time.Since(time.Unix(0, progress.StartedAt)).Abs() > partialRetention {
+	isExpedited := o.priority == fleet.PriorityExpedited
+	if err != nil || progress.File != header.File || progress.IsExpedited != isExpedited ||
+		progress.ModifiedAt != header.ModifiedAt || time.Since(time.Unix(0, progress.StartedAt)).Abs() > partialRetention {
 		o.dropProgress(ctx, name)
-		return outboxProgress{File: header.File, ModifiedAt: header.ModifiedAt, StartedAt: time.Now().UnixNano(), TransferID: rand.Text(), isNew: true}
+		return outboxProgress{File: header.File, ModifiedAt: header.ModifiedAt, StartedAt: time.Now().UnixNano(), TransferID: rand.Text(), IsExpedited: isExpedited, isNew: true}
 	}
 	return progress
 }
@@ -47,7 +53,7 @@ func (o *outbox) dropProgress(ctx context.Context, name string) {
 	transferID := o.unfinishedTransfers[name]
 	delete(o.unfinishedTransfers, name)
 	if o.root.Remove(getProgressName(name)) == nil && transferID != "" && protocol.SyncDirectory(o.root, partialDirectory) == nil {
-		o.sendStream(ctx, func(output io.Writer) error {
+		o.sendStream(ctx, fleet.InboxPort{Priority: o.priority}, func(output io.Writer) error {
 			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, func(addFileFunc) {})
 		}, func([]byte) {})
 	}
@@ -57,50 +63,66 @@ func (o *outbox) saveProgress(name string, progress outboxProgress) {
 	o.saveRecord(getProgressName(name), progress)
 }
 
-func (o *outbox) loadRecord(name string, record any) error {
-	encoded, _ := o.root.ReadFile(name)
+func (a *agent) loadRecord(name string, record any) error {
+	encoded, _ := a.root.ReadFile(name)
 	return wire.DecodeFile(encoded, record)
 }
 
-func (o *outbox) saveRecord(name string, record any) {
-	if err := protocol.WriteAtomically(o.root, partialDirectory, name, 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(record)))); err != nil {
-		o.Logger.Warn("cannot record the progress of the outbox", "error", err)
+func (a *agent) saveRecord(name string, record any) {
+	if err := protocol.WriteAtomically(a.root, partialDirectory, name, 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(record)))); err != nil {
+		a.Logger.Warn("cannot record the progress of the outbox", "error", err)
 	}
 }
 
-const (
-	// confirmedFilesName has a confirmedFile, by protocol.EncodePath of its name, for each file whose removal is delayed.
-	confirmedFilesName         = protocol.StateDirectory + "/confirmed"
-	confirmedFilesSaveInterval = time.Minute
-)
+const keptFilesSaveInterval = time.Minute
 
-// confirmedFile has a digest, because a payload without a real-time clock repeats its file times after a reboot.
-type confirmedFile struct {
+// getKeptFilesName returns the record that has a keptFile, by protocol.EncodePath of its name, for each file
+// whose removal is delayed, or whose expiry the gateways have confirmed.
+func (o *outbox) getKeptFilesName() string {
+	if o.priority == fleet.PriorityNormal {
+		return protocol.StateDirectory + "/confirmed"
+	}
+	return protocol.StateDirectory + "/confirmed-" + o.priority.String()
+}
+
+// keptFile has a digest, because a payload without a real-time clock repeats its file times after a reboot.
+type keptFile struct {
 	Digest     protocol.Digest
 	ModifiedAt int64
 	// Age is for how long agents have seen the file unchanged.
 	Age time.Duration
+	// EndedLifetime, unless 0, is the lifetime with which the file has expired. It then has no Digest.
+	EndedLifetime time.Duration `cbor:",omitempty"`
 }
 
-// restoreConfirmation marks a file that the gateways confirmed to an earlier agent.
-func (o *outbox) restoreConfirmation(file *outboxFile, record confirmedFile) {
-	if file.info.ModTime().UnixNano() == record.ModifiedAt && o.hasDigest(file.name, record.Digest) {
-		file.digest = record.Digest
-		file.isConfirmed.Store(true)
+// restoreState marks a file that the gateways confirmed to an earlier agent.
+func (o *outbox) restoreState(file *outboxFile, record keptFile) {
+	switch {
+	case file.info.ModTime().UnixNano() != record.ModifiedAt:
+	case record.EndedLifetime != 0:
+		if file.rule.lifetime == record.EndedLifetime {
+			file.state = fileReported
+		}
+	case o.hasDigest(file.name, record.Digest):
+		file.state, file.digest, file.removalAge = fileConfirmed, record.Digest, o.findRemovalAge(file.name)
 		file.firstSeenAt = file.firstSeenAt.Add(-record.Age)
 	}
 }
 
-// saveConfirmedFiles writes the record when the number of files changes, and otherwise once in confirmedFilesSaveInterval.
-func (o *outbox) saveConfirmedFiles(now time.Time) {
-	record := map[string]confirmedFile{}
-	for name, file := range o.files {
-		if !file.isSending.Load() && file.isConfirmed.Load() {
-			record[protocol.EncodePath(name)] = confirmedFile{file.digest, file.info.ModTime().UnixNano(), now.Sub(file.firstSeenAt)}
+// saveKeptFiles writes the record when the number of files changes, and otherwise once in keptFilesSaveInterval.
+func (o *outbox) saveKeptFiles(scan *outboxScan) {
+	files := slices.DeleteFunc(slices.Clone(scan.kept), func(file *outboxFile) bool { return file.getState() == fileExpired })
+	if len(files) == o.savedFileCount && (len(files) == 0 || scan.time.Sub(o.savedAt) < keptFilesSaveInterval) {
+		return
+	}
+	record := map[string]keptFile{}
+	for _, file := range files {
+		kept := keptFile{Digest: file.digest, ModifiedAt: file.info.ModTime().UnixNano(), Age: scan.time.Sub(file.firstSeenAt)}
+		if file.getState() == fileReported {
+			kept = keptFile{ModifiedAt: kept.ModifiedAt, EndedLifetime: file.rule.lifetime}
 		}
+		record[protocol.EncodePath(file.name)] = kept
 	}
-	if len(record) != o.savedFileCount || len(record) > 0 && now.Sub(o.savedAt) >= confirmedFilesSaveInterval {
-		o.saveRecord(confirmedFilesName, record)
-		o.savedFileCount, o.savedAt = len(record), now
-	}
+	o.saveRecord(o.getKeptFilesName(), record)
+	o.savedFileCount, o.savedAt = len(files), scan.time
 }

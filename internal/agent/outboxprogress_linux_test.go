@@ -48,7 +48,7 @@ func sendSettledFiles(t *testing.T, o *outbox, answer string, onCloseWrite func(
 	o.scanFiles(time.Unix(0, 0))
 	o.sendFiles(ctx, o.scanFiles(time.Unix(60, 0)))
 	cancel()
-	_ = o.confirmations.Wait()
+	o.confirmations.Wait()
 	for _, connection := range connections {
 		header, err := protocol.ReadMessage[protocol.Receipt](&connection.written)
 		requireSuccess(t, err)
@@ -108,7 +108,7 @@ func TestConfirmationAndAgeOutlastAReboot(t *testing.T) {
 	requireSuccess(t, o.root.WriteFile("outbox/day/.zarray", nil, 0o600))
 	sendSettledFiles(t, o, "", func() {})
 	sendAt(t, o, delayedRemovalAge/2, 9)
-	o = &outbox{agent: o.agent}
+	o = newOutbox(o.agent, o.priority)
 	if headers := append(sendAt(t, o, 0, 9), sendAt(t, o, delayedRemovalAge/2, 9)...); len(headers) > 0 {
 		t.Errorf("the streams after the reboot are %+v, expected none", headers)
 	}
@@ -137,7 +137,7 @@ func TestUnreadableFileOpensNoStream(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	o.sendFiles(ctx, due)
 	cancel()
-	_ = o.confirmations.Wait()
+	o.confirmations.Wait()
 }
 
 // repeatUntilCtimeChanges repeats change, because the kernel's file times are coarse.
@@ -162,7 +162,7 @@ func TestChmodNeitherDelaysNorRepeatsATransfer(t *testing.T) {
 		}
 		o.scanFiles(time.Unix(0, 0))
 		changeMode()
-		if due := o.scanFiles(time.Unix(60, 0)); len(due) != 1 {
+		if due := o.scanFiles(time.Unix(60, 0)).due; len(due) != 1 {
 			t.Fatalf("%d files are due after a chmod, expected 1", len(due))
 		}
 		if headers := sendSettledFiles(t, o, "", changeMode); len(headers) != expectedCount {

@@ -12,13 +12,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-// partBytes is the most of a file that one stream carries. A confirmed part is not sent again after a reboot.
-const partBytes = 16 << 20
+const (
+	// partBytes is the most of a file that one stream carries. A confirmed part is not sent again after a reboot.
+	partBytes        = 16 << 20
+	inboxRedialDelay = time.Second
+	// endedLifetime is the protocol.OutboxHeader.Lifetime of an overdue file, because 0 means none.
+	endedLifetime = time.Nanosecond
+)
 
 // confirmation gets one value: nil once the gateways have saved a whole stream.
 type confirmation chan error
@@ -32,15 +39,23 @@ func newFailedConfirmation(err error) confirmation {
 }
 
 // sendStream returns once write's bytes have left the agent. The inbox's FIN confirms them, and onConfirmed gets the bytes before that FIN.
-func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, onConfirmed func(answer []byte)) confirmation {
-	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, protocol.Port))
+func (o *outbox) sendStream(ctx context.Context, port fleet.InboxPort, write func(io.Writer) error, onConfirmed func(answer []byte)) confirmation {
+	select {
+	case o.streamSlots <- struct{}{}:
+	case <-ctx.Done():
+		return newFailedConfirmation(ctx.Err())
+	}
+	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, port.Encode()))
 	if err != nil {
+		<-o.streamSlots
+		_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event, and the next file would get one too.
 		return newFailedConfirmation(err)
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	err = cmp.Or(write(connection), closeWrite(connection))
 	result := make(confirmation, 1)
-	o.confirmations.Go(func() error {
+	o.confirmations.Go(func() {
+		defer func() { <-o.streamSlots }()
 		defer connection.Close()
 		defer stopClosing()
 		var answer []byte
@@ -51,9 +66,21 @@ func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, on
 			onConfirmed(answer)
 		}
 		result <- err
-		return nil
 	})
 	return result
+}
+
+// buildHeader returns the header and port of a stream with files, which have one rule.
+func (o *outbox) buildHeader(files ...*outboxFile) (protocol.OutboxHeader, fleet.InboxPort) {
+	header, rule := protocol.OutboxHeader{ClockOffset: o.getClockOffset()}, files[0].rule
+	if rule.isNewestFirst {
+		header.NewestAt = max(files[0].writtenAt.UnixMilli(), 1)
+	}
+	if rule.lifetime > 0 {
+		oldest := slices.MinFunc(files, func(a, b *outboxFile) int { return a.writtenAt.Compare(b.writtenAt) })
+		header.Lifetime = max(rule.lifetime-time.Since(oldest.writtenAt), endedLifetime)
+	}
+	return header, fleet.InboxPort{Priority: o.priority, HasSchedule: rule.isNewestFirst || rule.lifetime > 0}
 }
 
 func (o *outbox) checkUnchanged(file *outboxFile) error {
@@ -67,8 +94,9 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 // sendSmallFiles sends one batch. A file that has changed since the scan, or cannot be read, is left for a later one.
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	failures := map[*outboxFile]error{}
-	result := o.sendStream(ctx, func(output io.Writer) error {
-		return o.sendBatch(output, protocol.Receipt{}, func(addFile addFileFunc) {
+	header, port := o.buildHeader(files...)
+	result := o.sendStream(ctx, port, func(output io.Writer) error {
+		return o.sendBatch(output, protocol.Receipt{OutboxHeader: header}, func(addFile addFileFunc) {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
 					file.digest, failures[file] = addFile(file.name)
@@ -100,9 +128,11 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 	file.digest, header.Path = header.Digest, protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
 	progress := o.loadProgress(ctx, file.name, header)
 	if header.Bytes > partBytes {
-		header.Status, header.TransferID = protocol.StatusPart, progress.TransferID
+		header.Status, header.TransferID, file.transferID = protocol.StatusPart, progress.TransferID, progress.TransferID
 	}
 	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), max((header.Bytes+partBytes-1)/partBytes, 1)
+	updateConfirmedBytes := func() { file.confirmedBytes.Store(min(int64(len(progress.ConfirmedOffsets))*partBytes, file.size)) }
+	updateConfirmedBytes()
 	var progressMutex sync.Mutex
 	var streams []confirmation
 	for offset := int64(0); offset < partCount*partBytes && err == nil; offset += partBytes {
@@ -110,7 +140,12 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 			continue
 		}
 		header.Offset, header.PartBytes, err = offset, min(partBytes, header.Bytes-offset), net.ErrClosed
-		streams = append(streams, o.sendStream(ctx, func(output io.Writer) error {
+		var port fleet.InboxPort
+		if header.OutboxHeader, port = o.buildHeader(file); header.Lifetime == endedLifetime {
+			err = fmt.Errorf("the lifetime of %s has ended", file.name)
+			break
+		}
+		streams = append(streams, o.sendStream(ctx, port, func(output io.Writer) error {
 			err = o.sendPart(output, file, content, header, checksums)
 			return err
 		}, func(answer []byte) {
@@ -122,14 +157,12 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 			if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
 				o.saveProgress(file.name, progress)
 			}
+			updateConfirmedBytes()
 		}))
 	}
 	if err == nil {
 		delete(o.unfinishedTransfers, file.name)
 	} else if progress.isNew && header.Bytes > partBytes {
-		if o.unfinishedTransfers == nil {
-			o.unfinishedTransfers = map[string]string{}
-		}
 		o.unfinishedTransfers[file.name] = header.TransferID
 	}
 	return func() error {

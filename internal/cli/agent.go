@@ -12,6 +12,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
@@ -22,7 +23,30 @@ type agentConfig struct {
 	Directory      string     `json:"directory"`
 	BaseLimitBytes int64      `json:"base_limit_bytes"`
 	// OutboxSettleSeconds is agent.Config.OutboxSettleTime.
-	OutboxSettleSeconds uint32 `json:"outbox_settle_s"`
+	OutboxSettleSeconds uint32             `json:"outbox_settle_s"`
+	OutboxRules         []outboxRuleConfig `json:"outbox_rules"`
+}
+
+// outboxRuleConfig is an agent.OutboxRule in JSON.
+type outboxRuleConfig struct {
+	Glob     string          `json:"glob"`
+	Priority *fleet.Priority `json:"priority"`
+	Order    string          `json:"order"`
+	Lifetime string          `json:"lifetime"`
+}
+
+func (c outboxRuleConfig) parseRule() (agent.OutboxRule, error) {
+	var lifetime durationValue
+	if c.Order != "" && c.Order != "oldest" && c.Order != "newest" {
+		return agent.OutboxRule{}, fmt.Errorf("order is %q, expected oldest or newest", c.Order)
+	}
+	if c.Lifetime != "" {
+		if err := lifetime.Set(c.Lifetime); err != nil {
+			return agent.OutboxRule{}, fmt.Errorf("lifetime is %q, %w", c.Lifetime, err)
+		}
+	}
+	rule := agent.OutboxRule{Glob: c.Glob, Priority: c.Priority, IsNewestFirst: c.Order == "newest", Lifetime: lifetime.Duration}
+	return rule, rule.Validate()
 }
 
 func newAgentCommand() *cobra.Command {
@@ -39,6 +63,14 @@ func newAgentCommand() *cobra.Command {
 		if !config.Address.Is4() || config.Directory == "" || config.BaseLimitBytes < 0 {
 			return fmt.Errorf("%s: expected an IPv4 address, a directory, and no negative base_limit_bytes", configPath)
 		}
+		var rules []agent.OutboxRule
+		for index, ruleConfig := range config.OutboxRules {
+			rule, err := ruleConfig.parseRule()
+			if err != nil {
+				return fmt.Errorf("%s: outbox_rules[%d]: %w", configPath, index, err)
+			}
+			rules = append(rules, rule)
+		}
 		config.Directory = resolveConfigPath(configPath, config.Directory)
 		listener, err := net.Listen("tcp", netip.AddrPortFrom(config.Address, protocol.Port).String())
 		if err != nil {
@@ -49,7 +81,7 @@ func newAgentCommand() *cobra.Command {
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
-			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second,
+			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second, OutboxRules: rules,
 			DialUDP: func(address netip.AddrPort) (net.Conn, error) {
 				return net.DialUDP("udp", &net.UDPAddr{IP: config.Address.AsSlice()}, net.UDPAddrFromAddrPort(address))
 			},

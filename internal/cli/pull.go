@@ -30,6 +30,8 @@ type downloadResult struct {
 	StreamID  string `json:"stream_id"`
 	// FileCount is set for a directory, which has no SHA256.
 	FileCount *int `json:"file_count,omitempty"`
+	// AgeSeconds, for an outbox file, is the time since it was written.
+	AgeSeconds *float64 `json:"age_s,omitempty"`
 	// RequestedAt is set if the content answers an earlier, interrupted pull.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
 	// Failed has the files of a pull that are not stored, and Skipped the entries of a directory that are no files.

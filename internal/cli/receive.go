@@ -3,13 +3,17 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -79,14 +83,18 @@ func (o *receiveOptions) runReceive(s *session, transfers *filetransfer.Client) 
 	}
 	defer closeDestination()
 	o.Destination = destination
-	receiver, err := transfers.NewReceiver(o.ReceiveOptions)
-	if err != nil {
-		return err
+	var receivers []*filetransfer.Receiver
+	for _, o.Lane = range inbox.Lanes {
+		receiver, err := transfers.NewReceiver(o.ReceiveOptions)
+		if err != nil {
+			return err
+		}
+		receivers = append(receivers, receiver)
 	}
 	if o.isFollowing {
-		return s.followInbox(receiver)
+		return s.followInbox(receivers)
 	}
-	result, err := s.collectFiles(receiver)
+	result, err := s.collectLanes(receivers)
 	if result.Files == nil {
 		return err
 	}
@@ -101,34 +109,59 @@ func (o *receiveOptions) runReceive(s *session, transfers *filetransfer.Client) 
 	}))
 }
 
-func (s *session) followInbox(receiver *filetransfer.Receiver) error {
+// collectLanes receives the complete files. Files is nil if the inbox cannot be listed.
+func (s *session) collectLanes(receivers []*filetransfer.Receiver) (total receiveResult, totalErr error) {
+	for _, receiver := range receivers {
+		received, err := receiver.ReceiveFiles(s.ctx)
+		if received.Files == nil {
+			return total, errors.Join(totalErr, err)
+		}
+		result := s.describeReceipt(received)
+		total.Files, totalErr = slices.Insert(result.Files, 0, total.Files...), errors.Join(totalErr, err)
+		total.IncompleteCount, total.KeptBytes = total.IncompleteCount+result.IncompleteCount, total.KeptBytes+result.KeptBytes
+	}
+	return total, totalErr
+}
+
+// followInbox runs the receivers concurrently, so that a long download delays no expedited file.
+func (s *session) followInbox(receivers []*filetransfer.Receiver) error {
 	stdout := guardBlockedWrites(s.ctx, s.stdout)
-	for {
-		result, err := s.collectFiles(receiver)
-		for _, file := range result.Files {
+	group, ctx := errgroup.WithContext(s.ctx)
+	var outputMutex sync.Mutex
+	var warnedAt time.Time
+	printReceipt := func(received filetransfer.ReceiveResult, err error) {
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		for _, file := range s.describeReceipt(received).Files {
 			if s.isJSON {
 				_ = json.NewEncoder(stdout).Encode(file)
 			} else {
 				fmt.Fprintln(stdout, file)
 			}
 		}
-		if result.Files == nil && (client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeNotFound)) {
-			return err
-		} else if err != nil && s.ctx.Err() == nil {
+		// If the inbox cannot be listed, all receivers have the same error.
+		if err != nil && ctx.Err() == nil && (received.Files != nil || time.Since(warnedAt) >= inboxPollInterval) {
+			warnedAt = time.Now()
 			s.printNotice("warning: %v", err)
 		}
-		if sleep.For(s.ctx, inboxPollInterval) != nil {
-			return nil
-		}
 	}
+	for _, receiver := range receivers {
+		group.Go(func() error {
+			for delay := time.Duration(0); sleep.For(ctx, delay) == nil; delay = inboxPollInterval {
+				received, err := receiver.ReceiveFiles(ctx)
+				if received.Files == nil && (client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeNotFound)) {
+					return err
+				}
+				printReceipt(received, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
-// collectFiles receives the complete files. Files is nil if the inbox cannot be listed.
-func (s *session) collectFiles(receiver *filetransfer.Receiver) (receiveResult, error) {
-	received, err := receiver.ReceiveFiles(s.ctx)
-	if received.Files == nil {
-		return receiveResult{}, err
-	}
+// describeReceipt also prints the notices of received.
+func (s *session) describeReceipt(received filetransfer.ReceiveResult) receiveResult {
 	for _, stream := range received.Discarded {
 		s.printNotice("stream %s from %s: an incomplete copy was discarded", stream.ID, stream.Payload)
 	}
@@ -140,9 +173,13 @@ func (s *session) collectFiles(receiver *filetransfer.Receiver) (receiveResult, 
 		if file.FormatError != nil {
 			s.printNotice("stream %s from %s is not in the format of the file agent (%v), so %s has its bytes unchanged", file.Stream.ID, file.Stream.Payload, file.FormatError, file.Location)
 		}
-		result.Files = append(result.Files, downloadResult{
+		described := downloadResult{
 			Target: file.Stream.Payload, Path: file.Path, LocalPath: file.Location, FileBytes: file.Bytes, SHA256: file.Digest.String(), StreamID: file.Stream.ID,
-		})
+		}
+		if file.WrittenAt != 0 && received.EndedAt != 0 {
+			described.AgeSeconds = new(max(received.EndedAt.Sub(file.WrittenAt), 0).Round(time.Millisecond).Seconds())
+		}
+		result.Files = append(result.Files, described)
 	}
-	return result, err
+	return result
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -100,6 +101,15 @@ func explainRoute(s *session) error {
 	})
 }
 
+// formatOutboxes returns "-" if no file waits.
+func formatOutboxes(outboxes []api.OutboxUsage) string {
+	var classes []string
+	for _, outbox := range outboxes {
+		classes = append(classes, fmt.Sprintf("%d %s (%s, oldest %s)", outbox.FileCount, outbox.Priority, humanize.IBytes(outbox.Bytes), display.FormatTime(outbox.OldestWrittenAt)))
+	}
+	return cmp.Or(strings.Join(classes, ", "), "-")
+}
+
 func newQueueCommand() *cobra.Command {
 	listQueues := func(s *session) error {
 		list, err := s.client.ListQueues(s.ctx)
@@ -107,11 +117,11 @@ func newQueueCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(list, func(output *table) {
-			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN")
+			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN", "FILES ON BOARD")
 			for _, queue := range list.Queues {
 				for _, usage := range queue.Customers {
 					output.addRow(queue.Spacecraft, usage.Customer, humanize.IBytes(usage.UplinkBytes), humanize.IBytes(usage.DownlinkBytes),
-						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain)
+						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain, formatOutboxes(usage.Outboxes))
 				}
 			}
 		})

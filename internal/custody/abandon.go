@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"cmp"
+
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -24,7 +26,7 @@ func (s *Stream) GetScheduleSequence() uint64 {
 	if s.DemotedFrom != nil {
 		return s.Sequence + demotedSequenceOffset
 	}
-	return s.Sequence
+	return cmp.Or(s.ScheduleSequence, s.Sequence)
 }
 
 // abandonStream reports that saved bytes will be delivered although their sender has gone, and demotes them unless they are few.

@@ -59,7 +59,8 @@ type Command struct {
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
 	// RaiseReadLimit, unless 0, is a new Inbound.ReadLimit.
-	RaiseReadLimit uint64 `cbor:",omitempty"`
+	RaiseReadLimit uint64         `cbor:",omitempty"`
+	ScheduleInbox  *InboxSchedule `cbor:",omitempty"`
 	// SaveDeadlines adds the peer's marks to Inbound.PeerDeadlines.
 	SaveDeadlines []DeadlineMark `cbor:",omitempty"`
 	// Lose fails a stream whose bytes a spacecraft cannot read from its disk.

@@ -47,7 +47,10 @@ func FuzzApply(f *testing.F) {
 				if view := side.BuildLinkStream(stream, pair.boot); view.SendStart > view.SendLimit || view.SendLimit > view.SendEnd {
 					t.Fatalf("after %+v, the link's view is %+v, expected ascending send offsets", command, view)
 				}
-				outcomes[stream.Sequence], indexedCount = stream.State, indexedCount+len(stream.In.Extents)+len(stream.Out.Extents)
+				outcomes[stream.Sequence], indexedCount = stream.State, indexedCount+len(stream.In.Extents)
+				if stream.Out.Source == nil { // The extent of a Source has no payload.
+					indexedCount += len(stream.Out.Extents)
+				}
 			}
 			if indexedCount != len(side.retained) {
 				t.Fatalf("after %+v, %d payloads are indexed and %d are retained", command, indexedCount, len(side.retained))

@@ -207,6 +207,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })
 	case command.RaiseReadLimit != 0:
 		t.updateStream(stream, func() { stream.raiseReadLimit(command.RaiseReadLimit) })
+	case command.ScheduleInbox != nil:
+		t.updateStream(stream, func() { t.scheduleInbox(stream, *command.ScheduleInbox) })
 	case command.SetPriority != nil:
 		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority, command.RequestID) })
 	case command.Cancel:

@@ -177,7 +177,7 @@ func (q *Queue) chargeStream(stream *Stream, sign int) {
 	if usage.StreamCount += sign; stream.ID.IsFromSpace() {
 		usage.PayloadStreamCount += sign
 	}
-	if stream.isForInbox() {
+	if stream.Spec.IsToInbox() {
 		usage.InboxStreamCount += sign
 	}
 	usage.OutboundExtentCount += sign * len(stream.Out.Extents)

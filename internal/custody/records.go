@@ -213,3 +213,9 @@ func collectRecords(tree *btree.BTreeG[*Record]) (records []Record) {
 	})
 	return records
 }
+
+// GetRecord returns a read-only record, or nil.
+func (m *Machine) GetRecord(scope RecordScope, key string) *Record {
+	record, _ := m.records.byKey.Get(&Record{RecordScope: scope, Key: key})
+	return record
+}

@@ -51,6 +51,8 @@ type Stream struct {
 	IsRetained bool `cbor:",omitempty"`
 	// DemotedFrom is the earlier priority of a stream that is scheduled last because it is abandoned.
 	DemotedFrom *fleet.Priority `cbor:",omitempty"`
+	// ScheduleSequence, unless 0, replaces Sequence in the order of transmission. Only Command.ScheduleInbox sets it.
+	ScheduleSequence uint64 `cbor:",omitempty"`
 	// OrderPosition, unless 0, replaces the stream's number in the order of connections.
 	OrderPosition uint64 `cbor:",omitempty"`
 	// OrderPriority is the priority at the first release, if that has changed since.

@@ -247,6 +247,7 @@ const (
 	EventJobFailed       EventKind = "job_failed"
 	EventStored          EventKind = "stored" // the customer's bucket has confirmed an outbox file
 	EventStoreFailed     EventKind = "store_failed"
+	EventFileExpired     EventKind = "file_expired"   // the lifetime of an outbox file has ended, and it stays on its payload
 	EventEventsDropped   EventKind = "events_dropped" // a snapshot of version 5 lacks events up to this one's time
 )
 
@@ -269,6 +270,8 @@ type Event struct {
 	// JobID and Path are set for a job, Path and Lag for a bucket.
 	JobID, Path string        `cbor:",omitempty"`
 	Lag         time.Duration `cbor:",omitempty"`
+	// Age, for an outbox file, is the time since it was written, or 0 if that is unknown.
+	Age time.Duration `cbor:",omitempty"`
 	// Count is the number of repeats that the event stands for, at least 1.
 	Count uint64
 }

@@ -27,10 +27,11 @@ type Description struct {
 
 // Spacecraft has one payload, named CUSTOMER.SPACECRAFT, for each of Customers.
 type Spacecraft struct {
-	Name            string   `json:"name"`
-	TLE             string   `json:"tle,omitempty"`
-	Customers       []string `json:"customers"`
-	QueueLimitBytes uint64   `json:"queue_limit_bytes,omitempty"`
+	Name               string   `json:"name"`
+	TLE                string   `json:"tle,omitempty"`
+	Customers          []string `json:"customers"`
+	QueueLimitBytes    uint64   `json:"queue_limit_bytes,omitempty"`
+	DownlinkLimitBytes uint64   `json:"downlink_limit_bytes,omitempty"`
 }
 
 // Account is an engineer, or an operator if Customer is empty. It gets one
@@ -111,6 +112,7 @@ func (d *Deployment) addSpacecraft(spacecraft Spacecraft, customerIDs map[string
 	d.SpacecraftKeys[spacecraft.Name] = key
 	d.Records.Spacecraft = append(d.Records.Spacecraft, fleet.Spacecraft{
 		ID: id, Name: spacecraft.Name, TLE: spacecraft.TLE, LinkPublicKey: pki.DerivePublicKey(key), QueueLimitBytes: spacecraft.QueueLimitBytes,
+		DownlinkLimitBytes: spacecraft.DownlinkLimitBytes,
 	})
 	for _, customer := range spacecraft.Customers {
 		d.Records.Payloads = append(d.Records.Payloads, fleet.Payload{

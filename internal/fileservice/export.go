@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -24,13 +25,16 @@ const (
 	// failureEventInterval is how often a failure that lasts is reported.
 	failureEventInterval = 10 * time.Minute
 	// sharedStreamCount bounds the memory of a gateway's uploads. Each customer also has one stream of its own, which a slow store of another cannot block.
-	sharedStreamCount  = 7
-	accessCheckTimeout = 15 * time.Second
+	sharedStreamCount = 7
+	// expeditedStreamCount limits a customer's streams in inbox.LaneExpedited, which uses no shared one.
+	expeditedStreamCount = 4
+	accessCheckTimeout   = 15 * time.Second
 	// finishTimeout limits freeing a stored file's streams and moved parts. The exporter's ctx must not, because it ends once the inbox is empty.
 	finishTimeout = 10 * time.Minute
-	// The record movedPartsKey is pending while the bucket may have parts of an incomplete file, so that an empty inbox keeps its exporter.
-	movedPartsKey = "parts/"
 )
+
+// A lane's record in movedPartsKeys is pending while the bucket may have parts of an incomplete file, so that an empty inbox keeps its exporter.
+var movedPartsKeys = map[inbox.Lane]string{inbox.LaneRoutine: "parts/", inbox.LaneExpedited: "expedited-parts/"}
 
 // ExportStatus describes a customer's bucket, for the shards that this gateway leads.
 type ExportStatus struct {
@@ -42,9 +46,9 @@ type ExportStatus struct {
 
 // customerExport is guarded by Service.mutex.
 type customerExport struct {
-	totals       ExportStatus
-	pending      map[*exporter][]custody.StreamInfo
-	reservedSlot chan struct{}
+	totals                       ExportStatus
+	pending                      map[*exporter][]custody.StreamInfo
+	reservedSlot, expeditedSlots chan struct{}
 }
 
 // ListExports returns the status of each customer for which this gateway has had files to store.
@@ -68,15 +72,19 @@ func (s *Service) updateExport(customer fleet.CustomerID, update func(*customerE
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.exports[customer] == nil {
-		s.exports[customer] = &customerExport{pending: map[*exporter][]custody.StreamInfo{}, reservedSlot: make(chan struct{}, 1)}
+		s.exports[customer] = &customerExport{pending: map[*exporter][]custody.StreamInfo{}, reservedSlot: make(chan struct{}, 1), expeditedSlots: make(chan struct{}, expeditedStreamCount)}
 	}
 	update(s.exports[customer])
 }
 
-func (s *Service) acquireExportSlot(reservedSlot chan struct{}) (release func()) {
+func (s *Service) acquireExportSlot(export *customerExport, lane inbox.Lane) (release func()) {
+	if lane == inbox.LaneExpedited {
+		export.expeditedSlots <- struct{}{}
+		return func() { <-export.expeditedSlots }
+	}
 	select {
-	case reservedSlot <- struct{}{}:
-		return func() { <-reservedSlot }
+	case export.reservedSlot <- struct{}{}:
+		return func() { <-export.reservedSlot }
 	case s.exportSlots <- struct{}{}:
 		return func() { <-s.exportSlots }
 	}
@@ -98,7 +106,7 @@ func (s *Service) CheckBucket(ctx context.Context, config fleet.Bucket) error {
 	return store.CheckAccess(ctx)
 }
 
-// exporter is the inbox.Source for one customer on one spacecraft.
+// exporter is the inbox.Source for one lane of one customer on one spacecraft.
 type exporter struct {
 	*Service
 	scope     custody.RecordScope
@@ -109,7 +117,7 @@ type exporter struct {
 	listedAt    time.Time
 	// incompleteCount counts the files that lack parts.
 	incompleteCount int
-	// hasMovedParts says that the record movedPartsKey is pending. It is valid if isRecordLoaded.
+	// hasMovedParts says that the record in movedPartsKeys is pending. It is valid if isRecordLoaded.
 	hasMovedParts, isRecordLoaded bool
 	// streams is the latest listing by ID. isWaiting has the parts in it that only lack their file's other parts.
 	streams   map[string]custody.StreamInfo
@@ -118,18 +126,26 @@ type exporter struct {
 
 // exportInbox moves complete files to the bucket until ctx ends.
 func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, config fleet.Bucket) error {
+	var group errgroup.Group
+	for _, lane := range inbox.Lanes {
+		group.Go(func() error { return s.exportLane(ctx, scope, config, lane) })
+	}
+	return group.Wait()
+}
+
+func (s *Service) exportLane(ctx context.Context, scope custody.RecordScope, config fleet.Bucket, lane inbox.Lane) error {
 	store, err := s.openBucket(config)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	e := &exporter{Service: s, scope: scope}
+	e := &exporter{Service: s, scope: scope, mover: inbox.PartMover{Lane: lane}}
 	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, &e.mover, store, store
 	e.mover.Inbox, e.mover.FreeStream = e, e.DiscardStream
 	e.mover.Store, e.mover.FinishTimeout = openPartStore(store, scope), finishTimeout
 	e.collector.LoadEarlierParts = e.mover.LoadInitialParts
 	s.updateExport(scope.Customer, func(export *customerExport) {
-		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
+		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export, lane) }
 	})
 	defer s.updateExport(scope.Customer, func(export *customerExport) { delete(export.pending, e) })
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
@@ -151,14 +167,16 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 		return err
 	}
 	if !e.isRecordLoaded {
-		record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKey)
+		record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKeys[e.mover.Lane])
 		e.hasMovedParts, e.isRecordLoaded = record.IsPending, err == nil
 	}
 	var streams []inbox.Stream
 	var pending []custody.StreamInfo
 	var arriving fleet.StreamID
 	e.streams = map[string]custody.StreamInfo{}
-	for _, info := range slices.Backward(infos) {
+	infos = slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return !e.mover.Lane.Contains(info.Spec.DeviceAddress.Port()) })
+	slices.Reverse(infos)
+	for _, info := range inbox.PutBulkLast(infos, func(info custody.StreamInfo) bool { return info.Spec.Priority == fleet.PriorityBulk }) {
 		if info.ReplyEnd == custody.EndNone {
 			arriving = info.ID
 		}
@@ -221,7 +239,7 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 }
 
 func (e *exporter) saveMovedPartsRecord(ctx context.Context, isPending bool) error {
-	record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKey)
+	record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKeys[e.mover.Lane])
 	if err == nil && record.IsPending != isPending {
 		record.IsPending = isPending
 		err = e.putRecord(ctx, record)
@@ -305,6 +323,9 @@ func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 		}
 		event := e.buildEvent(custody.EventStored, info)
 		event.Path, event.SavedBytes, event.DeliveredBytes = file.Location, uint64(file.Bytes), uint64(file.Bytes)
+		if file.WrittenAt != 0 {
+			event.Age = max(e.Clock.Now().Sub(file.WrittenAt), 0)
+		}
 		events, storedBytes = append(events, event), storedBytes+uint64(file.Bytes)
 	}
 	err := e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, events...)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -28,6 +29,7 @@ const (
 // ReceiveOptions describes a Receiver.
 type ReceiveOptions struct {
 	Destination inbox.Destination
+	Lane        inbox.Lane
 	// StoreEndpoint distinguishes equally named buckets of different object stores.
 	StoreEndpoint string
 	// Target, unless empty, selects one spacecraft.
@@ -41,6 +43,8 @@ type ReceiveOptions struct {
 // ReceiveResult is the effect of one ReceiveFiles call.
 type ReceiveResult struct {
 	Files []inbox.StoredFile
+	// EndedAt is the cluster time after Files were stored, or 0 if that is unknown.
+	EndedAt fleet.Time
 	// Discarded are the copies that an agent did not complete. It sends their files again.
 	Discarded []inbox.Stream
 	// IncompleteCount counts the streams and files that have only partly come down.
@@ -51,7 +55,7 @@ type ReceiveResult struct {
 	MovedPartCount int
 }
 
-// Receiver copies the customer's inbox to a destination. It is not safe for concurrent use.
+// Receiver copies one lane of the customer's inbox to a destination. It is not safe for concurrent use.
 type Receiver struct {
 	client    *Client
 	options   ReceiveOptions
@@ -76,7 +80,7 @@ func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	}
 	parts := r.openPartStore()
 	removeAbandonedFiles(parts.root, parts.directory)
-	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, parts, r.freeStream
+	r.mover.Inbox, r.mover.Store, r.mover.FreeStream, r.mover.Lane = r, parts, r.freeStream, options.Lane
 	r.stateDirectories = c.listStateDirectories()
 	if parts.root == c.state {
 		r.mover.Store = &tokenPartStore{partStore: parts, client: c, isInInbox: map[inbox.Stream]bool{}}
@@ -112,7 +116,9 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 	}
 	var streams []inbox.Stream
 	arriving := map[string]string{}
-	for _, stream := range slices.Backward(list.Streams) {
+	list.Streams = slices.DeleteFunc(list.Streams, func(stream api.Stream) bool { return !r.options.Lane.Contains(stream.DevicePort) })
+	slices.Reverse(list.Streams)
+	for _, stream := range inbox.PutBulkLast(list.Streams, func(stream api.Stream) bool { return stream.Priority == fleet.PriorityBulk.String() }) {
 		if !stream.IsReplyComplete {
 			arriving[stream.Payload] = stream.ID
 		}
@@ -129,6 +135,11 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 	incompleteCount, err := r.collector.CollectStreams(ctx, r.mover.AddMovedParts(streams))
 	if r.result.IncompleteCount += incompleteCount; r.options.IsRemoving {
 		err = errors.Join(err, r.movePausedParts(ctx, arriving))
+	}
+	if len(r.result.Files) > 0 {
+		if passes, err := r.client.api.ListPasses(ctx, r.options.Target, 1); err == nil {
+			r.result.EndedAt = fleet.FromTime(passes.Time.Add(-passes.UTCOffset))
+		}
 	}
 	return r.result, cmp.Or(ctx.Err(), err)
 }

@@ -127,7 +127,7 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 		Customer: r.getCustomerName(event.Customer), Engineer: r.getEngineerName(event.Engineer),
 		SavedBytes: event.SavedBytes, DeliveredBytes: event.DeliveredBytes, InDoubtBytes: event.InDoubtBytes,
 		RetryAt: r.convertTime(event.RetryAt), EstimatedDelivery: r.convertTime(event.EstimatedDelivery), Count: event.Count,
-		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(),
+		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(), AgeSeconds: event.Age.Seconds(),
 	}
 	if converted.Reason, converted.IsFINUnconfirmed = splitReason(event.Reason); event.Stream.Number != 0 {
 		converted.StreamID = event.Stream.String()

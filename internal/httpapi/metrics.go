@@ -77,6 +77,7 @@ func (r *request) addQueueMetrics(ctx context.Context, set *metrics.Set) error {
 		if labels := (metrics.Labels{"spacecraft": queue.Spacecraft}); queue.Spacecraft != "" {
 			set.AddGauge("queue_uplink_bytes", "Uplink bytes in custody.", float64(queue.UplinkBytes), labels)
 			set.AddGauge("queue_downlink_bytes", "Downlink bytes in custody on the ground.", float64(queue.DownlinkBytes), labels)
+			set.AddGauge("queue_outbox_bytes", "Bytes of the files that wait on board, as last reported.", float64(queue.OutboxBytes), labels)
 			set.AddGauge("queue_limit_bytes", "Limit of the uplink queue.", float64(queue.LimitBytes), labels)
 		}
 	}

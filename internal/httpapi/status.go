@@ -168,6 +168,13 @@ func (r *request) listQueues() (any, error) {
 	return api.QueueList{Queues: queues}, err
 }
 
+func (r *request) convertOutbox(usage shard.OutboxUsage) api.OutboxUsage {
+	return api.OutboxUsage{
+		Payload: usage.Payload, Priority: usage.Priority.String(), FileCount: usage.FileCount, Bytes: usage.Bytes,
+		OldestWrittenAt: r.convertTime(usage.OldestWrittenAt), ReportedAt: r.convertTime(usage.ReportedAt),
+	}
+}
+
 func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
 	queue := api.Queue{Spacecraft: r.getSpacecraftName(info.Spacecraft), LimitBytes: info.LimitBytes, Spools: r.convertQueueSpools(info.Spools)}
 	if r.isOperator() {
@@ -182,8 +189,11 @@ func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
 			queue.DownlinkBytes += usage.DownlinkBytes
 			queue.Customers = append(queue.Customers, api.QueueUsage{
 				Customer: r.getCustomerName(usage.Customer), UplinkBytes: usage.UplinkBytes, DownlinkBytes: usage.DownlinkBytes,
-				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount,
+				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount, Outboxes: convertAll(usage.Outboxes, r.convertOutbox),
 			})
+			for _, outbox := range usage.Outboxes {
+				queue.OutboxBytes += outbox.Bytes
+			}
 		}
 	}
 	return queue

@@ -341,6 +341,15 @@ type CustomerUsage struct {
 	PendingBytes uint64
 	// EstimatedDrain is as in QueueInfo, for this customer's bytes.
 	EstimatedDrain fleet.Time
+	Outboxes       []OutboxUsage `cbor:",omitempty"`
+}
+
+// OutboxUsage describes the files of one priority that waited on a payload at ReportedAt.
+type OutboxUsage struct {
+	Payload                     string
+	Priority                    fleet.Priority
+	FileCount, Bytes            uint64
+	OldestWrittenAt, ReportedAt fleet.Time
 }
 
 // AcknowledgeReply frees the far side's bytes below offset from custody, and returns the committed offset.

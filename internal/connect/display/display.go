@@ -51,8 +51,10 @@ func FormatEvent(event api.Event) string {
 	switch {
 	case event.JobID != "":
 		line += fmt.Sprintf(", %s, %s", event.JobID, event.Path)
+	case event.Kind == "file_expired":
+		line += fmt.Sprintf(", %s, %s, age %.1f s; it stays in the outbox", event.Path, humanize.IBytes(event.SavedBytes), event.AgeSeconds)
 	case event.Path != "":
-		line += fmt.Sprintf(", %s, %s, lag %.1f s", event.Path, humanize.IBytes(event.SavedBytes), event.LagSeconds)
+		line += fmt.Sprintf(", %s, %s, lag %.1f s, age %.1f s", event.Path, humanize.IBytes(event.SavedBytes), event.LagSeconds, event.AgeSeconds)
 	case event.StreamID != "":
 		line += fmt.Sprintf(", stream %s, %s saved, %s delivered",
 			event.StreamID, humanize.IBytes(event.SavedBytes), humanize.IBytes(event.DeliveredBytes))

@@ -42,6 +42,8 @@ var removedFields = map[string]string{
 var addedFields = map[string]string{
 	"KnownBoot.DataSalt":        "the next handshake chooses one",
 	"history.RestartCount":      "zero until a single gateway restarts",
+	"Event.Age":                 "zero means unknown",
+	"Stream.ScheduleSequence":   "zero keeps the order of opening",
 	"Inbound.OverdueAt":         "zero asks the edge for its progress at the next expiry",
 	"KnownBoot.MinKeySerial":    "0 reports a revocation as unconfirmed until the next handshake",
 	"Inbound.IsFINUnconfirmed":  "zero keeps the plain outcome of release 0.3",

@@ -53,6 +53,7 @@ const QUEUE_COLUMNS = {
       formatBytes(queue.uplink_bytes)),
   },
   Downlink: createBytesColumn((queue) => queue.downlink_bytes),
+  "Files on board": createBytesColumn((queue) => queue.outbox_bytes),
   Streams: { getKey: (queue) => queue.customers.reduce((total, usage) => total + usage.stream_count, 0) },
   "Last byte arrives": createArrivalColumn((queue) => queue.estimated_drain),
   Staged: (queue) => createSpoolBadges(queue.spools),

@@ -3,6 +3,8 @@
 // A stream has a file, a batch of files, or a part of a file, and the agent may
 // send any of them twice. A stream is finished only after the destination has
 // confirmed all its files, and storing a file again changes nothing.
+//
+// Each Lane has a Collector and a PartMover of its own, so that no expedited file waits for another.
 package inbox
 
 import (
@@ -12,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -20,9 +23,34 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 const maxConcurrentStreams = 8
+
+// Lane is a set of inbox streams that has all parts of its files.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneRoutine Lane = iota
+	LaneExpedited
+)
+
+// Lanes has the most urgent lane first.
+var Lanes = []Lane{LaneExpedited, LaneRoutine}
+
+// Contains reports whether a stream to a port of the inbox is in the lane. An agent's report is in none.
+func (l Lane) Contains(port uint16) bool {
+	parsed, _ := fleet.ParseInboxPort(netip.AddrPortFrom(fleet.InboxAddress, port))
+	return !parsed.IsReport && (parsed.Priority == fleet.PriorityExpedited) == (l == LaneExpedited)
+}
+
+// PutBulkLast otherwise keeps the order of streams.
+func PutBulkLast[Item any](streams []Item, isBulk func(Item) bool) []Item {
+	isOther := func(stream Item) bool { return !isBulk(stream) }
+	return append(slices.DeleteFunc(slices.Clone(streams), isBulk), slices.DeleteFunc(streams, isOther)...)
+}
 
 // Stream is an inbox stream whose bytes are all saved.
 type Stream struct {
@@ -69,7 +97,7 @@ type Collector struct {
 	nameMutexes      [256]sync.Mutex
 }
 
-// CollectStreams stores the files of streams, which are sorted oldest first. It returns the number of files that still lack parts.
+// CollectStreams stores the files of streams, in that order. It returns the number of files that still lack parts.
 // The link reorders streams, so their order says nothing about whether a missing part still follows.
 func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, error) {
 	knownHeaders := c.partHeaders
@@ -182,7 +210,11 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	err := c.readStream(ctx, stream, func(header protocol.Receipt, content io.Reader) (err error) {
 		switch header.Status {
 		case protocol.StatusBatch:
-			if err = protocol.ReadBatch(content, storeFile); err == nil && header.TransferID != "" && fileCount.Load() == 0 {
+			err = protocol.ReadBatch(content, func(entry protocol.Receipt, content io.Reader) error {
+				entry.ClockOffset = header.ClockOffset
+				return storeFile(entry, content)
+			})
+			if err == nil && header.TransferID != "" && fileCount.Load() == 0 {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
 				c.abandonments[stream], isDeferred = header.TransferID, true

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // Destination is a directory or a bucket. It is safe for concurrent use, also by several processes.
@@ -42,6 +43,8 @@ type StoredFile struct {
 	protocol.File
 	Stream   Stream
 	Location string
+	// WrittenAt is the cluster time of the file's last modification, or 0 if that is unknown.
+	WrittenAt fleet.Time
 	// OriginID is the stream from which an OriginRecorder had the file already, or "".
 	OriginID string
 	// IsCreated says that the destination did not have the file before.
@@ -118,7 +121,7 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 	mutex.Lock()
 	defer mutex.Unlock()
 	name, isStored, err := c.selectName(ctx, stream, header)
-	file := StoredFile{File: header.File, Stream: stream, Location: c.Destination.GetLocation(name)}
+	file := StoredFile{File: header.File, Stream: stream, WrittenAt: header.GetWriteTime(), Location: c.Destination.GetLocation(name)}
 	if isStored && c.Origins != nil {
 		if file.OriginID, err = c.Origins.FindOrigin(ctx, name, header); err != nil {
 			return file, &destinationError{cause: err}

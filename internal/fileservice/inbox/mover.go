@@ -20,6 +20,8 @@ const (
 	PartDirectory = ".passvpn-parts"
 	// The ID of a moved part is that of its stream, movedSeparator, and random text, because a rebuilt cluster can reuse IDs.
 	movedSeparator = "."
+	// expeditedMarker precedes that text in LaneExpedited.
+	expeditedMarker = "expedited-"
 )
 
 // PartStore holds the bytes of inbox streams by name. It is safe for concurrent use.
@@ -36,7 +38,9 @@ type PartStore interface {
 type PartMover struct {
 	// Inbox.FinishStreams gets no streams if all parts of a file had moved.
 	Inbox Source
+	// Store may also have the parts of other lanes.
 	Store PartStore
+	Lane  Lane
 	// FreeStream removes a stream from Inbox.
 	FreeStream func(ctx context.Context, stream Stream) error
 	// FinishTimeout, unless zero, limits FinishStreams instead of its ctx.
@@ -76,7 +80,7 @@ func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err er
 	earlier := m.isNeeded
 	m.isNeeded = map[Stream]bool{}
 	for name, length := range lengths {
-		if part, isPart := parsePartName(name, length); isPart {
+		if part, isPart := parsePartName(name, length); isPart && strings.Contains(part.ID, movedSeparator+expeditedMarker) == (m.Lane == LaneExpedited) {
 			isNeeded, isKnown := earlier[part]
 			m.isNeeded[part], hasNewPart = isNeeded || !isKnown, hasNewPart || !isKnown
 		}
@@ -118,7 +122,10 @@ func (m *PartMover) ListWaitingParts(collector *Collector) []Stream {
 // MovePart frees a part from Inbox once Store has it. LoadMovedParts must have succeeded.
 func (m *PartMover) MovePart(ctx context.Context, part Stream) error {
 	moved := part
-	moved.ID += movedSeparator + rand.Text()
+	if moved.ID += movedSeparator; m.Lane == LaneExpedited {
+		moved.ID += expeditedMarker
+	}
+	moved.ID += rand.Text()
 	reader, closeReader := openStream(ctx, m.Inbox, part)
 	defer closeReader()
 	if err := m.Store.CreatePart(ctx, getPartName(moved), int64(part.Bytes), reader); err != nil {

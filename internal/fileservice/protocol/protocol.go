@@ -173,6 +173,7 @@ type Receipt struct {
 	IsCommandUnsent bool `cbor:",omitempty"`
 	// Sequence has no effect.
 	Sequence Sequence `cbor:",omitzero"`
+	OutboxHeader
 }
 
 // SetModificationTime sets what GetModificationTime returns.

@@ -32,7 +32,7 @@ func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, key 
 	if !isAllowed || h.GetSpacecraftHost(flow.Payload.Spacecraft) != h {
 		return protocol.OpenCall{}, shard.ErrForbidden
 	}
-	rule := flow.Customer.GetPortRule(port)
+	rule := flow.Customer.GetTrafficRule(deviceAddress, port)
 	spec := custody.Spec{
 		DeviceAddress: deviceAddress, PayloadAddress: payloadAddress, Customer: flow.Customer.ID,
 		Priority: rule.Priority, Lifetime: cmp.Or(rule.Lifetime, defaultLifetime),

@@ -50,6 +50,10 @@ func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int6
 	if diskBytes := max(a.shard.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
 		freeBytes, reason = diskBytes, shard.ReasonDiskFull
 	}
+	if spec.IsToInbox() {
+		usedBytes := a.countUsedBytes(spec.Customer)
+		freeBytes = max(admission.LimitInboxUsage(freeBytes+usedBytes, spec.Priority)-usedBytes, min(freeBytes, smallBytes))
+	}
 	if volumeBytes, isKnown := a.side.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
 		freeBytes, reason = volumeBytes, shard.ReasonContactVolume
 	}

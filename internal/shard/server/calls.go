@@ -124,7 +124,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 		return
 	}
 	reason := q.admission.findRefusalReason(&open.Spec, open.ExpectedBytes, request.IsLiveOnly)
-	if q.admission.isAtStreamLimit(open.Spec.Customer, request.FullCallerLimit) {
+	if q.admission.isAtStreamLimit(&open.Spec, request.FullCallerLimit) {
 		reason = shard.ReasonStreamLimit
 	}
 	isRepeat := q.queue.GetStreamByKey(open.Engineer, open.Key) != nil ||

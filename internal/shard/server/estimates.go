@@ -217,12 +217,15 @@ func (e *estimator) estimateCustomerDrain(customer fleet.CustomerID) fleet.Time 
 func (e *estimator) describeQueue() shard.QueueInfo {
 	info := shard.QueueInfo{Spacecraft: e.spacecraft.ID, LimitBytes: uint64(e.side.getLimitBytes()), SilentContacts: e.forecaster.listSilentContacts()}
 	var pendingBytes int64
-	for _, customer := range slices.Sorted(maps.Keys(e.queue.GetUsage())) {
-		if usage := e.queue.GetCustomerUsage(customer); usage.StreamCount+usage.DatagramCount > 0 {
+	outboxes := e.listOutboxes()
+	customers := slices.AppendSeq(slices.Collect(maps.Keys(e.queue.GetUsage())), maps.Keys(outboxes))
+	slices.Sort(customers)
+	for _, customer := range slices.Compact(customers) {
+		if usage := e.queue.GetCustomerUsage(customer); usage.StreamCount+usage.DatagramCount+len(outboxes[customer]) > 0 {
 			pendingBytes += usage.SumPending()
 			info.Customers = append(info.Customers, shard.CustomerUsage{
 				Customer: customer, PendingBytes: uint64(usage.SumPending()), UplinkBytes: uint64(usage.OutboundBytes), DownlinkBytes: uint64(usage.InboundBytes),
-				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount, EstimatedDrain: e.estimateCustomerDrain(customer),
+				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount, EstimatedDrain: e.estimateCustomerDrain(customer), Outboxes: outboxes[customer],
 			})
 		}
 	}

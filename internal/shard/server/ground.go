@@ -111,7 +111,7 @@ func (g *groundSide) countDependentVolume(stream *custody.Stream) (uint64, bool)
 	return g.estimates.countDependentVolume(stream)
 }
 
-func (*groundSide) isAtPayloadStreamLimit(fleet.CustomerID) bool { return false }
+func (*groundSide) isAtPayloadStreamLimit(*custody.Spec) bool { return false }
 
 func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
 	if !awaitsDelivery(stream) {
@@ -153,7 +153,7 @@ func (g *groundSide) completeReport(stream *custody.Stream, report custody.Repor
 }
 
 // deferClose reports whether the spacecraft must keep its record of a payload's stream, whose bytes are unread on a full gateway
-// or whose customer has used its event quota. The ground cannot refuse such streams, but the spacecraft does so once it has admission.MaxPayloadStreamCount records.
+// or whose customer has used its event quota. The ground cannot refuse such streams, but the spacecraft does so once it has too many records.
 func (g *groundSide) deferClose(stream *custody.Stream) bool {
 	if !stream.ID.IsFromSpace() {
 		return false

@@ -1,28 +1,166 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	files "github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// inboxAnswerer confirms the complete inbox streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
-type inboxAnswerer struct {
-	machine *custody.Machine
-	due     *loop.WorkQueue[uint64]
+const (
+	// A record of outboxRecordKind has the outboxRecord of the payload whose address is its key.
+	outboxRecordKind       = "outbox"
+	outboxRecordLimitBytes = 64 << 10
+	// maxHeaderBytes is the longest message of the file agent.
+	maxHeaderBytes = 2 + 1<<16
+	maxClassCount  = int(fleet.PriorityExpedited - fleet.PriorityBulk + 1)
+)
+
+// outboxRecord has a payload's latest report, without its expired files.
+type outboxRecord struct {
+	Report files.OutboxReport
+	// Sequence is that of the report's stream, and LastNumber identifies the stream whose events were added last.
+	Sequence, LastNumber uint64
 }
 
-func newInboxAnswerer(context *queueContext) inboxAnswerer {
-	machine := context.shard.machine
-	return inboxAnswerer{machine, loop.NewWorkQueue(context.loop, 0, func(number uint64) {
-		if stream := context.queue.GetStream(number); stream != nil && machine.GetInboxAnswer(stream) != nil {
-			command := custody.Command{OwnerEpoch: stream.OwnerEpoch, Append: &custody.Append{IsFIN: true}}
-			context.proposeCommand(number, command, machine.GetInboxAnswer(stream), nil)
-		}
-	})}
+// inboxKeeper does what the streams to the inbox need from their leader. On board, it applies the schedule in a header.
+// On the ground, it consumes the agents' reports, and confirms the streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
+type inboxKeeper struct {
+	*queueContext
+	due, retries *loop.WorkQueue[uint64]
+	// isBusy has the streams with a read or a command in progress.
+	isBusy map[uint64]bool
 }
 
-func (a inboxAnswerer) observeStream(stream *custody.Stream) {
-	if a.machine.GetInboxAnswer(stream) != nil {
-		a.due.Add(stream.ID.Number)
+func newInboxKeeper(context *queueContext) *inboxKeeper {
+	k := &inboxKeeper{queueContext: context, isBusy: map[uint64]bool{}}
+	k.due, k.retries = loop.NewWorkQueue(k.loop, 0, k.handleStream), loop.NewWorkQueue(k.loop, readRetryDelay, k.handleStream)
+	return k
+}
+
+func (k *inboxKeeper) observeStream(stream *custody.Stream) {
+	if stream.Spec.IsToInbox() && (k.shard.machine.GetInboxAnswer(stream) != nil || k.shard.machine.NeedsInboxSchedule(stream) || hasUnreadReport(stream)) {
+		k.due.Add(stream.ID.Number)
 	}
+}
+
+func hasUnreadReport(stream *custody.Stream) bool {
+	port, _ := fleet.ParseInboxPort(stream.Spec.DeviceAddress)
+	return port.IsReport && stream.Device == fleet.InboxDevice && stream.In.End == custody.EndFIN && stream.In.CountHeldBytes() > 0
+}
+
+func (k *inboxKeeper) handleStream(number uint64) {
+	switch stream, machine := k.queue.GetStream(number), k.shard.machine; {
+	case stream == nil || k.isBusy[number]:
+	case machine.GetInboxAnswer(stream) != nil:
+		k.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Append: &custody.Append{IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
+	case machine.NeedsInboxSchedule(stream):
+		k.readStart(stream, &stream.Out.Buffer, maxHeaderBytes, k.applySchedule)
+	case hasUnreadReport(stream):
+		k.readStart(stream, &stream.In.Buffer, files.MaxReportBytes, k.applyReport)
+	}
+}
+
+// readStart passes handle at least maxBytes of buffer, or all of it. handle must call finishWork.
+func (k *inboxKeeper) readStart(stream *custody.Stream, buffer *custody.Buffer, maxBytes uint64, handle func(*custody.Stream, []byte)) {
+	number, extents := stream.ID.Number, buffer.Extents
+	if index := slices.IndexFunc(extents, func(extent custody.Extent) bool { return extent.End >= buffer.Start+maxBytes }); index >= 0 {
+		extents = extents[:index+1]
+	}
+	k.isBusy[number] = true
+	k.shard.ReadExtents(stream.ID, extents, buffer.Start, func(data []byte) {
+		if stream := k.queue.GetStream(number); stream != nil && data != nil && !k.isStopped {
+			handle(stream, data)
+		} else {
+			k.finishWork(number)
+		}
+	})
+}
+
+// finishWork looks at the stream again, in case the work has failed or the stream has changed meanwhile.
+func (k *inboxKeeper) finishWork(number uint64) {
+	if delete(k.isBusy, number); !k.isStopped {
+		k.retries.Add(number)
+	}
+}
+
+// applySchedule gives a stream with a malformed header the default schedule.
+func (k *inboxKeeper) applySchedule(stream *custody.Stream, data []byte) {
+	number := stream.ID.Number
+	header, err := files.ReadMessage[files.Receipt](bytes.NewReader(data))
+	if files.IsTruncated(err) && stream.Out.End == custody.EndNone && uint64(len(data)) < maxHeaderBytes {
+		if delete(k.isBusy, number); stream.Out.Saved > uint64(len(data)) {
+			k.due.Add(number)
+		}
+		return
+	}
+	schedule := &custody.InboxSchedule{NewestAt: header.NewestAt, Lifetime: header.Lifetime}
+	k.proposeCommand(number, custody.Command{ScheduleInbox: schedule}, nil, func(*custody.Result) { k.finishWork(number) })
+}
+
+// applyReport frees the stream once its record and events are committed. It takes a malformed report for an empty one.
+func (k *inboxKeeper) applyReport(stream *custody.Stream, data []byte) {
+	var report files.OutboxReport
+	if _, err := wire.Decode(data, &report); err != nil || len(report.ExpiredFiles) > files.MaxReportedFileCount || len(report.Classes) > maxClassCount {
+		report = files.OutboxReport{}
+	}
+	now, number := k.host.config.Clock.Now(), stream.ID.Number
+	record := custody.Record{RecordScope: k.buildOutboxScope(stream.Spec.Customer), Key: stream.Spec.PayloadAddress.Addr().String()}
+	var value outboxRecord
+	if stored := k.shard.machine.GetRecord(record.RecordScope, record.Key); stored != nil {
+		record.Version, value = stored.Version, decodeOutboxRecord(stored)
+	}
+	var events []custody.Event
+	for _, file := range report.ExpiredFiles {
+		path, err := files.CleanPath(file.Path)
+		if event := stream.BuildEvent(custody.EventFileExpired); err == nil && value.LastNumber != number {
+			event.Stream.Number, event.Reason, event.Path, event.Age = 0, "", path, max(now.Sub(file.WrittenAt), 0)
+			event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes = file.Bytes, 0, 0
+			events = append(events, event)
+		}
+	}
+	if value.LastNumber = number; stream.Sequence >= value.Sequence {
+		value.Sequence, value.Report = stream.Sequence, files.OutboxReport{Time: min(cmp.Or(report.Time, now), now), Classes: report.Classes}
+	}
+	record.Value = wire.Encode(value)
+	free := custody.Command{OwnerEpoch: stream.OwnerEpoch, MarkDelivered: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}
+	k.proposeCommand(0, custody.Command{PutRecord: &custody.PutRecord{Record: record, LimitBytes: outboxRecordLimitBytes, Events: events}}, nil, func(result *custody.Result) {
+		if result.Failure != custody.FailureNone {
+			k.finishWork(number)
+			return
+		}
+		k.proposeCommand(number, free, nil, func(*custody.Result) { k.finishWork(number) })
+	})
+}
+
+func (c *queueContext) buildOutboxScope(customer fleet.CustomerID) custody.RecordScope {
+	return custody.RecordScope{Kind: outboxRecordKind, Customer: customer, Spacecraft: c.spacecraft.ID}
+}
+
+func decodeOutboxRecord(record *custody.Record) (value outboxRecord) {
+	_, _ = wire.Decode(record.Value, &value) // applyReport has encoded it.
+	return value
+}
+
+// listOutboxes returns, by customer, the classes of files that the payloads have last reported.
+func (c *queueContext) listOutboxes() map[fleet.CustomerID][]shard.OutboxUsage {
+	outboxes := map[fleet.CustomerID][]shard.OutboxUsage{}
+	for _, payload := range c.host.config.GetRegistry().ListSpacecraftPayloads(c.spacecraft.ID) {
+		if record := c.shard.machine.GetRecord(c.buildOutboxScope(payload.Customer), payload.Address.String()); record != nil {
+			report := decodeOutboxRecord(record).Report
+			for _, class := range report.Classes {
+				outboxes[payload.Customer] = append(outboxes[payload.Customer], shard.OutboxUsage{
+					Payload: payload.Name, Priority: class.Priority, FileCount: class.FileCount, Bytes: class.Bytes,
+					OldestWrittenAt: min(class.OldestWrittenAt, report.Time), ReportedAt: report.Time,
+				})
+			}
+		}
+	}
+	return outboxes
 }

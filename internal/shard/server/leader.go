@@ -1,9 +1,9 @@
 package server
 
 import (
-	"cmp"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -46,7 +46,7 @@ func (c *queueContext) proposeCommand(number uint64, command custody.Command, pa
 func (c *queueContext) openView() *custody.View { return c.shard.machine.OpenView(c.queue) }
 
 func (c *queueContext) getDownlinkLimitBytes() int64 {
-	return int64(cmp.Or(c.spacecraft.DownlinkLimitBytes, fleet.DefaultDownlinkLimitBytes))
+	return admission.ComputeDownlinkLimit(c.spacecraft.DownlinkLimitBytes, c.shard.getFreeBytes()+c.host.totals.heldBytes.Load())
 }
 
 // mayConnectStream reports whether the ground has allowed this boot to connect the stream.
@@ -65,7 +65,7 @@ type queueLeader struct {
 	changes   *changeNotifier
 	store     *linkStore
 	offers    *offerer
-	inbox     inboxAnswerer
+	inbox     *inboxKeeper
 	isolation *isolator
 	expiry    *expirer
 	estimates *estimator
@@ -84,7 +84,7 @@ func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q.receiver = newReceiver(context, q.changes, func(number uint64) { q.writers.publishWriter(number) })
 	q.writers, q.store = newWriterTable(q), newLinkStore(context, q.changes, q.receiver)
 	q.offers = newOfferer(context, q.writers, q.receiver.pressure)
-	q.inbox = newInboxAnswerer(context)
+	q.inbox = newInboxKeeper(context)
 	q.side = q.host.newQueueSide(q)
 	return q
 }

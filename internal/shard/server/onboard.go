@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// With this much waiting for the downlink, a spacecraft saves its payloads'
+	// With this much of the same or a higher priority waiting for the downlink, a spacecraft saves its payloads'
 	// bulk output at a limited rate, so that the disk stays fast for small commits.
 	ingestThrottleBytes  = 64 << 20
 	releaseDecayTime     = 2 * time.Second
@@ -76,7 +76,11 @@ func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
 	if out := &stream.Out; out.Saved-out.SendLimit < min(out.SendLimit-out.Durable, ingestThrottleBytes) {
 		return grant
 	}
-	if o.observeRelease(0); o.queue.GetCustomerUsage(stream.Spec.Customer).SumPending() < ingestThrottleBytes+int64(o.releasedBytes) {
+	var precedingBytes int64
+	for priority := stream.Spec.Priority; priority <= fleet.PriorityExpedited; priority++ {
+		precedingBytes += o.queue.GetCustomerUsage(stream.Spec.Customer).GetPending(priority)
+	}
+	if o.observeRelease(0); precedingBytes < ingestThrottleBytes+int64(o.releasedBytes) {
 		return grant
 	}
 	now := o.loop.Now()
@@ -99,8 +103,12 @@ func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return
 
 func (*onboardSide) countDependentVolume(*custody.Stream) (uint64, bool) { return 0, false }
 
-func (o *onboardSide) isAtPayloadStreamLimit(customer fleet.CustomerID) bool {
-	return o.queue.GetCustomerUsage(customer).PayloadStreamCount+o.admission.reserved[customer].StreamCount >= admission.MaxPayloadStreamCount
+func (o *onboardSide) isAtPayloadStreamLimit(spec *custody.Spec) bool {
+	usage, reservedCount := o.queue.GetCustomerUsage(spec.Customer), o.admission.reserved[spec.Customer].StreamCount
+	if spec.IsToInbox() {
+		return usage.InboxStreamCount+reservedCount >= admission.CountMaxInboxStreams(o.getLimitBytes(), spec.Priority)
+	}
+	return usage.PayloadStreamCount-usage.InboxStreamCount+reservedCount >= admission.MaxPayloadStreamCount
 }
 
 func (*onboardSide) estimateDelivery(*custody.Stream) fleet.Time { return 0 }

@@ -53,10 +53,16 @@ type backpressure struct {
 type customerPressure struct {
 	storage     admission.Pressure
 	lacksCredit bool
+	// pausedInboxCount counts the priorities, from the lowest, whose inbox streams are paused.
+	pausedInboxCount fleet.Priority
 	// lacksReserve says, at PressureFull, that even the bytes of a small stream would be discarded.
 	lacksReserve bool
 	// lacksReaderReserve says the same of a long stream that has a reader.
 	lacksReaderReserve bool
+}
+
+func (c customerPressure) pausesInbox(priority fleet.Priority) bool {
+	return c.storage == admission.PressureFull || priority-fleet.PriorityBulk < c.pausedInboxCount
 }
 
 func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
@@ -76,11 +82,14 @@ func (p *backpressure) isPaused(stream *custody.Stream) bool {
 // isPausedForStorage keeps the last part of a customer's share for the streams that are being read.
 func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
 	in, pressure := &stream.In, p.byCustomer[stream.Spec.Customer]
+	if stream.Device == fleet.InboxDevice {
+		return pressure.pausesInbox(stream.Spec.Priority)
+	}
 	switch pressure.storage {
 	case admission.PressureNone:
 		return false
 	case admission.PressureHigh:
-		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
+		return in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
 	default:
 		return pressure.lacksReserve || pressure.lacksReaderReserve && in.PeerSaved > admission.SmallStreamBytes || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes(stream) || !p.hasReader(stream)
 	}
@@ -111,12 +120,15 @@ func (p *backpressure) observeStream(number uint64, stream *custody.Stream) {
 // GetStorageClass implements link.Store.
 func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass {
 	p := s.pressure
-	if p.byCustomer[customer].storage == admission.PressureNone {
+	pressure := p.byCustomer[customer]
+	if !pressure.pausesInbox(fleet.PriorityBulk) && pressure.storage == admission.PressureNone {
 		return admission.StorageDefault
 	}
 	switch stream := p.queue.GetStream(number); {
-	case isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice:
+	case stream == nil && isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice && pressure.pausesInbox(stream.Spec.Priority):
 		return admission.StorageNone
+	case pressure.storage == admission.PressureNone:
+		return admission.StorageDefault
 	case stream != nil && p.hasReader(stream) && p.hasReaderReserve(customer, p.receiver.customerPendingBytes[customer]) &&
 		stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
 		return admission.StorageReserve
@@ -196,6 +208,9 @@ func (p *backpressure) updatePressure() {
 		usage := p.queue.GetCustomerUsage(customer)
 		limitBytes := min(p.shareBytes, usage.InboundBytes+p.countReceivableDiskBytes(customer))
 		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
+		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited && usage.InboundBytes >= admission.LimitInboxUsage(limitBytes, priority); priority++ {
+			pressure.pausedInboxCount++
+		}
 		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
 		}

@@ -61,8 +61,8 @@ type queueSide interface {
 	countFreeVolume(spec *custody.Spec, smallBytes int64) (byteCount int64, isKnown bool)
 	// countDependentVolume returns the contact volume that the stream's dependency leaves for it.
 	countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool)
-	// isAtPayloadStreamLimit reports whether customer's payloads have so many streams that this side may open none.
-	isAtPayloadStreamLimit(customer fleet.CustomerID) bool
+	// isAtPayloadStreamLimit reports whether the customer's payloads have so many streams that this side may open none like spec.
+	isAtPayloadStreamLimit(spec *custody.Spec) bool
 	// estimateDelivery returns 0 if it has no estimate.
 	estimateDelivery(stream *custody.Stream) fleet.Time
 	mayTransmit(stream *custody.Stream) bool

@@ -63,9 +63,9 @@ func (l *streamLimiter) announceFullGateway() {
 	l.timer.Reset(streamCountInterval)
 }
 
-// isAtStreamLimit reports whether customer may open no further stream to the spacecraft. fullCallerLimit is as in OpenCall.
-func (a *admitter) isAtStreamLimit(customer fleet.CustomerID, fullCallerLimit int) bool {
-	return a.side.isAtPayloadStreamLimit(customer) || a.isCountAtLimit(a.countStreams(customer), fullCallerLimit)
+// isAtStreamLimit reports whether the customer may open no further stream like spec. fullCallerLimit is as in OpenCall.
+func (a *admitter) isAtStreamLimit(spec *custody.Spec, fullCallerLimit int) bool {
+	return a.side.isAtPayloadStreamLimit(spec) || a.isCountAtLimit(a.countStreams(spec.Customer), fullCallerLimit)
 }
 
 // countStreams omits the streams to the inbox, so that kept files refuse no command.
@@ -79,7 +79,7 @@ func (a *admitter) isUnreadStreamAtLimit(stream *custody.Stream) bool {
 	if stream.Device == fleet.InboxDevice {
 		return a.isCountAtLimit(a.queue.GetCustomerUsage(stream.Spec.Customer).InboxStreamCount, 0)
 	}
-	return a.isAtStreamLimit(stream.Spec.Customer, 0)
+	return a.isAtStreamLimit(&stream.Spec, 0)
 }
 
 // isNearStreamLimit reports whether the customer has half of the streams at which it is refused, or would be if this gateway's streams doubled.

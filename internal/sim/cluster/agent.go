@@ -21,7 +21,7 @@ type runningAgent struct {
 	result chan error
 }
 
-func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
+func (c *Cluster) startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 	listener, err := host.ListenTCP(protocol.Port)
 	if err != nil {
 		return nil, err
@@ -30,7 +30,7 @@ func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 	running := runningAgent{cancel, make(chan error, 1)}
 	go func() {
 		defer close(running.result)
-		running.result <- agent.Run(ctx, agent.Config{
+		config := agent.Config{
 			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
@@ -39,7 +39,11 @@ func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 				}
 				return connection, err
 			},
-		})
+		}
+		if c.options.ConfigureAgent != nil {
+			c.options.ConfigureAgent(&config)
+		}
+		running.result <- agent.Run(ctx, config)
 	}()
 	return running, nil
 }

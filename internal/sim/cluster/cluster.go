@@ -17,6 +17,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -42,6 +43,8 @@ type Options struct {
 	TUNNames map[string]string
 	// AttachPayload replaces the simulated payloads. The cluster closes the result and the device.
 	AttachPayload func(payload fleet.Payload, device *tunnel.Socket) (io.Closer, error)
+	// ConfigureAgent, unless nil, changes the configuration of each simulated payload's file agent.
+	ConfigureAgent func(*agent.Config)
 	// TrickleInterval, if not 0, is each spacecraft's trickle_interval_ms.
 	TrickleInterval time.Duration
 	// PowerLossNodes names the nodes for which DiscardUnsyncedBytes works. Each of their fsync calls takes longer.

@@ -191,7 +191,8 @@ func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
 		specs = append(specs, nodeSpec{record.Name, fleet.RoleSpacecraft, "", peers, func(common node.Config) any {
 			return spacecraft.Config{
 				Config: common,
-				ID:     record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, Payloads: c.listPayloadConfigs(record.ID),
+				ID:     record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
+				Payloads:          c.listPayloadConfigs(record.ID),
 				TrickleIntervalMS: uint32(c.options.TrickleInterval.Milliseconds()), CounterFile: c.getCounterFile(record.Name),
 				LinkPrivateKey: deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
 			}

@@ -76,7 +76,7 @@ func (c *Cluster) startSimulatedPayload(record fleet.Payload, device *tunnel.Soc
 		return started, nil
 	}
 	c.closers = append(c.closers, started)
-	return startFileAgent(started.GetHost(), c.GetPayloadDirectory(record.Name))
+	return c.startFileAgent(started.GetHost(), c.GetPayloadDirectory(record.Name))
 }
 
 func (c *Cluster) startSOCKSProxy() error {

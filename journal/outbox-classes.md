@@ -1,0 +1,40 @@
+# Priorities, order and lifetime of outbox files
+
+## Problem
+
+An urgent file of 2 MB missed its pass behind 200 MB of routine scenes. It could wait in five places: the agent's one goroutine, its settle time of 10 s,
+the queue on board, the inbox's share on the ground, and the collector's rounds. The agent also stopped at 512 unconfirmed parts, which is a tenth of a fast pass.
+
+## What each place got
+
+| Place | Change |
+|---|---|
+| Agent | A scanner and a writer for each priority. The writer blocks for a whole gap, so the scanner cannot share its goroutine and still count the backlog |
+| Settle time | An expedited file without a writer is sent at the second scan, after 0.1 s, but removed only after the whole settle time. A writer that reopens it then causes a second version, and no split file |
+| Link | The inbox's port gives the priority, so neither the edge nor the link changed |
+| Both queues | One function, `admission.LimitInboxUsage`: bulk files stop at 13/16 and normal ones at 14/16, of bytes, disk and streams |
+| Ingest throttle on board | It counts only the bytes that go first |
+| Collector | One for expedited streams and one for the rest |
+
+The agent's 512 parts had a second effect: they kept half of the queue on board free for replies. Without them the outbox fills any queue, which is why normal files leave room too.
+
+## Order and lifetime
+
+The agent hands a file to the spacecraft at once, in a gap. A rule that only the agent applies therefore changes nothing until the queue is full. Options, none built but the last:
+
+| Option | Why not |
+|---|---|
+| Hand files over only during a pass | A file that is handed over just before LOS outlives its lifetime, and the pass depends on the payload's speed |
+| Abort the stream when the lifetime ends | An agent that exits would discard the queue too, and the payload may be off |
+| Both values in the port, with the last stream first | A lifetime fits 10 bits. The order does not: an agent must hand over the newest file first when the queue is full, and last when it is not |
+| The spacecraft's leader reads the stream's header | Chosen. It costs one read and one commit, and only for streams whose port says so |
+
+## Backlog
+
+The agent keeps every file until it is confirmed, so its count includes the spacecraft's queue. It sends that as a stream, which the shard's leader turns into a record and events.
+Only one report is unconfirmed at a time, so a gap queues one. A chunk of the link would also cover other streams and a payload that is off, but not the files that have yet to leave the payload.
+
+## Limits
+
+The default downlink limit is three quarters of the disk, within 16 and 256 GiB, so memory grows only where a disk and a backlog do. From 256 unconfirmed streams the agent
+fills each with 8 MiB, so 84,000 files of 1 MB need 10,000 streams. It has at most 26,624 connections, because Linux has 28,232 ephemeral ports.
