@@ -67,6 +67,7 @@ type Backhaul struct {
 	handleDownlink  func(fleet.SpacecraftID, *Downlink)
 	handleStatus    func(fleet.SpacecraftID, *segmentcache.Status)
 	streams         *streamSubscriber
+	holders         holders
 	counters        Counters
 }
 
@@ -77,6 +78,7 @@ func New(config Config) *Backhaul {
 		fences:         map[fleet.SpacecraftID]fleet.Fence{},
 		handleDownlink: func(fleet.SpacecraftID, *Downlink) {}, handleStatus: func(fleet.SpacecraftID, *segmentcache.Status) {},
 	}
+	b.startHolders()
 	b.streams = newStreamSubscriber(&b.config, b.IsStationReachable)
 	config.Network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
 		isStation := from.Role == fleet.RoleStation && config.Control.GetRegistry().GetStation(from.Name) != nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/route"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -68,11 +67,7 @@ type Downlink struct {
 // Encode returns the parts of the message, which alias the items.
 func (d Downlink) Encode() [][]byte {
 	header := wire.AppendBytes([]byte{byte(KindDownlink), wire.Version}, string(d.Contact))
-	header = wire.AppendVarints(header, uint64(d.Deadline), wire.PackFlags(&d.IsHandshake, &d.IsDirect), uint64(len(d.Items)))
-	for _, item := range d.Items {
-		header = wire.AppendVarints(header, uint64(len(item)))
-	}
-	return append([][]byte{header}, d.Items...)
+	return wire.JoinItems(wire.AppendVarints(header, uint64(d.Deadline), wire.PackFlags(&d.IsHandshake, &d.IsDirect)), d.Items)
 }
 
 // DecodeDownlink parses a message of KindDownlink. The items alias message.
@@ -80,15 +75,7 @@ func DecodeDownlink(message []byte) (Downlink, error) {
 	reader := wire.NewReader(message[min(1, len(message)):])
 	downlink := Downlink{Contact: fleet.ContactID(reader.ReadBytes()), Deadline: fleet.Time(reader.ReadVarint(math.MaxInt64))}
 	reader.ReadFlags(&downlink.IsHandshake, &downlink.IsDirect)
-	lengths := make([]int, reader.ReadCount())
-	for index := range lengths {
-		lengths[index] = int(reader.ReadVarint(hop.MaxMessageBytes))
-	}
-	for _, length := range lengths {
-		if reader.RejectIf(length > reader.CountUnreadBytes()); !reader.HasFailed() {
-			downlink.Items = append(downlink.Items, reader.ReadFixedBytes(length))
-		}
-	}
+	downlink.Items = reader.ReadItems()
 	_, err := reader.GetRemainder()
 	return downlink, err
 }

@@ -125,6 +125,7 @@ func (p *pair) setCarrier(number uint64, uplink, downlink airtime.Rate) {
 func (p *pair) runTick() {
 	now := p.getTime()
 	p.station.SetConditions(now, relay.Conditions{Rates: p.rates, HasGateway: true, MayTransmit: true})
+	p.station.TakeData()
 	for lane := range hop.LaneCount {
 		for stream, segment := range p.station.TakeSegments(lane) {
 			if stream != 0 && p.receiveDirect != nil {

@@ -1,14 +1,16 @@
-// Package recorder wires the disk cache of a ground site.
 package recorder
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/site"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Config is a recorder's configuration file. Its peers are gateways.
@@ -39,11 +41,27 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer runtime.Close()
-	follower, _, err := site.StartServices(runtime, &config.Config, nil)
+	follower, clusterClock, err := site.StartServices(runtime, &config.Config, nil)
 	if err != nil {
 		return err
 	}
-	if err := runtime.ServeMetrics(config.MetricsAddress, func(*metrics.Set) {}); err != nil {
+	directory, err := vfs.OpenDirectory(filepath.Join(config.DataDirectory, "segments"))
+	if err != nil {
+		return fmt.Errorf("data_dir: %w", err)
+	}
+	defer directory.Close()
+	core, err := NewCore(CoreConfig{
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Clock: clusterClock, Control: follower, FS: directory, LimitBytes: config.LimitBytes, Logger: runtime.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("data_dir: %w", err)
+	}
+	if err := runtime.ServeMetrics(config.MetricsAddress, func(set *metrics.Set) {
+		set.AddCounters("recorder", &core.Counters)
+		set.AddCounters("store", &core.Store.Counters)
+		set.AddCounters("holder", &core.Holder.Counters)
+		set.AddGauge("held_memory_bytes", "Memory that downlink segments take.", float64(core.Store.CountMemoryBytes()), nil)
+	}); err != nil {
 		return err
 	}
 	runtime.Run(ctx)

@@ -29,6 +29,26 @@ func ComputeHolderTag(name string) uint32 { return max(crc32.ChecksumIEEE([]byte
 type Offer struct {
 	// Spacecraft lists those of which the holder has segments, or is about to receive some.
 	Spacecraft []fleet.SpacecraftID
+	// Report is nil from a station, which sends only one empty offer.
+	Report *Report `cbor:",omitempty"`
+}
+
+// Report describes a recorder, for people. Nothing else depends on it.
+type Report struct {
+	UsedBytes, LimitBytes uint64
+	// RateBytesPerSecond is that at which it last handed a backlog over, or 0.
+	RateBytesPerSecond uint64
+	// IsFull says that it refuses its largest customers, and IsFailing that it refuses all.
+	IsFull, IsFailing bool
+	Held              []Held
+}
+
+// Held is what a recorder has of one customer on one spacecraft.
+type Held struct {
+	_          struct{} `cbor:",toarray"`
+	Spacecraft fleet.SpacecraftID
+	Customer   fleet.CustomerID
+	ByteCount  uint64
 }
 
 // Request starts, renews and changes a gateway's subscription to one spacecraft's segments at one holder.
@@ -81,7 +101,10 @@ type Delivery struct {
 	RequestCount uint64
 	// SentBytes is the length of the segments in the earlier deliveries of this Epoch, so that a lost one is noticed.
 	SentBytes uint64
-	// Contact carried the segments.
+	// Deadline, from a station, is the cluster time until which it was permitted to forward the segments.
+	Deadline fleet.Time
+	// Station and Contact carried the segments. They are empty if the holder names a station that is not its own.
+	Station  string
 	Contact  fleet.ContactID
 	Segments [][]byte
 }

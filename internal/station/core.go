@@ -20,6 +20,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/pacer"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/route"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/holder"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/recording"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/store"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -90,12 +93,15 @@ type Core struct {
 	// lastRunAt is when the loop last ran detectStall.
 	lastRunAt time.Duration
 	planned   plannedReplicas
+	store     *store.Store
+	holder    *holder.Holder
+	recorder  *recording.Client
 }
 
 // defaultMaxAutonomy lets a site work through an outage of a day.
 const defaultMaxAutonomy = 24 * time.Hour
 
-// NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
+// NewCore starts a station. It handles the protocols of the backhaul, the modem, holders and recording.
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
 	config.MaxAutonomy = cmp.Or(config.MaxAutonomy, defaultMaxAutonomy)
@@ -104,6 +110,7 @@ func NewCore(config CoreConfig) *Core {
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
 	})
+	core.startHolder()
 	core.timer = config.Loop.NewTimer(core.applyPlan)
 	core.timer.Reset(0)
 	config.Control.OnChange(core.applyPlan)
@@ -140,6 +147,7 @@ func (c *Core) applyPlan() {
 	}
 	hadPasses := len(c.passes) > 0
 	c.selectPasses(now)
+	c.followPasses()
 	c.discardEndedCaches()
 	c.reportUnservedSpools()
 	var tracks []radio.Track
@@ -196,7 +204,8 @@ func (c *Core) selectPasses(now fleet.Time) {
 		}
 		current := c.findPass(contact.ID)
 		if current == nil || current.contact.Spacecraft != contact.Spacecraft {
-			current = &pass{core: c, cache: c.ensureCache(contact), servedAt: c.config.Loop.Now()}
+			current = &pass{core: c, cache: c.ensureCache(contact), servedAt: c.config.Loop.Now(), spacecraft: spacecraft.ID}
+			current.data.carrier = &store.Carrier{Station: c.config.Name, Contact: contact.ID}
 			current.pacer = pacer.New(c.config.Loop, current)
 		}
 		current.contact, current.prefix, current.shard = contact, spacecraft.Prefix, c.config.Control.GetRegistry().GetPlacement(spacecraft.Shard)

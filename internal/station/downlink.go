@@ -68,6 +68,7 @@ func (c *Core) receiveFrames(contact fleet.ContactID, batch radio.Batch) {
 
 // forwardSegments gives the backhaul what it has room for. Without a gateway, stream bytes wait here.
 func (p *pass) forwardSegments(now time.Duration, serving subscription) {
+	isDataThrottled := p.takeData(now, serving.gateway)
 	if serving.gateway != "" && !p.cache.HasSession(serving.fence) {
 		// A new leader cannot open its predecessor's session.
 		for range p.cache.TakeSegments(hop.LaneBulk) {
@@ -79,7 +80,7 @@ func (p *pass) forwardSegments(now time.Duration, serving subscription) {
 	for _, lane := range [...]hop.Lane{hop.LaneCommand, hop.LaneBulk} {
 		readyBytes := p.cache.CountReadyBytes(lane)
 		if readyBytes == 0 {
-			p.cache.SetThrottled(lane, false)
+			p.cache.SetThrottled(lane, lane == hop.LaneBulk && isDataThrottled)
 			continue
 		}
 		p.removeStaleSubscribers(now, serving.fence)
@@ -96,7 +97,7 @@ func (p *pass) forwardSegments(now time.Duration, serving subscription) {
 			}
 		}
 		isThrottled := p.cache.CountReadyBytes(lane) > max(rate.CountBytes(readyTime), maxMessageBytes)
-		if p.cache.SetThrottled(lane, isThrottled); isThrottled && roomBytes <= 0 && limiting != serving.gateway {
+		if p.cache.SetThrottled(lane, isThrottled || lane == hop.LaneBulk && isDataThrottled); isThrottled && roomBytes <= 0 && limiting != serving.gateway {
 			p.downlink.maySplit, p.downlink.leaderOnlyUntil = false, now+leaderOnlyTime
 		}
 	}
@@ -145,13 +146,8 @@ func (p *pass) sendDownlink(gateway string, class transport.Class, downlink back
 		return
 	}
 	config, counters := &p.core.config, &p.core.counters
-	// A pause between these two reads makes the deadline earlier, never later.
-	clusterNow := config.Clock.Now()
-	now := config.Loop.Now()
-	deadline, isOpen := p.gate.GetDeadline(now)
-	downlink.Contact, downlink.Deadline = p.contact.ID, clusterNow.Add(deadline-now)
-	switch {
-	case !isOpen:
+	switch downlink.Contact, downlink.Deadline = p.contact.ID, p.getForwardingDeadline(); {
+	case downlink.Deadline == 0:
 		counters.GatedFrameCount += uint64(len(downlink.Items))
 	case gateway == "":
 		counters.UnsubscribedFrameCount += uint64(len(downlink.Items))

@@ -19,6 +19,7 @@ import (
 type pass struct {
 	core          *Core
 	contact       *fleet.Contact
+	spacecraft    fleet.SpacecraftID
 	prefix        netip.Prefix
 	shard         *fleet.Placement
 	gate          forwarder.Gate
@@ -27,6 +28,7 @@ type pass struct {
 	pacer         *pacer.Pacer
 	subscriptions []subscription
 	downlink      downlinkState
+	data          dataState
 	// servedAt is when tracking began, or an update last found a subscription.
 	servedAt time.Duration
 	// endsAt is the planned LOS on the monotonic clock.
@@ -72,6 +74,8 @@ func (p *pass) updateConditions(now time.Duration) {
 		HasGateway: p.findServingGateway(now) != "", IsDraining: record != nil && record.IsDraining, IsEnding: p.endsAt-now <= route.DrainTime,
 		MayTransmit: now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(),
 	}
+	conditions.RecorderTag = p.core.recorder.GetTag(p.data.customers)
+	conditions.IsBehind = conditions.RecorderTag != 0 && p.core.recorder.IsBehind()
 	if p.link.IsLocked {
 		conditions.Rates = airtime.Rates{Send: airtime.Rate(p.link.UplinkBPS), Receive: airtime.Rate(p.link.DownlinkBPS)}
 	}

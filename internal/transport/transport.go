@@ -44,6 +44,7 @@ const (
 	ProtocolRenewal                         // station and gateway: lease certificates
 	ProtocolRelay                           // station and gateway, through another gateway: any protocol
 	ProtocolPartition                       // gateway and gateway: calls to shard leaders, after the index of their partition
+	ProtocolHolder                          // station or recorder, and gateway: downlink segments
 	ProtocolRecording                       // station and recorder: segments and their receipts
 
 	// protocolPath carries a Direction to the node that it leads to.

@@ -25,6 +25,8 @@ const (
 	KindDirect
 	// KindData is a data segment of package segment, from the spacecraft.
 	KindData
+	// KindUnrecordedData is KindData that the station forwards itself, even if it has a recorder.
+	KindUnrecordedData
 	// KindStaged plus a permit's number is a segment of that permit.
 	KindStaged = 16
 )

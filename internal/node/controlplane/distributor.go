@@ -155,9 +155,7 @@ func newDistributor(nodeLoop loop.Loop, network transport.Network, clock fleet.C
 }
 
 func (d *distributor) isRegistered(peer transport.Peer) bool {
-	registry := d.source.GetRegistry()
-	return peer.Role == fleet.RoleStation && registry.GetStation(peer.Name) != nil ||
-		peer.Role == fleet.RoleGateway && registry.GetGateway(peer.Name) != nil
+	return d.source.GetRegistry().HasGroundNode(peer.Role, peer.Name)
 }
 
 func (d *distributor) handleMessage(from transport.Peer, received message) {
@@ -258,9 +256,12 @@ func (d *distributor) sendNextUpdate() {
 	request, peer, latest := d.requests[0], d.requests[0].target.peer, d.source.GetView()
 	var encoded []byte
 	d.loop.RunInBackground(func() {
-		if peer.Role == fleet.RoleStation {
+		switch peer.Role {
+		case fleet.RoleStation:
 			encoded = wire.Encode(control.ComputeStationUpdate(request.base, latest, peer.Name))
-		} else {
+		case fleet.RoleRecorder:
+			encoded = wire.Encode(control.ComputeRecorderUpdate(request.base, latest, peer.Name))
+		default:
 			encoded = wire.Encode(control.ComputeUpdate(request.base, latest))
 		}
 	}, func() {

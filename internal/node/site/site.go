@@ -39,7 +39,8 @@ func StartServices(runtime *node.Runtime, config *node.Config, radios []string) 
 	}
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
-		Store: view, Gateways: ListGateways(config, radios), RestoredGeneration: restoredGeneration,
+		Store: view, MarkStore: vfs.FilePath(filepath.Join(config.DataDirectory, "mark")),
+		Gateways: ListGateways(config, radios), RestoredGeneration: restoredGeneration,
 	})
 	followPeers := func() {
 		registry, addresses := follower.GetRegistry(), map[string]string{}

@@ -1,0 +1,38 @@
+package segment
+
+import (
+	"math"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// The kinds of transport.ProtocolHolder message. A Delivery is varints, and the others are as in radio.EncodeValue.
+const (
+	KindOffer radio.Kind = iota + 1
+	KindRequest
+	KindDelivery
+	KindQuery
+	KindInventory
+)
+
+// Encode returns the parts of the message, which alias the segments.
+func (d *Delivery) Encode() [][]byte {
+	header := wire.AppendVarints([]byte{byte(KindDelivery), wire.Version},
+		uint64(d.Spacecraft), d.Epoch, wire.PackFlags(&d.IsLeader, &d.IsOutOfSync), d.RequestCount, d.SentBytes, uint64(d.Deadline))
+	return wire.JoinItems(wire.AppendBytes(wire.AppendBytes(header, d.Station), string(d.Contact)), d.Segments)
+}
+
+// DecodeDelivery parses a message of KindDelivery. The segments alias message.
+func DecodeDelivery(message []byte) (*Delivery, error) {
+	reader := wire.NewReader(message[min(1, len(message)):])
+	d := &Delivery{Spacecraft: wire.ReadUnsigned[fleet.SpacecraftID](&reader), Epoch: wire.ReadUnsigned[uint64](&reader)}
+	reader.ReadFlags(&d.IsLeader, &d.IsOutOfSync)
+	d.RequestCount, d.SentBytes = wire.ReadUnsigned[uint64](&reader), wire.ReadUnsigned[uint64](&reader)
+	d.Deadline = fleet.Time(reader.ReadVarint(math.MaxInt64))
+	d.Station, d.Contact = string(reader.ReadBytes()), fleet.ContactID(reader.ReadBytes())
+	d.Segments = reader.ReadItems()
+	_, err := reader.GetRemainder()
+	return d, err
+}

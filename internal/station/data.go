@@ -1,0 +1,159 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/holder"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/recording"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache/store"
+)
+
+// This file passes data segments to the site's recorder, or holds them in memory for the rest of the pass.
+
+const (
+	// The memory for a pass holds holdTime of the radio's rate: what waits for the backhaul, and what awaits its commit.
+	holdTime     = 4 * time.Second
+	minHoldBytes = 8 << 20
+	// The spacecraft's credit stops while more than recorderWaitTime of the radio's rate waits for that of the recorder.
+	recorderWaitTime = 100 * time.Millisecond
+	// maxCustomerCount bounds what a spacecraft can make a pass remember.
+	maxCustomerCount = 256
+)
+
+// dataState is a pass's part in that.
+type dataState struct {
+	carrier *store.Carrier
+	// customers have had segments in this pass.
+	customers []fleet.CustomerID
+	// hasClients says that the station has held a segment for a client, whose gateway may be any.
+	hasClients bool
+}
+
+func (c *Core) startHolder() {
+	c.store, _ = store.Open(store.Config{Loop: c.config.Loop}) // Only a disk can fail.
+	c.holder = holder.New(holder.Config{
+		Loop: c.config.Loop, Network: c.config.Network, Store: c.store, ListGateways: c.config.Control.ListGateways,
+		GetDeadline: c.getForwardingDeadline, MayServeClient: c.mayServeClient, NeedsOffer: c.needsOffer,
+	})
+	c.recorder = recording.NewClient(c.config.Loop, c.config.Network)
+	c.recorder.OnReceipt = func() {
+		for _, current := range c.passes {
+			if current.cache.CountDataBytes() > 0 {
+				current.pacer.ScheduleRun()
+			}
+		}
+	}
+}
+
+// CountHeldBytes returns the memory that downlink segments take.
+func (c *Core) CountHeldBytes() int { return c.store.CountMemoryBytes() }
+
+// followPasses offers the tracked spacecraft to the gateways, and deletes the segments of all others.
+func (c *Core) followPasses() {
+	var tracked []fleet.SpacecraftID
+	for _, current := range c.passes {
+		tracked = append(tracked, current.spacecraft)
+	}
+	for _, id := range c.store.ListSpacecraft() {
+		if !slices.Contains(tracked, id) {
+			c.holder.LimitSpacecraft(id, 0)
+		}
+	}
+	c.holder.SetExpected(tracked)
+	var recorder string
+	if record := c.config.Control.GetRegistry().GetStationRecorder(c.config.Name); record != nil {
+		recorder = record.Name
+	}
+	c.recorder.SetTracked(recorder, tracked)
+}
+
+// getForwardingDeadline returns the cluster time at which the open gate of a spacecraft closes, or 0.
+func (c *Core) getForwardingDeadline(id fleet.SpacecraftID) (deadline fleet.Time) {
+	for _, current := range c.passes {
+		if current.spacecraft == id {
+			deadline = max(deadline, current.getForwardingDeadline())
+		}
+	}
+	return deadline
+}
+
+func (p *pass) getForwardingDeadline() fleet.Time {
+	// A pause between these two reads makes the deadline earlier, never later.
+	clusterNow := p.core.config.Clock.Now()
+	now := p.core.config.Loop.Now()
+	if deadline, isOpen := p.gate.GetDeadline(now); isOpen {
+		return clusterNow.Add(deadline - now)
+	}
+	return 0
+}
+
+func (c *Core) needsOffer(gateway string) bool {
+	return c.isServingGateway(gateway) || slices.ContainsFunc(c.passes, func(current *pass) bool { return current.data.hasClients })
+}
+
+// mayServeClient lets the downlink be split only between gateways that have a connection of their own.
+func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string) bool {
+	now := c.config.Loop.Now()
+	return slices.ContainsFunc(c.passes, func(current *pass) bool {
+		leader := current.findServingGateway(now)
+		if current.spacecraft != id || leader == gateway {
+			return current.spacecraft == id
+		}
+		current.checkBackhaul(now, leader)
+		return current.downlink.maySplit && c.config.Network.GetPath(gateway).Relay == ""
+	})
+}
+
+// takeData empties the hop's bulk lane as far as the recorder has room, and reports whether the spacecraft must wait.
+func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
+	c, rate := p.core, airtime.Rate(p.link.DownlinkBPS)
+	isRecording := c.recorder.GetTag(p.data.customers) != 0
+	batch, batchBytes := recording.Batch{Spacecraft: p.spacecraft, Contact: p.contact.ID, End: p.contact.End}, 0
+	for !isRecording || batchBytes < c.recorder.CountRoomBytes() {
+		sealed, isUnrecorded := p.cache.TakeData()
+		if sealed == nil {
+			break
+		}
+		label, _, err := segment.ParseLabel(sealed)
+		if err == nil && !slices.Contains(p.data.customers, label.Customer) && len(p.data.customers) < maxCustomerCount {
+			p.data.customers = append(p.data.customers, label.Customer)
+		}
+		if !isRecording || isUnrecorded {
+			p.data.hasClients = p.data.hasClients || label.IsAwaited
+			c.holder.AddSegment(0, p.spacecraft, p.data.carrier, sealed)
+		} else if batch.Segments, batchBytes = append(batch.Segments, sealed), batchBytes+len(sealed); batchBytes >= recording.MaxBatchBytes {
+			p.sendBatch(batch)
+			batch.Segments, batchBytes = nil, 0
+		}
+	}
+	p.sendBatch(batch)
+	c.holder.LimitSpacecraft(p.spacecraft, uint64(max(rate.CountBytes(holdTime), minHoldBytes)))
+	backlog := c.holder.GetBacklog(p.spacecraft)
+	if gateEnd, _ := p.gate.GetDeadline(now); gateEnd-now < 2*bulkInterval {
+		c.holder.SendNow()
+	}
+	if backlog.LeaderBytes+backlog.ClientBytes > maxMessageBytes && (backlog.HasLeader || !isRecording) {
+		backhaulRate, _ := p.measurePath(leader, hop.LaneBulk)
+		isThrottled = backlog.LeaderBytes+backlog.ClientBytes > uint64(backhaulRate.CountBytes(readyTime))
+	}
+	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && backlog.HasClientCredit {
+		p.downlink.maySplit, p.downlink.leaderOnlyUntil = false, now+leaderOnlyTime
+	}
+	return isThrottled || isRecording && p.cache.CountDataBytes() > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
+}
+
+// sendBatch checks the gate for each message, because the plan can change or the process pause at any time.
+func (p *pass) sendBatch(batch recording.Batch) {
+	switch counters := &p.core.counters; {
+	case len(batch.Segments) == 0:
+	case p.getForwardingDeadline() == 0:
+		counters.GatedFrameCount += uint64(len(batch.Segments))
+	case !p.core.recorder.SendBatch(batch):
+		counters.DroppedMessageCount++
+	}
+}
