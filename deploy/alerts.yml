@@ -45,6 +45,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Traffic has been refused for 15 minutes. Run passvpn events."}
+      - alert: PassvpnGatewayOverloaded
+        expr: passvpn_overload_refused_customers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks CPU time, and refuses traffic of {{ $value }} customers. Run passvpn status."}
       - alert: PassvpnDiskNearlyFull
         expr: passvpn_disk_free_bytes < 10 * 2^30
         for: 5m
