@@ -18,9 +18,9 @@ var layers = [][]string{
 	{"deploy"},
 	{"gateway", "station", "recorder", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
 	{"edge", "shard", "history", "fileservice", "blob", "job", "delta"},
-	{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
+	{"custody", "admission", "link", "hop", "segment", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "overload", "tunnel", "tcp", "radio", "transport", "clock"},
-	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "task", "rawio", "congestion", "connlimit"},
+	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},
 	{"api"},
 }
 

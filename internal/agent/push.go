@@ -12,8 +12,8 @@ import (
 	"path"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/delta"
 )
 
 const syncInterval = time.Second

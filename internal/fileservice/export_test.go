@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// recordingShards knows every stream, opens and attaches to none, and records the writes.
+// recordingShards knows every stream, attaches to none, and records the writes.
 type recordingShards struct {
 	Shards
 	puts []custody.PutRecord
@@ -38,10 +38,6 @@ func (*recordingShards) Attach(context.Context, fleet.StreamID, uint64) (shard.A
 	return nil, shard.ErrUnavailable
 }
 
-func (*recordingShards) OpenStream(context.Context, shard.OpenRequest) (shard.Attachment, error) {
-	return nil, shard.ErrUnavailable
-}
-
 func (*recordingShards) Now() fleet.Time { return 1 }
 
 func TestFileThatWasSentTwiceHasOneStoredEvent(t *testing.T) {
@@ -52,19 +48,5 @@ func TestFileThatWasSentTwiceHasOneStoredEvent(t *testing.T) {
 		if events := shards.puts[0].Events; len(events) != expectedCount {
 			t.Errorf("with the origin %q, stream 1-3 has the events %+v, expected %d", originID, events, expectedCount)
 		}
-	}
-}
-
-func TestLongReplyTakesNoSpaceFromTheJobHistory(t *testing.T) {
-	shards, transfer := &recordingShards{}, &Transfer{scope: custody.RecordScope{Kind: kindTransfer}}
-	service := &Service{Config: Config{Shards: shards, Clock: shards}}
-	if err := service.finishTransfer(t.Context(), transfer, Outcome{Reply: make([]byte, 16_000)}); err != nil {
-		t.Fatal(err)
-	}
-	if put := shards.puts[len(shards.puts)-1]; put.LimitBytes/len(put.Record.Value) < 3000 {
-		t.Errorf("the job has %d of the history's %d bytes, expected room for 3000 jobs", len(put.Record.Value), put.LimitBytes)
-	}
-	if reply, _, err := service.GetReply(t.Context(), transfer); len(reply) != 16_000 {
-		t.Errorf("the reply has %d bytes with error %v, expected 16000", len(reply), err)
 	}
 }

@@ -15,11 +15,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
@@ -204,8 +206,10 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	files := fileservice.Start(filesContext, fileservice.Config{
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
 	})
+	blobs := blob.Start(filesContext, blob.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
+	jobs := job.Start(filesContext, job.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
+		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Blobs: blobs, Jobs: jobs, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
 		AuthorityCertificate: runtime.Identity.AuthorityCertificate,
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {

@@ -61,7 +61,7 @@ func (r *request) retryMatchingStream(ctx context.Context, id fleet.StreamID, fi
 	info, err := r.Shards.GetStream(ctx, id)
 	isMet := false
 	if err == nil {
-		isMet, err = r.Files.HasDependencyReachedAgent(ctx, &info)
+		isMet, err = r.Jobs.HasDependencyReachedAgent(ctx, &info)
 	}
 	if err != nil {
 		return custody.StreamInfo{}, err

@@ -11,8 +11,8 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -42,7 +42,7 @@ var codesByCause = []struct {
 	code  api.ErrorCode
 }{
 	{shard.ErrNotFound, api.CodeNotFound},
-	{fileservice.ErrJobNotFound, api.CodeNotFound},
+	{job.ErrJobNotFound, api.CodeNotFound},
 	{shard.ErrRecordLimit, api.CodeRefused},
 	{shard.ErrRevoked, api.CodeUnauthenticated},
 	{shard.ErrForbidden, api.CodeForbidden},

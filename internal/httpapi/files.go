@@ -28,7 +28,7 @@ func (r *request) getManifest() (any, error) {
 	if err != nil || r.isOperator() {
 		return nil, cmp.Or(err, newError(api.CodeForbidden, "a payload's files belong to its customer; use an engineer's profile"))
 	}
-	manifest, err := r.Files.GetManifest(r.ctx, payload, remotePath)
+	manifest, err := r.Jobs.GetManifest(r.ctx, payload, remotePath)
 	if !manifest.ListedAt.IsZero() {
 		manifest.ListedAt = r.convertTime(fleet.FromTime(manifest.ListedAt))
 	}
@@ -62,7 +62,7 @@ func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 		return nil, err
 	}
 	// Cluster time may have been set back since an earlier job.
-	earlier, err := r.Files.ListTransfers(r.ctx, transfer.GetScope().Customer, transfer.GetScope().Spacecraft, "")
+	earlier, err := r.Jobs.ListTransfers(r.ctx, transfer.GetScope().Customer, transfer.GetScope().Spacecraft, "")
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 		transfer.Request.Version = max(message.Version, earlier[0].Request.Version+1)
 	}
 	transfer.IsAutomatic = true
-	if err := r.Files.CreateTransfer(r.ctx, transfer); err != nil {
+	if err := r.Jobs.CreateTransfer(r.ctx, transfer); err != nil {
 		return nil, err
 	}
 	return r.buildJobResponse(jobID)

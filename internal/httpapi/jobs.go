@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
-func (r *request) buildUploadKey(t *fileservice.Transfer, attempt int) string {
+func (r *request) buildUploadKey(t *job.Transfer, attempt int) string {
 	return fmt.Sprintf("%s/%s/%d/%d", t.JobID, r.getPayloadName(t.PayloadAddress), attempt, t.Request.Offset)
 }
 
-func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, error) {
-	progress, err := r.Files.GetProgress(r.ctx, t)
+func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
+	progress, err := r.Jobs.GetProgress(r.ctx, t)
 	target := api.JobTarget{
 		Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft),
 		State: progress.State, Message: progress.Message, Attempt: t.Attempt, IsDelta: !t.Request.Base.IsZero(), IsUploadIncomplete: progress.IsUploadIncomplete,
@@ -45,7 +45,7 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 	if progress.State == api.JobSaving && t.Stream != 0 && !t.IsCancelled && t.Engineer == r.account.ID {
 		stream.IdempotencyKey = r.buildUploadKey(t, t.Attempt)
 	}
-	reply, isEvicted, replyErr := r.Files.GetReply(r.ctx, t)
+	reply, isEvicted, replyErr := r.Jobs.GetReply(r.ctx, t)
 	if err = cmp.Or(err, replyErr); isEvicted {
 		target.Message = cmp.Or(target.Message, "the gateways no longer keep the command's reply")
 	}
@@ -58,11 +58,11 @@ type jobKey struct {
 	id       string
 }
 
-func getJobKey(t *fileservice.Transfer) jobKey { return jobKey{t.GetScope().Customer, t.JobID} }
+func getJobKey(t *job.Transfer) jobKey { return jobKey{t.GetScope().Customer, t.JobID} }
 
 // describeJobs returns the first limit jobs that transfers belong to.
-func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]api.Job, error) {
-	var selected, firstTransfers []*fileservice.Transfer
+func (r *request) describeJobs(transfers []*job.Transfer, limit int) ([]api.Job, error) {
+	var selected, firstTransfers []*job.Transfer
 	jobIndexes := map[jobKey]int{}
 	for _, t := range transfers {
 		key := getJobKey(t)
@@ -74,7 +74,7 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	}
 	targets := make([][]api.JobTarget, len(firstTransfers))
 	var mutex sync.Mutex
-	err := fileservice.VisitTransfers(selected, func(t *fileservice.Transfer) error {
+	err := job.VisitTransfers(selected, func(t *job.Transfer) error {
 		target, err := r.describeTransfer(t)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -84,9 +84,9 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	})
 	jobs := []api.Job{}
 	for index, t := range firstTransfers {
-		job := t.Request.DescribeJob(targets[index], r.registry.UTCOffset)
-		job.ID, job.ImageID, job.Customer, job.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
-		jobs = append(jobs, job)
+		described := t.Request.DescribeJob(targets[index], r.registry.UTCOffset)
+		described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
+		jobs = append(jobs, described)
 	}
 	return jobs, err
 }
@@ -96,19 +96,19 @@ func (r *request) listJobs() (any, error) {
 	if r.parameterErr != nil {
 		return nil, r.parameterErr
 	}
-	var transfers []*fileservice.Transfer
+	var transfers []*job.Transfer
 	var err error
 	terms := strings.Fields(strings.ToLower(r.query.Get("search")))
 	if spacecraft == 0 && !isInstalled && len(terms) == 0 && !r.query.Has("path") {
-		transfers, err = r.Files.ListLatestTransfers(r.ctx, r.account.Customer, limit)
+		transfers, err = r.Jobs.ListLatestTransfers(r.ctx, r.account.Customer, limit)
 	} else {
-		transfers, err = r.Files.ListTransfers(r.ctx, r.account.Customer, spacecraft, "")
+		transfers, err = r.Jobs.ListTransfers(r.ctx, r.account.Customer, spacecraft, "")
 	}
 	if err != nil {
 		return nil, err
 	}
 	payload := r.findPayload(r.query.Get("target"))
-	transfers = slices.DeleteFunc(transfers, func(t *fileservice.Transfer) bool {
+	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
 		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && !t.State.IsInstalled() || r.query.Has("path") && t.Request.Path != r.query.Get("path")
 	})
 	if len(terms) > 0 {
@@ -121,11 +121,11 @@ func (r *request) listJobs() (any, error) {
 }
 
 // searchJobs returns the transfers of the jobs that contain each of the lower-case terms.
-func (r *request) searchJobs(transfers []*fileservice.Transfer, terms []string) ([]*fileservice.Transfer, error) {
+func (r *request) searchJobs(transfers []*job.Transfer, terms []string) ([]*job.Transfer, error) {
 	var mutex sync.Mutex
 	missingTerms := map[jobKey][]string{}
-	err := fileservice.VisitTransfers(transfers, func(t *fileservice.Transfer) error {
-		progress, err := r.Files.GetProgress(r.ctx, t)
+	err := job.VisitTransfers(transfers, func(t *job.Transfer) error {
+		progress, err := r.Jobs.GetProgress(r.ctx, t)
 		text := strings.ToLower(fmt.Sprintln(t.JobID, t.Request.Operation.GetName(), t.Request.Path, r.getEngineerName(t.Engineer), r.getPayloadName(t.PayloadAddress), progress.State))
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -136,14 +136,14 @@ func (r *request) searchJobs(transfers []*fileservice.Transfer, terms []string) 
 		missingTerms[getJobKey(t)] = slices.DeleteFunc(missing, func(term string) bool { return strings.Contains(text, term) })
 		return err
 	})
-	return slices.DeleteFunc(transfers, func(t *fileservice.Transfer) bool { return len(missingTerms[getJobKey(t)]) > 0 }), err
+	return slices.DeleteFunc(transfers, func(t *job.Transfer) bool { return len(missingTerms[getJobKey(t)]) > 0 }), err
 }
 
-func (r *request) loadTransfers(jobID string) ([]*fileservice.Transfer, error) {
+func (r *request) loadTransfers(jobID string) ([]*job.Transfer, error) {
 	if !jobIDPattern.MatchString(jobID) {
 		return nil, newNotFoundError("job", jobID)
 	}
-	transfers, err := r.Files.LoadJob(r.ctx, r.account.Customer, jobID)
+	transfers, err := r.Jobs.LoadJob(r.ctx, r.account.Customer, jobID)
 	if err != nil || len(transfers) > 0 {
 		return transfers, err
 	}
@@ -170,13 +170,13 @@ func (r *request) cancelJob() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !r.isAdministrator() && !slices.ContainsFunc(transfers, func(t *fileservice.Transfer) bool { return t.Engineer == r.account.ID }) {
+	if !r.isAdministrator() && !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.Engineer == r.account.ID }) {
 		return nil, newError(api.CodeForbidden, "job %s belongs to engineer %q", transfers[0].JobID, r.getEngineerName(transfers[0].Engineer))
 	}
-	if slices.ContainsFunc(transfers, func(t *fileservice.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
+	if slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
 		return nil, newError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)
 	}
-	if err := r.Files.CancelJob(r.ctx, transfers[0]); err != nil {
+	if err := r.Jobs.CancelJob(r.ctx, transfers[0]); err != nil {
 		return nil, err
 	}
 	return r.getJob()

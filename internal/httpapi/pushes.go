@@ -8,8 +8,8 @@ import (
 	"regexp"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
 const maxSignatureBytes = 64 << 10
@@ -17,7 +17,7 @@ const maxSignatureBytes = 64 << 10
 var jobIDPattern = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
 
 // parseUpload returns a transfer from the caller to the upload's target.
-func (r *request) parseUpload(jobID string, upload *api.JobUpload) (*fileservice.Transfer, error) {
+func (r *request) parseUpload(jobID string, upload *api.JobUpload) (*job.Transfer, error) {
 	if upload == nil || !jobIDPattern.MatchString(jobID) {
 		return nil, newError(api.CodeInvalidRequest, "job_id is %.80q, expected 1 to 64 lower-case letters, digits and hyphens, and an upload for each target", jobID)
 	}
@@ -31,15 +31,15 @@ func (r *request) parseUpload(jobID string, upload *api.JobUpload) (*fileservice
 	return r.newTransfer(jobID, upload.Stream, message)
 }
 
-func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, message protocol.Request) (*fileservice.Transfer, error) {
+func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, message protocol.Request) (*job.Transfer, error) {
 	stream.Port = protocol.Port
 	open, err := r.parseOpenRequest(stream)
 	if err != nil {
 		return nil, err
 	}
-	sender := fileservice.Sender{Engineer: r.account.ID, DeviceAddress: open.DeviceAddress.Addr()}
-	transfer := fileservice.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message.StampVersion())
-	transfer.StreamOptions = fileservice.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
+	sender := job.Sender{Engineer: r.account.ID, DeviceAddress: open.DeviceAddress.Addr()}
+	transfer := job.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message.StampVersion())
+	transfer.StreamOptions = job.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
 	return transfer, nil
 }
 
@@ -56,25 +56,25 @@ func (r *request) createJob() (any, error) {
 	if len(body.Targets) == 0 || len(body.Signature) > maxSignatureBytes {
 		return nil, newError(api.CodeInvalidRequest, "the job has %d targets and a signature of %d bytes, expected at least 1 and at most %d", len(body.Targets), len(body.Signature), maxSignatureBytes)
 	}
-	var transfers []*fileservice.Transfer
+	var transfers []*job.Transfer
 	for _, target := range body.Targets {
 		t, err := r.parseUpload(body.ID, target.Upload)
 		if err := cmp.Or(err, checkTextLength("image_id", body.ImageID)); err != nil {
 			return nil, err
 		}
 		if t.ImageID, t.Attempt = body.ImageID, target.Attempt; target.State.IsFinal() {
-			t.Outcome = fileservice.Outcome{
+			t.Outcome = job.Outcome{
 				State: target.State, Message: fmt.Sprintf("%.2000s", target.Message), Reply: []byte(target.Reply[:min(len(target.Reply), protocol.MaxCommandBytes)]),
 				ResumeOffset: min(max(target.Upload.ResumeOffset, 0), t.Request.BodyBytes),
 			}
 		}
 		transfers = append(transfers, t)
 	}
-	if err = r.Files.CreateJob(r.ctx, transfers); errors.Is(err, fileservice.ErrJobTooLarge) {
+	if err = r.Jobs.CreateJob(r.ctx, transfers); errors.Is(err, job.ErrJobTooLarge) {
 		return nil, newError(api.CodeInvalidRequest, "%v", err)
 	}
 	if err == nil && len(body.Signature) > 0 {
-		err = r.Files.SaveSignature(r.ctx, transfers[0], body.Signature)
+		err = r.Jobs.SaveSignature(r.ctx, transfers[0], body.Signature)
 	}
 	if err != nil {
 		return nil, err
@@ -93,11 +93,11 @@ func (r *request) startAttempt() (any, error) {
 		return nil, cmp.Or(lookupErr, err)
 	}
 	next.Attempt = body.Attempt
-	stored, err := r.Files.StartAttempt(r.ctx, next, fileservice.AttemptOptions{
+	stored, err := r.Jobs.StartAttempt(r.ctx, next, job.AttemptOptions{
 		IsUnattended: body.Upload.Stream.IsUnattended, IsAdministrator: r.isAdministrator(), KeepsDeadline: body.KeepsDeadline,
 		BuildKey: func(attempt int) string { return clientKeyPrefix + r.buildUploadKey(next, attempt) },
 	})
-	if errors.Is(err, fileservice.ErrOtherSender) {
+	if errors.Is(err, job.ErrOtherSender) {
 		return nil, newError(api.CodeForbidden, "job %s belongs to engineer %q; %v", next.JobID, r.getEngineerName(stored.Engineer), err)
 	} else if err != nil {
 		return nil, err
@@ -110,6 +110,6 @@ func (r *request) getJobSignature() (any, error) {
 	if r.isOperator() || !jobIDPattern.MatchString(jobID) {
 		return nil, newNotFoundError("signature of job", jobID)
 	}
-	signature, err := r.Files.GetSignature(r.ctx, r.account.Customer, jobID)
+	signature, err := r.Jobs.GetSignature(r.ctx, r.account.Customer, jobID)
 	return api.JobSignature{Signature: signature}, err
 }

@@ -55,7 +55,7 @@ func (r *request) exportKeys() (json.RawMessage, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs, err := r.Files.ExportJobs(r.ctx)
+	jobs, err := r.Jobs.ExportJobs(r.ctx)
 	if err != nil {
 		return nil, err
 	}

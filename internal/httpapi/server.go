@@ -17,10 +17,12 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -81,6 +83,8 @@ type Config struct {
 	// Gateway is this gateway's name.
 	Gateway string
 	Shards  Shards
+	Blobs   *blob.Store
+	Jobs    *job.Service
 	Files   *fileservice.Service
 	Control Control
 	Monitor Monitor

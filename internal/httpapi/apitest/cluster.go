@@ -22,11 +22,13 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -87,6 +89,7 @@ func Start(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
+	blobs := blob.Start(ctx, blob.Config{Shards: cluster.Ground.Node, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()})
 	for range 3 {
 		// All clusters share a certificate and tokens, so on a common address a client could reach another at a killed gateway's port.
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
@@ -97,6 +100,7 @@ func Start(t testing.TB) *Cluster {
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster, Limiter: cluster.Limiter,
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
+			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
 			Files: fileservice.Start(ctx, fileservice.Config{
 				Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default(),
 			}),

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"cmp"
@@ -23,11 +23,10 @@ const (
 	kindIntent    = "intent"    // JOB/NAME/: zstd of an intent while it is pending
 	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
-	kindExport    = "export"    // a unique key, without a value, for the events of a bucket; or movedPartsKey
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindIntent: 256 << 10, kindListing: 16 << 20, kindExport: 32 << 10}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindIntent: 256 << 10, kindListing: 16 << 20}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
@@ -144,16 +143,6 @@ func (s *Service) putRecord(ctx context.Context, record custody.Record, events .
 func (s *Service) saveTransfer(ctx context.Context, t *Transfer, events ...custody.Event) error {
 	isPending := t.isRunning() || len(t.ObsoleteStreams) > 0
 	return s.putRecord(ctx, custody.Record{RecordScope: t.scope, Key: t.getKey(), Version: t.version, IsPending: isPending, Value: wire.Encode(t)}, events...)
-}
-
-// getRecord returns a record with version 0 if there is none. A zero spacecraft in scope matches any.
-func (s *Service) getRecord(ctx context.Context, kind string, scope custody.RecordScope, key string) (custody.Record, error) {
-	scope.Kind = kind
-	records, err := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: scope, KeyPrefix: key})
-	if len(records) == 0 {
-		return custody.Record{RecordScope: scope, Key: key}, err
-	}
-	return records[0], err
 }
 
 // ListTransfers returns the transfers of a job, or of all jobs if jobID is empty, newest first. A zero ID matches everything.

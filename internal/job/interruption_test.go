@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"context"
@@ -41,7 +41,7 @@ func TestInterruptedRequestRecordsItsStream(t *testing.T) {
 	for _, operation := range []protocol.Operation{protocol.OperationDelete, protocol.OperationPush} {
 		ctx, cancel := context.WithCancel(t.Context())
 		shards, transfer := &interruptingShards{cancelRequest: cancel}, NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: operation})
-		service := &Service{Config: Config{Shards: shards, Clock: shards}, tasks: map[taskKey]*task{{scope: transfer.scope, version: 1}: {}}}
+		service := &Service{Config: Config{Shards: shards, Clock: shards}, tasks: newStoppedRunner()}
 		transfer.IsAutomatic = operation == protocol.OperationDelete
 		err := service.CreateTransfer(ctx, transfer)
 		if err == nil && operation == protocol.OperationPush {

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -27,7 +28,7 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 		return nil, nil
 	}
 	key := (&Transfer{JobID: info.Label, PayloadAddress: info.Spec.PayloadAddress.Addr()}).getKey()
-	record, err := s.getRecord(ctx, kindTransfer, t.scope, key)
+	record, err := shard.GetRecord(ctx, s.Shards, kindTransfer, t.scope, key)
 	if err != nil || record.Version == 0 {
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (failure s
 		case dependency.State != "" && dependency.State != api.JobInterrupted:
 			return fmt.Sprintf("%s: %s ended %s", protocol.ReasonDependencyFailed, dependency.JobID, dependency.State), nil
 		}
-		if err := sleep.For(ctx, workPollInterval); err != nil {
+		if err := sleep.For(ctx, leadertask.PollInterval); err != nil {
 			return "", err
 		}
 	}

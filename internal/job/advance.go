@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"bytes"
@@ -53,7 +53,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 		return err
 	}
 	t.SavedBytes, t.DeliveredBytes = info.SavedBytes, info.DeliveredBytes
-	encoded, err := io.ReadAll(io.LimitReader(&streamReader{ctx: ctx, read: s.Shards.ReadReply, id: info.ID}, protocol.MaxListingBytes))
+	encoded, err := io.ReadAll(io.LimitReader(shard.NewStreamReader(ctx, s.Shards.ReadReply, info.ID, 0), protocol.MaxListingBytes))
 	if err != nil && !errors.Is(err, shard.ErrCut) && !errors.Is(err, shard.ErrFreed) {
 		return err
 	}

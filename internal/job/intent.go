@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -87,10 +88,10 @@ func (s *Service) commitIntent(ctx context.Context, t *Transfer, name string, ch
 	}
 	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/" + name + "/", IsPending: true, Value: compressed.Bytes()}
 	record.Kind = kindIntent
-	if err := ignoreConflict(s.putRecord(ctx, record)); err != nil {
+	if err := shard.IgnoreConflict(s.putRecord(ctx, record)); err != nil {
 		return err
 	}
-	record, err := s.getRecord(ctx, kindIntent, t.scope, record.Key)
+	record, err := shard.GetRecord(ctx, s.Shards, kindIntent, t.scope, record.Key)
 	if err != nil || !record.IsPending {
 		return err
 	}
@@ -117,7 +118,7 @@ func (s *Service) applyIntent(ctx context.Context, record custody.Record) error 
 		return err
 	}
 	record.IsPending, record.Value = false, nil
-	return ignoreConflict(s.putRecord(ctx, record))
+	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }
 
 func (s *Service) createTransfers(ctx context.Context, record custody.Record, creations []creation) (err error) {
@@ -130,7 +131,7 @@ func (s *Service) createTransfers(ctx context.Context, record custody.Record, cr
 	}
 	return VisitTransfers(transfers, func(t *Transfer) error {
 		if record.IsOverridden {
-			return ignoreConflict(s.failOverriddenTransfer(ctx, t))
+			return shard.IgnoreConflict(s.failOverriddenTransfer(ctx, t))
 		}
 		return s.CreateTransfer(ctx, t)
 	})
@@ -149,7 +150,7 @@ func (s *Service) LoadJob(ctx context.Context, customer fleet.CustomerID, jobID 
 	transfers, err := s.ListTransfers(ctx, customer, 0, jobID)
 	if err == nil && (len(transfers) == 0 || len(transfers) < transfers[0].TargetCount) {
 		var record custody.Record
-		if record, err = s.getRecord(ctx, kindIntent, custody.RecordScope{Customer: customer}, jobID+"/create/"); err == nil && record.IsPending {
+		if record, err = shard.GetRecord(ctx, s.Shards, kindIntent, custody.RecordScope{Customer: customer}, jobID+"/create/"); err == nil && record.IsPending {
 			err = s.applyIntent(ctx, record)
 		}
 		if err == nil && record.Version != 0 {

@@ -1,9 +1,10 @@
-package fileservice
+package job
 
 import (
 	"context"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // A longer reply has a record and a limit of its own, so that it evicts no job.
@@ -15,7 +16,7 @@ func (s *Service) separateReply(ctx context.Context, t *Transfer) error {
 	}
 	record := custody.Record{RecordScope: t.scope, Key: t.getKey(), Value: t.Reply}
 	record.Kind, t.Reply, t.HasSeparateReply = kindReply, nil, true
-	return ignoreConflict(s.putRecord(ctx, record))
+	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }
 
 // GetReply returns the reply to a transfer's command. isEvicted says that later replies have taken its space.
@@ -23,6 +24,6 @@ func (s *Service) GetReply(ctx context.Context, t *Transfer) (reply []byte, isEv
 	if !t.HasSeparateReply {
 		return t.Reply, false, nil
 	}
-	record, err := s.getRecord(ctx, kindReply, t.scope, t.getKey())
+	record, err := shard.GetRecord(ctx, s.Shards, kindReply, t.scope, t.getKey())
 	return record.Value, record.Version == 0, err
 }

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (s *Service) buildListing(request custody.StreamInfo, header protocol.Recei
 }
 
 func (s *Service) loadListing(ctx context.Context, scope custody.RecordScope, payload netip.Addr) (record custody.Record, stored listing, err error) {
-	if record, err = s.getRecord(ctx, kindListing, scope, payload.String()+"/"); err == nil && record.Version != 0 {
+	if record, err = shard.GetRecord(ctx, s.Shards, kindListing, scope, payload.String()+"/"); err == nil && record.Version != 0 {
 		_, err = wire.DecodeStored(record.Value, &stored)
 	}
 	return record, stored, err

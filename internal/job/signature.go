@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // minLargeSignatureBytes is the length from which a signature is worth a search of the history.
@@ -31,10 +32,10 @@ func (s *Service) freeReplacedSignature(ctx context.Context, t *Transfer) error 
 	if err := cmp.Or(currentErr, previousErr); err != nil || slices.ContainsFunc(previous, func(other *Transfer) bool { return !isReplaced[other.PayloadAddress] }) {
 		return err
 	}
-	record, err := s.getRecord(ctx, kindSignature, custody.RecordScope{Customer: t.scope.Customer}, history[1].JobID+"/")
+	record, err := shard.GetRecord(ctx, s.Shards, kindSignature, custody.RecordScope{Customer: t.scope.Customer}, history[1].JobID+"/")
 	if len(record.Value) == 0 {
 		return err
 	}
 	record.Value = nil
-	return ignoreConflict(s.putRecord(ctx, record))
+	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
 
 // failingShards stores records with compare-and-swap, and fails every write after remainingPutCount.
@@ -61,7 +62,7 @@ const fleetTargetCount = 20
 
 func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Transfer) {
 	shards := &failingShards{remainingPutCount: putCount}
-	service := &Service{Config: Config{Shards: shards, Clock: shards, Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), tasks: map[taskKey]*task{}}
+	service := &Service{Config: Config{Shards: shards, Clock: shards, Logger: slog.New(slog.DiscardHandler)}, tasks: leadertask.NewRunner(t.Context(), slog.Default())}
 	var transfers []*Transfer
 	for index := range byte(fleetTargetCount) {
 		payload := &fleet.Payload{Spacecraft: fleet.SpacecraftID(index + 1), Address: netip.AddrFrom4([4]byte{10, 128, index, 2})}
@@ -79,7 +80,7 @@ func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []cus
 	shards.remainingPutCount = 1000
 	records := listPending()
 	for _, record := range records {
-		service.startTransferTask(record)
+		service.tasks.StartTask(service.buildTask(record))
 	}
 	for deadline := time.Now().Add(time.Minute); len(listPending()) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 
 func TestColleagueCannotReplaceAnUpload(t *testing.T) {
 	service, scope := &Service{Config: Config{Shards: &recordingShards{}}}, custody.RecordScope{Kind: kindTransfer}
-	service.tasks = map[taskKey]*task{{scope: scope, version: 1}: {}} // The transfer needs no task of its own.
+	service.tasks = newStoppedRunner() // The transfer needs no task of its own.
 	if err := service.saveTransfer(t.Context(), &Transfer{Sender: Sender{Engineer: 1}, Stream: 2, scope: scope}); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"bytes"
@@ -11,7 +11,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
@@ -26,24 +25,6 @@ const (
 )
 
 var errBodyMissing = errors.New("the body is not in custody")
-
-// streamReader adapts shard.Service.ReadReply or ReadUndelivered to io.Reader.
-type streamReader struct {
-	ctx    context.Context
-	read   func(context.Context, fleet.StreamID, uint64) ([]byte, error)
-	id     fleet.StreamID
-	offset uint64
-	unread []byte
-}
-
-func (r *streamReader) Read(buffer []byte) (byteCount int, err error) {
-	if len(r.unread) == 0 {
-		r.unread, err = r.read(r.ctx, r.id, r.offset)
-	}
-	byteCount = copy(buffer, r.unread)
-	r.unread, r.offset = r.unread[byteCount:], r.offset+uint64(byteCount)
-	return byteCount, err
-}
 
 func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 	if err := sleep.For(ctx, min(minResumeDelay<<t.StalledCount-minResumeDelay, maxResumeDelay)); err != nil {
@@ -130,8 +111,6 @@ func (s *Service) fillAutomaticStream(ctx context.Context, t *Transfer) error {
 func (s *Service) openAttemptContent(ctx context.Context, t *Transfer, offset uint64) io.Reader {
 	header := protocol.EncodeMessage(t.Request)
 	headerOffset := min(offset, uint64(len(header)))
-	return io.MultiReader(bytes.NewReader(header[headerOffset:]), &streamReader{
-		ctx: ctx, read: s.Shards.ReadUndelivered, id: t.GetStreamID(t.Body.Stream),
-		offset: uint64(t.Body.StreamOffset+t.Request.Offset-t.Body.BodyOffset) + offset - headerOffset,
-	})
+	return io.MultiReader(bytes.NewReader(header[headerOffset:]), shard.NewStreamReader(ctx, s.Shards.ReadUndelivered, t.GetStreamID(t.Body.Stream),
+		uint64(t.Body.StreamOffset+t.Request.Offset-t.Body.BodyOffset)+offset-headerOffset))
 }

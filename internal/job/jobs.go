@@ -1,4 +1,4 @@
-package fileservice
+package job
 
 import (
 	"cmp"
@@ -30,23 +30,16 @@ func extendForRecord(ctx context.Context) (context.Context, context.CancelFunc) 
 	}
 }
 
-func ignoreConflict(err error) error {
-	if errors.Is(err, shard.ErrConflict) {
-		return nil
-	}
-	return err
-}
-
 // CreateTransfer stores a result of NewTransfer, unless its job has that target already.
 func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 	if !t.IsAutomatic {
-		return ignoreConflict(s.saveTransfer(ctx, t))
+		return shard.IgnoreConflict(s.saveTransfer(ctx, t))
 	}
 	t.Deadline = s.Clock.Now().Add(fleet.DefaultStreamLifetime)
 	if t.Request.Operation == protocol.OperationDelete {
 		return s.createDeletion(ctx, t)
 	}
-	if err := ignoreConflict(s.saveTransfer(ctx, t)); err != nil {
+	if err := shard.IgnoreConflict(s.saveTransfer(ctx, t)); err != nil {
 		return err
 	}
 	// The stream is opened before the response, so that it precedes the caller's next one.
@@ -54,7 +47,7 @@ func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 	if err != nil || !stored.isRunning() || stored.Stream != 0 {
 		return err
 	}
-	if err := ignoreConflict(s.advanceTransfer(ctx, stored)); err != nil {
+	if err := shard.IgnoreConflict(s.advanceTransfer(ctx, stored)); err != nil {
 		return nil // The job is stored, and the leader repeats the step.
 	}
 	_, err = s.reloadTransfer(ctx, t)
@@ -68,7 +61,7 @@ func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
 	}
 	ctx, cancel := extendForRecord(ctx)
 	defer cancel()
-	if err := ignoreConflict(s.openAutomaticStream(ctx, t)); err != nil {
+	if err := shard.IgnoreConflict(s.openAutomaticStream(ctx, t)); err != nil {
 		return err
 	}
 	_, err := s.reloadTransfer(ctx, t)
@@ -77,13 +70,13 @@ func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
 
 // reloadTransfer also follows the transfer's stream, until the leader does.
 func (s *Service) reloadTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
-	record, err := s.getRecord(ctx, kindTransfer, t.scope, t.getKey())
+	record, err := shard.GetRecord(ctx, s.Shards, kindTransfer, t.scope, t.getKey())
 	if err != nil || record.Version == 0 {
 		return nil, cmp.Or(err, ErrJobNotFound)
 	}
 	stored, err := decodeTransfer(record)
 	if record.IsPending && stored.Stream != 0 {
-		s.startTransferTask(record)
+		s.tasks.StartTask(s.buildTask(record))
 	}
 	return stored, err
 }
@@ -100,12 +93,12 @@ func (s *Service) SaveSignature(ctx context.Context, t *Transfer, signature []by
 	}
 	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/", Value: signature}
 	record.Kind = kindSignature
-	return ignoreConflict(s.putRecord(ctx, record))
+	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }
 
 // GetSignature returns what SaveSignature stored.
 func (s *Service) GetSignature(ctx context.Context, customer fleet.CustomerID, jobID string) ([]byte, error) {
-	record, err := s.getRecord(ctx, kindSignature, custody.RecordScope{Customer: customer}, jobID+"/")
+	record, err := shard.GetRecord(ctx, s.Shards, kindSignature, custody.RecordScope{Customer: customer}, jobID+"/")
 	if len(record.Value) == 0 {
 		return nil, cmp.Or(err, ErrJobNotFound)
 	}
@@ -149,7 +142,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		keepsDeadline := options.KeepsDeadline && t.Deadline != 0
 		if keepsDeadline && t.Deadline.Sub(s.Clock.Now()) <= 0 {
 			if t.State == api.JobInterrupted {
-				err = ignoreConflict(s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset})))
+				err = shard.IgnoreConflict(s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset})))
 			}
 			stored, reloadErr := s.reloadTransfer(ctx, t)
 			return stored, cmp.Or(err, reloadErr)

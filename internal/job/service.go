@@ -1,0 +1,67 @@
+// Package job takes pushes, deletions and listings to the agents of payloads, with no client online.
+//
+// A job has one record for each target, in the shard of that target's spacecraft. The shard's leader
+// takes each record through its steps (advance.go). Every step is a compare-and-swap or has an idempotency key,
+// so another gateway that also runs it does no harm. A Service is safe for concurrent use.
+package job
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
+)
+
+// Shards is custody with its records. *server.Node implements it.
+type Shards interface {
+	shard.Service
+	shard.RecordStore
+}
+
+// Config describes a gateway's Service.
+type Config struct {
+	Shards Shards
+	// GetRegistry returns nil while the registry may be out of date.
+	GetRegistry func() *fleet.Registry
+	Clock       fleet.Clock
+	Logger      *slog.Logger
+}
+
+// Service is one gateway's part in jobs.
+type Service struct {
+	Config
+	tasks *leadertask.Runner
+}
+
+// Start runs the jobs of the shards that this gateway leads, until ctx ends.
+func Start(ctx context.Context, config Config) *Service {
+	s := &Service{Config: config, tasks: leadertask.NewRunner(ctx, config.Logger)}
+	go s.tasks.FollowWork(config.Shards, config.GetRegistry, s.listTasks)
+	return s
+}
+
+func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (tasks []leadertask.Task) {
+	for _, record := range work.PendingRecords {
+		isKnown := registry.GetSpacecraft(record.Spacecraft) != nil || registry.IsSpacecraftRemoved(record.Spacecraft)
+		if isKnown && (record.Kind == kindTransfer || record.Kind == kindIntent) {
+			tasks = append(tasks, s.buildTask(record))
+		}
+	}
+	return tasks
+}
+
+func (s *Service) buildTask(record custody.Record) leadertask.Task {
+	return leadertask.Task{Key: leadertask.Key{Scope: record.RecordScope, Version: record.Version}, Run: func(ctx context.Context) error {
+		if record.Kind == kindIntent {
+			return s.applyIntent(ctx, record)
+		}
+		transfer, err := decodeTransfer(record)
+		if err != nil {
+			return err
+		}
+		return s.advanceTransfer(ctx, transfer)
+	}}
+}
