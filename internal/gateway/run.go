@@ -160,8 +160,7 @@ func (c *Core) followPeers(network *transport.TLS, configured map[string]string,
 // isPeerAdmitted accepts an unknown name while registry is not current, since the node may be new.
 func isPeerAdmitted(peer transport.Peer, registry *fleet.Registry, isCurrent bool) bool {
 	mayBeNew := !isCurrent && !slices.Contains(registry.RetiredNames, peer.Name)
-	return peer.Role == fleet.RoleGateway && (mayBeNew || registry.GetGateway(peer.Name) != nil) ||
-		peer.Role == fleet.RoleStation && (mayBeNew || registry.GetStation(peer.Name) != nil)
+	return mayBeNew && peer.Role.HasLease() || registry.HasGroundNode(peer.Role, peer.Name)
 }
 
 // GetCurrentRegistry returns nil while the edge must not act on the registry.

@@ -27,7 +27,7 @@ const (
 	exitUsage
 )
 
-var nodeRoles = []fleet.Role{fleet.RoleGateway, fleet.RoleStation, fleet.RoleSpacecraft, fleet.RoleRadio}
+var nodeRoles = []fleet.Role{fleet.RoleGateway, fleet.RoleStation, fleet.RoleRecorder, fleet.RoleSpacecraft, fleet.RoleRadio}
 
 // Run executes one command line and returns its exit code. It also accepts the
 // node commands of passvpn, so that a run needs no second program.

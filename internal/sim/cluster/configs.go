@@ -19,6 +19,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
+	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/sim/powerloss"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/station"
@@ -81,8 +82,8 @@ type nodeSpec struct {
 }
 
 func (c *Cluster) writeConfigs() error {
-	specs := slices.Concat(c.listGatewaySpecs(), c.listStationSpecs(), c.listRadioSpecs(), c.listSpacecraftSpecs())
-	specs = slices.DeleteFunc(specs, func(spec nodeSpec) bool { return spec.role != fleet.RoleRadio && !c.isLocalNode(spec.name) })
+	specs := slices.Concat(c.listGatewaySpecs(), c.listStationSpecs(), c.listRecorderSpecs(), c.listRadioSpecs(), c.listSpacecraftSpecs())
+	specs = slices.DeleteFunc(specs, func(spec nodeSpec) bool { return spec.role != fleet.RoleRadio && !c.isLocalNode(c.getHost(spec.name)) })
 	roleByName := map[string]fleet.Role{}
 	for _, spec := range specs {
 		if otherRole := roleByName[spec.name]; otherRole != "" {
@@ -106,7 +107,7 @@ func (c *Cluster) writeConfigs() error {
 			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.name, spec.role), logger: c.options.Logger,
 			isLowPriority: c.isLowPriority(spec.role), network: c.options.Network, cpus: c.options.NodeCPUs[spec.name],
 		})
-		if slices.Contains(c.options.PowerLossNodes, spec.name) {
+		if c.processes[index].host = c.getHost(spec.name); slices.Contains(c.options.PowerLossNodes, spec.name) {
 			c.processes[index].disk = &powerloss.Disk{Directory: description.DataDirectory}
 		}
 		writers.Go(func() error { return c.writeNodeConfig(path, spec, description) })
@@ -157,13 +158,26 @@ func (c *Cluster) listStationSpecs() (specs []nodeSpec) {
 	}
 	for _, record := range c.registry.Stations {
 		specs = append(specs, nodeSpec{record.Name, fleet.RoleStation, "", peers, func(common node.Config) any {
-			if c.options.Network == (loopback{}) {
-				common.Simulation.BackhaulDelayMS = c.state.Fleet.BackhaulDelayMS
-			}
-			return station.Config{Config: common, Radios: radios}
+			return station.Config{Config: c.addBackhaulDelay(common), Radios: radios}
 		}})
 	}
 	return specs
+}
+
+func (c *Cluster) listRecorderSpecs() (specs []nodeSpec) {
+	for _, record := range c.registry.Recorders {
+		specs = append(specs, nodeSpec{record.Name, fleet.RoleRecorder, record.Address, c.state.Deployment.ListGatewayAddresses(), func(common node.Config) any {
+			return recorder.Config{Config: c.addBackhaulDelay(common), LimitBytes: uint64(c.state.Fleet.RecorderLimitBytes)}
+		}})
+	}
+	return specs
+}
+
+func (c *Cluster) addBackhaulDelay(common node.Config) node.Config {
+	if c.options.Network == (loopback{}) {
+		common.Simulation.BackhaulDelayMS = c.state.Fleet.BackhaulDelayMS
+	}
+	return common
 }
 
 func (c *Cluster) listRadioSpecs() (specs []nodeSpec) {

@@ -26,7 +26,15 @@ func (loopback) HasInitialOutage(_, _ string) bool             { return false }
 
 // RunOnHost calls action so that the sockets that it opens reach the loopback ports of node.
 func (c *Cluster) RunOnHost(node string, action func() error) error {
-	return c.options.Network.RunOnHost(node, action)
+	return c.options.Network.RunOnHost(c.getHost(node), action)
+}
+
+// getHost returns the name by which the Network knows the host of node. A recorder shares that of its station.
+func (c *Cluster) getHost(node string) string {
+	if record := c.registry.GetRecorder(node); record != nil {
+		return record.Stations[0]
+	}
+	return node
 }
 
 // hasInitialOutage reports whether any station or gateway, of any part, cannot reach a gateway while the cluster starts.

@@ -27,7 +27,8 @@ func (f *Fleet) GenerateDeployment(addresses []string) (*deploy.Deployment, erro
 	if len(addresses) != f.GatewayCount {
 		return nil, fmt.Errorf("got %d gateway addresses, expected %d, one for each gateway of the workload", len(addresses), f.GatewayCount)
 	}
-	description, err := f.buildDescription(portRange{}, loopback{})
+	// The recorders keep their ports, which lie above those that any part allocates.
+	description, err := f.buildDescription(portRange{Base: maxPort}, loopback{})
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ type process struct {
 	environment   []string
 	cpus          []int // Empty unless the node is pinned.
 	network       Network
+	host          string          // As network knows it.
 	disk          *powerloss.Disk // Nil unless the node is one of Options.PowerLossNodes.
 	logger        *slog.Logger
 
@@ -49,7 +50,7 @@ func (c *Cluster) selectEnvironment(name string, role fleet.Role) []string {
 		return nil
 	case role != fleet.RoleGateway && len(c.registry.Spacecraft) >= largeFleetSize:
 		return []string{"GOMAXPROCS=1"}
-	case role == fleet.RoleSpacecraft || role == fleet.RoleStation:
+	case role == fleet.RoleSpacecraft || role.IsAtSite():
 		return []string{"GOMAXPROCS=2"}
 	case c.hasManyLocalStations():
 		// The collector's idle workers would take every core from the other nodes.
@@ -64,7 +65,7 @@ func (c *Cluster) hasManyLocalStations() bool {
 }
 
 func (c *Cluster) isLowPriority(role fleet.Role) bool {
-	return role == fleet.RoleSpacecraft && len(c.registry.Spacecraft) >= largeFleetSize || role == fleet.RoleStation && c.hasManyLocalStations()
+	return role == fleet.RoleSpacecraft && len(c.registry.Spacecraft) >= largeFleetSize || role.IsAtSite() && c.hasManyLocalStations()
 }
 
 func (c *Cluster) startProcesses() error {
@@ -106,7 +107,7 @@ func (p *process) start() error {
 
 func (p *process) startCommand(command *exec.Cmd) error {
 	start := func() error {
-		return runOnCPUs(p.cpus, func() error { return p.network.RunOnHost(p.node.Name, command.Start) })
+		return runOnCPUs(p.cpus, func() error { return p.network.RunOnHost(p.host, command.Start) })
 	}
 	if p.disk == nil {
 		return start()

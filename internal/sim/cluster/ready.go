@@ -68,7 +68,7 @@ func (p *process) checkConnections(ctx context.Context) error {
 		return err
 	}
 	for _, peer := range p.peers {
-		if !slices.Contains(response.ConnectedPeers, peer) && !p.network.HasInitialOutage(p.node.Name, peer) {
+		if !slices.Contains(response.ConnectedPeers, peer) && !p.network.HasInitialOutage(p.host, peer) {
 			return fmt.Errorf("not connected to %s", peer)
 		}
 	}

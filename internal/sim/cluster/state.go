@@ -15,12 +15,13 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/orbit"
+	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
 const (
 	stateVersion       = 1
 	spacecraftPerRadio = 64
-	// The port indexes are SOCKS, then node, API and WireGuard of each gateway, then the radios.
+	// The port indexes are SOCKS, then node, API and WireGuard of each gateway, then the radios, then the recorders.
 	socksPortIndex  = 0
 	portsPerGateway = 3
 )
@@ -39,6 +40,13 @@ type state struct {
 
 func (f *Fleet) countRadios() int {
 	return max((len(f.Spacecraft)+spacecraftPerRadio-1)/spacecraftPerRadio, min(1, len(f.Stations)))
+}
+
+func (f *Fleet) countRecorders() int {
+	if f.RecorderLimitBytes == 0 {
+		return 0
+	}
+	return len(f.Stations)
 }
 
 func (c *Cluster) getRadioAddress(index int) string {
@@ -78,7 +86,7 @@ func (c *Cluster) createState(source *Fleet) error {
 	if err := source.validateContacts(); err != nil {
 		return err
 	}
-	ports, listeners, err := allocatePorts(1 + portsPerGateway*source.GatewayCount + source.countRadios())
+	ports, listeners, err := allocatePorts(1 + portsPerGateway*source.GatewayCount + source.countRadios() + source.countRecorders())
 	if err != nil {
 		return err
 	}
@@ -110,6 +118,11 @@ func (f *Fleet) buildDescription(ports portRange, network Network) (deploy.Descr
 	}
 	for _, name := range f.Stations {
 		description.Stations = append(description.Stations, fleet.Station{Name: name})
+	}
+	for index, station := range f.Stations[:f.countRecorders()] {
+		description.Recorders = append(description.Recorders, fleet.Recorder{
+			Name: workload.FormatRecorderName(station), Stations: []string{station}, Address: ports.getAddress(1 + portsPerGateway*f.GatewayCount + f.countRadios() + index),
+		})
 	}
 	for _, spacecraft := range f.Spacecraft {
 		spacecraft.QueueLimitBytes = cmp.Or(spacecraft.QueueLimitBytes, uint64(f.QueueLimitBytes))
