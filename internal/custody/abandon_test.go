@@ -22,9 +22,9 @@ func TestAbortedUploadIsReportedDemotedAndTruncated(t *testing.T) {
 	const savedBytes = 1 << 20
 	pair := newTestPair(t)
 	aborted, later := pair.ground.openStream(0), pair.saveUpload(savedBytes)
-	pair.ground.apply(later, Command{SetPriority: new(fleet.PriorityBulk)}, 0)
-	pair.ground.apply(aborted, Command{Append: &Append{}}, savedBytes)
-	pair.ground.apply(aborted, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.ground.apply(later, Command{Operation: &SetPriority{Priority: fleet.PriorityBulk}}, 0)
+	pair.ground.apply(aborted, Command{Operation: &Append{}}, savedBytes)
+	pair.ground.apply(aborted, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	pair.requireEventKinds(EventAbandoned)
 	view := pair.ground.OpenView(pair.ground.GetQueue(1))
 	defer view.Close()
@@ -41,9 +41,9 @@ func TestAbortedUploadIsReportedDemotedAndTruncated(t *testing.T) {
 func TestResumedUploadIsNoLongerDemoted(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.ground.openStream(0)
-	pair.ground.apply(number, Command{Append: &Append{}}, 1<<20)
-	pair.ground.apply(number, Command{Abandon: true}, 0)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 1 << 20}}, 1)
+	pair.ground.apply(number, Command{Operation: &Append{}}, 1<<20)
+	pair.ground.apply(number, Command{Operation: &Abandon{}}, 0)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 1 << 20}}, 1)
 	if stream := pair.ground.getStream(number); stream.IsAbandoned || stream.Spec.Priority != fleet.PriorityNormal || stream.GetScheduleSequence() != stream.Sequence {
 		t.Errorf("the resumed stream is %+v, expected its earlier rank", stream)
 	}
@@ -53,12 +53,12 @@ func TestReplyToAClosedClientIsKeptOrReported(t *testing.T) {
 	for replyBytes, isKept := range map[uint64]bool{5e6: true, maxUnreadReplyBytes + 1: false} {
 		pair := newTestPair(t)
 		number := pair.saveUpload(100)
-		pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+		pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 		pair.ground.release(number, 100)
 		pair.exchangeReports(number)
 		pair.deliverToPayload(number, 100)
 		pair.exchangeReports(number)
-		pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, int(replyBytes))
+		pair.space.apply(number, Command{Operation: &Append{IsFIN: true}}, int(replyBytes))
 		pair.space.release(number, replyBytes)
 		pair.exchangeReports(number)
 		if !isKept {
@@ -75,7 +75,7 @@ func TestP1OldDiskDoesNotReopenAnArchivedStream(t *testing.T) {
 	opening := pair.space.BuildLinkStream(pair.space.getStream(number), pair.boot).Report
 	pair.ground.saveReport(opening)
 	pair.ground.saveReport(Report{Number: number, IsUnknown: true})
-	pair.ground.apply(0, Command{Archive: &Archive{Streams: []fleet.StreamID{{Spacecraft: 1, Number: number}}, LastFinishedAt: pair.now}}, 1)
+	pair.ground.apply(0, Command{Operation: &Archive{Streams: []fleet.StreamID{{Spacecraft: 1, Number: number}}, LastFinishedAt: pair.now}}, 1)
 	if result := pair.ground.saveReport(opening); pair.ground.getStream(number) != nil || len(result.Unknown) != 1 {
 		t.Errorf("the repeated report gave %+v and the stream %+v, expected an unknown stream", result, pair.ground.getStream(number))
 	}
@@ -87,11 +87,11 @@ func TestP1OldDiskDoesNotReopenAnArchivedStream(t *testing.T) {
 func TestPayloadStreamWhoseReceiverResetsIsReportedAndKept(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.space.openStream(0)
-	pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 10)
+	pair.space.apply(number, Command{Operation: &Append{IsFIN: true}}, 10)
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
-	pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-	pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	pair.requireEventKinds(EventAbandoned)
 	if retainedCount := len(pair.ground.retained); retainedCount != 1 {
 		t.Errorf("retainedCount is %d, expected 1", retainedCount)
@@ -113,14 +113,14 @@ func TestSessionWhoseReplyPrecedesItsReceiptIsNotAbandoned(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			pair := newTestPair(t)
 			number := pair.ground.openStream(0)
-			pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, test.savedBytes)
+			pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, test.savedBytes)
 			pair.ground.release(number, min(uint64(test.savedBytes), OpeningBytes))
 			pair.exchangeReports(number)
-			pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-			pair.space.apply(number, Command{Append: &Append{IsFIN: test.isFIN}}, test.replyBytes)
+			pair.space.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+			pair.space.apply(number, Command{Operation: &Append{IsFIN: test.isFIN}}, test.replyBytes)
 			pair.space.release(number, uint64(test.replyBytes))
 			pair.exchangeReports(number)
-			pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}, IsInContact: test.isInContact}, 0)
+			pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset, IsInContact: test.isInContact}}, 0)
 			if stream := pair.ground.getStream(number); stream.IsAbandoned != test.isAbandoned || stream.Out.Delivered != 0 {
 				t.Errorf("IsAbandoned is %t with %d bytes delivered, expected %t and 0", stream.IsAbandoned, stream.Out.Delivered, test.isAbandoned)
 			}
@@ -133,14 +133,14 @@ func TestWholeUploadOnBoardIsNotAbandonedForALateReceipt(t *testing.T) {
 	for releasedBytes, isAbandoned := range map[uint64]bool{savedBytes: false, savedBytes / 2: true} {
 		pair := newTestPair(t)
 		number := pair.ground.openStream(0)
-		pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, savedBytes)
+		pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, savedBytes)
 		pair.ground.release(number, releasedBytes)
 		pair.exchangeReports(number)
-		pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-		pair.space.apply(number, Command{Append: &Append{}}, 10)
+		pair.space.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.space.apply(number, Command{Operation: &Append{}}, 10)
 		pair.space.release(number, 10)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}, IsInContact: true}, 0)
+		pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset, IsInContact: true}}, 0)
 		if stream := pair.ground.getStream(number); stream.IsAbandoned != isAbandoned || stream.Out.Delivered != 0 {
 			t.Errorf("IsAbandoned is %t with %d bytes on board and %d delivered, expected %t", stream.IsAbandoned, stream.Out.Durable, stream.Out.Delivered, isAbandoned)
 		}

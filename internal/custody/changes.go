@@ -27,12 +27,12 @@ func (c *CancelCondition) holdsFor(stream *Stream) bool {
 }
 
 // cancelStream lets the repeat of a cancellation succeed, although the first one has made its condition false.
-func (t *transaction) cancelStream(stream *Stream, command *Command) {
-	if command.CancelIf == nil || command.CancelIf.holdsFor(stream) {
+func (t *transaction) cancelStream(stream *Stream, command *Cancel) {
+	if command.Condition == nil || command.Condition.holdsFor(stream) {
 		if stream.IsUnused() && !stream.State.IsOutcome() {
 			stream.confirmOpen()
 		}
-		t.cutStream(stream, StateCancelled, command.CancelReason)
+		t.cutStream(stream, StateCancelled, command.Reason)
 	} else if stream.Out.Cut != StateCancelled {
 		t.result.Failure = FailureConflict
 	}
@@ -86,7 +86,7 @@ func (q *Queue) FindRetry(failed *Stream) uint64 {
 }
 
 // retryStream moves the bytes of a failed stream, with their deadlines and their dependency, to a new one.
-func (t *transaction) retryStream(failed *Stream, command *Command) {
+func (t *transaction) retryStream(failed *Stream, command *Retry) {
 	if existing := t.queue.GetStream(t.queue.FindRetry(failed)); existing != nil {
 		t.result.Stream = existing
 		return

@@ -10,9 +10,9 @@ func TestRetryIsNotConnectedAfterTheDeadlineOfItsBytes(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveUpload(100)
 	deadline := pair.ground.getStream(number).BuildInfo().Deadline
-	pair.ground.apply(number, Command{Forbid: true}, 0)
+	pair.ground.apply(number, Command{Operation: &Forbid{}}, 0)
 	pair.advanceTime(testLifetime / 2)
-	retried := pair.ground.apply(number, Command{Retry: true}, 0).Stream.ID.Number
+	retried := pair.ground.apply(number, Command{Operation: &Retry{}}, 0).Stream.ID.Number
 	pair.ground.release(retried, 100)
 	pair.exchangeReports(retried)
 	if actual := pair.space.getStream(retried).Spec.ConnectDeadline; actual != deadline {
@@ -23,8 +23,8 @@ func TestRetryIsNotConnectedAfterTheDeadlineOfItsBytes(t *testing.T) {
 func TestLateRepeatOfAPriorityChangeHasNoEffect(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveUpload(100)
-	first := Command{SetPriority: new(fleet.PriorityBulk), RequestID: 1}
-	for _, command := range []Command{first, {SetPriority: new(fleet.PriorityNormal), RequestID: 2}, first} {
+	first := Command{Operation: &SetPriority{Priority: fleet.PriorityBulk, RequestID: 1}}
+	for _, command := range []Command{first, {Operation: &SetPriority{Priority: fleet.PriorityNormal, RequestID: 2}}, first} {
 		pair.ground.apply(number, command, 0)
 	}
 	if priority := pair.ground.getStream(number).Spec.Priority; priority != fleet.PriorityNormal {

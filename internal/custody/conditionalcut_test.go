@@ -6,7 +6,7 @@ import "testing"
 func (p *testPair) expireDeliveredRequest() uint64 {
 	number := p.deliverRequest()
 	p.advanceBothSides(testLifetime / 2)
-	p.ground.apply(number, Command{Append: &Append{Offset: 100}}, 20)
+	p.ground.apply(number, Command{Operation: &Append{Offset: 100}}, 20)
 	p.advanceBothSides(testLifetime / 2)
 	return number
 }
@@ -14,7 +14,7 @@ func (p *testPair) expireDeliveredRequest() uint64 {
 func TestAbortOfAnUnconfirmedStreamOutlastsTheCut(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.expireDeliveredRequest()
-	pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	pair.exchangeReports(number)
 	pair.ground.release(number, 120)
 	pair.exchangeReports(number)
@@ -29,7 +29,7 @@ func TestAbortOfAnUnconfirmedStreamOutlastsTheCut(t *testing.T) {
 func TestCancellationOfAnUnconfirmedStreamIsNotReportedAsExpiry(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.expireDeliveredRequest()
-	pair.ground.apply(number, Command{Cancel: true}, 0)
+	pair.ground.apply(number, Command{Operation: &Cancel{}}, 0)
 	pair.exchangeReports(number)
 	pair.requireEventKinds(EventUnconfirmed, EventCancelled)
 }
@@ -38,18 +38,18 @@ func TestDeviceReplyExpiresOnlyIfItWasLateAndKeepsTheConnection(t *testing.T) {
 	for deliveredBytes, expected := range map[uint64][]EventKind{7: {EventKind(StateUnconfirmed)}, 0: {EventKind(StateUnconfirmed), EventReplyExpired}} {
 		pair := newTestPair(t)
 		number := pair.space.openStream(0)
-		pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.space.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
 		pair.space.release(number, 0)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{Append: &Append{}}, 7)
+		pair.ground.apply(number, Command{Operation: &Append{}}, 7)
 		if pair.ground.release(number, 7); deliveredBytes > 0 {
 			pair.ground.transmit(number, pair.space)
-			pair.space.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: deliveredBytes}}, 0)
+			pair.space.apply(number, Command{Operation: &MarkDelivered{Offset: deliveredBytes}}, 0)
 		}
 		pair.advanceBothSides(testLifetime)
 		if pair.exchangeReports(number); deliveredBytes == 0 {
-			pair.space.apply(number, Command{Append: &Append{}}, 7)
-			pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut}}, 0)
+			pair.space.apply(number, Command{Operation: &Append{}}, 7)
+			pair.space.apply(number, Command{Operation: &Detach{Stop: StopCut}}, 0)
 			pair.exchangeReports(number)
 		}
 		pair.requireEventKinds(expected...)
@@ -66,7 +66,7 @@ func TestReleasedDeviceReplyIsInDoubtUntilTheSpacecraftReports(t *testing.T) {
 		number := pair.space.openStream(0)
 		pair.space.release(number, 0)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{Append: &Append{}}, 7)
+		pair.ground.apply(number, Command{Operation: &Append{}}, 7)
 		pair.ground.release(number, 7)
 		expected := []EventKind{EventKind(StateCancelled)}
 		if isAfterDeadline {
@@ -76,7 +76,7 @@ func TestReleasedDeviceReplyIsInDoubtUntilTheSpacecraftReports(t *testing.T) {
 				t.Errorf("the events at the deadline are %+v, expected one with 7 bytes in doubt", events)
 			}
 		}
-		pair.ground.apply(number, Command{Cancel: true}, 0)
+		pair.ground.apply(number, Command{Operation: &Cancel{}}, 0)
 		pair.requireState(number, StateCancelled, 0, 7)
 		pair.requireEventKinds(expected...)
 	}

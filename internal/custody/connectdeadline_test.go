@@ -18,7 +18,7 @@ func TestFirstByteRaisesTheConnectDeadlineOnBoard(t *testing.T) {
 		pair := newTestPair(t)
 		number := pair.releaseEmptyStream()
 		pair.advanceBothSides(testLifetime / 2)
-		if pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 100); isInPass {
+		if pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, 100); isInPass {
 			pair.exchangeReports(number)
 		}
 		pair.advanceBothSides(testLifetime - time.Second)
@@ -46,7 +46,7 @@ func TestBytesOfAnEstablishedConnectionKeepTheirDeadlineOnBoard(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
 	pair.exchangeReports(number)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, 10)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 100}}, 10)
 	pair.advanceBothSides(testLifetime / 2)
 	pair.ground.release(number, 110)
 	pair.exchangeReports(number)
@@ -64,9 +64,9 @@ func TestOnlyASteadyOpenUploadHasANextWrite(t *testing.T) {
 		isFIN, isExpected bool
 	}{{10 * time.Second, 500_000, false, true}, {10 * time.Second, 500_000, true, false}, {time.Second, 500_000, false, false}, {time.Minute, 10_000, false, false}} {
 		pair := newTestPair(t)
-		stream := pair.ground.apply(0, Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: minSteadyLifetime}}}, 0).Stream
+		stream := pair.ground.apply(0, Command{Operation: &Open{Spec: Spec{Customer: 1, Lifetime: minSteadyLifetime}}}, 0).Stream
 		pair.advanceTime(test.age)
-		pair.ground.apply(stream.ID.Number, Command{Append: &Append{IsFIN: test.isFIN}}, test.byteCount)
+		pair.ground.apply(stream.ID.Number, Command{Operation: &Append{IsFIN: test.isFIN}}, test.byteCount)
 		if actual := pair.ground.BuildLinkStream(stream, pair.boot).NextWriteBy; (actual > pair.now) != test.isExpected {
 			t.Errorf("%+v gave NextWriteBy %s at %s", test, actual, pair.now)
 		}

@@ -24,25 +24,27 @@ func (m *Machine) IsCounted(command *Command) bool {
 		stream := queue.GetStream(number)
 		return stream == nil || (!stream.IsEstablished || stream.AwaitsAcceptance) && stream.In.Stop == StopNone
 	}
-	switch {
-	case command.SaveReports != nil:
+	switch operation := command.Operation.(type) {
+	case *SaveReports:
 		// Any other report can stop a stream only with all of its bytes in doubt.
-		return slices.ContainsFunc(command.SaveReports.Reports, func(report PeerReport) bool { return report.IsCut && mayBeWaiting(report.Number) })
-	case command.Stream.Number == 0:
-		return command.Expire || command.UnlockDatagrams
-	case command.Receive != nil, command.Release != nil, command.Merge != nil, command.SaveDeadlines != nil, command.Attach != nil && !command.Attach.IsEstablished:
+		return slices.ContainsFunc(operation.Reports, func(report PeerReport) bool { return report.IsCut && mayBeWaiting(report.Number) })
+	case *Expire, *UnlockDatagrams:
+		return true
+	case *Receive, *Release, *Merge, *SaveDeadlines:
 		return false
+	case *Attach:
+		return operation.IsEstablished && mayBeWaiting(command.Stream.Number)
 	default:
-		return mayBeWaiting(command.Stream.Number)
+		return command.Stream.Number != 0 && mayBeWaiting(command.Stream.Number)
 	}
 }
 
 // FindHighestGroundNumber returns the highest number of a ground-opened stream that the command names, or 0.
 func (c *Command) FindHighestGroundNumber() uint64 {
 	highest := getGroundNumber(c.Stream.Number)
-	if c.SaveReports != nil {
-		for index := range c.SaveReports.Reports {
-			highest = max(highest, getGroundNumber(c.SaveReports.Reports[index].Number))
+	if save := GetOperation[SaveReports](c); save != nil {
+		for index := range save.Reports {
+			highest = max(highest, getGroundNumber(save.Reports[index].Number))
 		}
 	}
 	return highest

@@ -56,7 +56,7 @@ func TestP5CounterDoesNotProveDeliveryOffsets(t *testing.T) {
 	pair.ground.transmit(number, pair.space)
 	pair.deliverToPayload(number, 60)
 	pair.restartWithCounter(disk)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10, Sent: 10}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 10, Sent: 10}}, 0)
 	pair.exchangeReports(number)
 	pair.requireState(number, StateFailed, 10, 50)
 }

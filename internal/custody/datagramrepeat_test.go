@@ -9,7 +9,7 @@ func TestRepeatedBatchGetsTheFirstResultOfEachDatagram(t *testing.T) {
 		if reason != "" {
 			command.Refusal, payloadBytes = &Event{Kind: EventRefused, Reason: reason}, 0
 		}
-		return pair.ground.apply(0, Command{SaveDatagram: command}, payloadBytes)
+		return pair.ground.apply(0, Command{Operation: command}, payloadBytes)
 	}
 	reasons := []string{"queue_full", "queue_full", "", "queue_full", ReasonNotInContact, ""}
 	for index, reason := range reasons {

@@ -23,7 +23,7 @@ func TestDeviceBelongsToTheGatewayThatHeardItLast(t *testing.T) {
 		{"claim after the cluster time was set back", 6, ClaimDevice{Gateway: "a", HeardAt: 5}, "a"},
 	} {
 		step.claim.Device = 1
-		result := machine.Apply(uint64(index+1), &Command{Now: step.now, ClaimDevice: &step.claim}, 0)
+		result := machine.Apply(uint64(index+1), &Command{Now: step.now, Operation: &step.claim}, 0)
 		if owner := machine.GetDeviceOwner(1).Gateway; owner != step.expectedOwner || (result.Failure == FailureNone) != (owner == step.claim.Gateway) {
 			t.Fatalf("%s: owner is %q with failure %d, expected %q", step.description, owner, result.Failure, step.expectedOwner)
 		}

@@ -15,11 +15,11 @@ func TestLossOfADevicesReplyIsReportedOnce(t *testing.T) {
 		kind   EventKind
 		reason string
 	}{
-		"revocation":         {applyOnGround(Command{ForbidDevice: true}), EventReplyDiscarded, "forbidden"},
-		"payload removal":    {applyOnGround(Command{Forbid: true}), EventReplyDiscarded, "forbidden"},
-		"spacecraft removal": {applyOnGround(Command{EndLink: true}), EventReplyDiscarded, "forbidden"},
+		"revocation":         {applyOnGround(Command{Operation: &ForbidDevice{}}), EventReplyDiscarded, "forbidden"},
+		"payload removal":    {applyOnGround(Command{Operation: &Forbid{}}), EventReplyDiscarded, "forbidden"},
+		"spacecraft removal": {applyOnGround(Command{Operation: &EndLink{}}), EventReplyDiscarded, "forbidden"},
 		"reset": {func(pair *testPair, number uint64) {
-			pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+			pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 		}, EventReplyDiscarded, "connection_reset"},
 		"lost disk": {func(pair *testPair, _ uint64) { pair.rebootWithEmptyDisk() }, EventReplyExpired, "spacecraft_state_lost"},
 	} {
@@ -29,9 +29,9 @@ func TestLossOfADevicesReplyIsReportedOnce(t *testing.T) {
 				number := pair.saveDownlink(10)
 				pair.space.release(number, 10)
 				pair.exchangeReports(number)
-				pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-				pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10, IsComplete: true}}, 0)
-				pair.ground.apply(number, Command{Append: &Append{}}, replyBytes)
+				pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+				pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: 10, IsComplete: true}}, 0)
+				pair.ground.apply(number, Command{Operation: &Append{}}, replyBytes)
 				for range 2 {
 					test.cut(pair, number)
 					pair.exchangeReports(number)

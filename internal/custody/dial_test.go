@@ -19,7 +19,7 @@ func TestHandshakeIsRetractedOnlyIfNoOtherEdgeCanHaveUsedIt(t *testing.T) {
 		pair.space.release(number, 0)
 		pair.exchangeReports(number)
 		for _, command := range test.commands {
-			pair.ground.apply(number, Command{Attach: &command}, 0)
+			pair.ground.apply(number, Command{Operation: &command}, 0)
 		}
 		if actual := pair.ground.getStream(number).IsEstablished; actual != test.isEstablished {
 			t.Errorf("%s: IsEstablished is %t, expected %t", name, actual, test.isEstablished)

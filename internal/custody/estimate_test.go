@@ -29,8 +29,8 @@ func TestPositionsFollowTheLinkScheduler(t *testing.T) {
 			expectedPositions := map[uint64]float64{}
 			for _, upload := range uploads {
 				spec := Spec{Customer: upload.customer, Priority: upload.priority, Lifetime: testLifetime}
-				id := ground.apply(0, Command{Open: &Open{Spec: spec}}, 0).Stream.ID
-				ground.apply(id.Number, Command{Append: &Append{IsFIN: true}}, upload.byteCount)
+				id := ground.apply(0, Command{Operation: &Open{Spec: spec}}, 0).Stream.ID
+				ground.apply(id.Number, Command{Operation: &Append{IsFIN: true}}, upload.byteCount)
 				expectedPositions[id.Number] = upload.expectedPosition
 			}
 			positions := ground.GetQueue(1).ListPositions()
@@ -53,7 +53,7 @@ func TestOnlyAnEstimateAfterThePreviousPassReportsADelay(t *testing.T) {
 		arrival, passEnd   fleet.Time
 		expectedEventCount int
 	}{{pair.now + 10, pair.now + 20, 0}, {pair.now + 20, pair.now + 20, 0}, {pair.now + 30, pair.now + 40, 1}, {0, 0, 2}, {0, 0, 2}} {
-		pair.ground.apply(0, Command{SetEstimates: []Estimate{{Number: number, Arrival: step.arrival, PassEnd: step.passEnd}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SetEstimates{Estimates: []Estimate{{Number: number, Arrival: step.arrival, PassEnd: step.passEnd}}}}, 0)
 		if kinds := listEventKinds(pair.ground.Machine); !slices.Equal(kinds, slices.Repeat([]EventKind{EventDelayed}, step.expectedEventCount)) {
 			t.Fatalf("after %+v, the events are %v", step, kinds)
 		}

@@ -31,11 +31,11 @@ func FuzzApply(f *testing.F) {
 		pair, numbers := startFuzzPair(t)
 		side, outcomes := map[bool]*testSide{false: pair.ground, true: pair.space}[isOnBoard], map[uint64]State{}
 		for input := (&fuzzinput.Reader{Data: data[:min(len(data), 300)]}); len(input.Data) > 0; {
-			command, number := fuzzinput.ReadOneField[Command](input), uint64(0)
-			if index := input.ReadIndex(2 * len(numbers)); index < len(numbers) && command.SaveReports == nil {
+			command, number := Command{Operation: input.ReadOneOf(OperationKinds[1:])}, uint64(0)
+			if index := input.ReadIndex(2 * len(numbers)); index < len(numbers) && !IsOperation[SaveReports](&command) {
 				number = numbers[index]
 			}
-			if command.Expire {
+			if IsOperation[Expire](&command) {
 				pair.now = pair.now.Add(time.Duration(input.ReadIndex(100)) * testLifetime)
 			}
 			side.apply(number, command, input.ReadIndex(256))
@@ -68,9 +68,9 @@ func (q *Queue) countDatagrams() (count int) {
 
 func FuzzRestoredSnapshotSurvivesARoundTrip(f *testing.F) {
 	pair, numbers := startFuzzPair(f)
-	pair.ground.apply(numbers[2], Command{Cancel: true}, 0)
-	pair.ground.apply(numbers[2], Command{Detach: &Detach{}}, 0)
-	pair.ground.apply(0, Command{SaveDatagram: &SaveDatagram{Counter: 1}}, 30)
+	pair.ground.apply(numbers[2], Command{Operation: &Cancel{}}, 0)
+	pair.ground.apply(numbers[2], Command{Operation: &Detach{}}, 0)
+	pair.ground.apply(0, Command{Operation: &SaveDatagram{Counter: 1}}, 30)
 	f.Add(pair.ground.Snapshot()())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		machine, err := RestoreMachine(1, false, data)

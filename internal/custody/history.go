@@ -38,7 +38,7 @@ type history struct {
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
 	RestoredKeyCount int            `cbor:",omitempty"`
 	Override         overrideRecord `cbor:",omitzero"`
-	// RestartCount is the highest Command.RecordRestarts since the last override.
+	// RestartCount is the highest RecordRestarts.Count since the last override.
 	RestartCount uint64 `cbor:",omitempty"`
 	// LatestTime is, on board, the last Command.Now other than 0, plus the uptime saved since.
 	LatestTime fleet.Time `cbor:",omitempty"`

@@ -10,12 +10,12 @@ func TestStreamOfAJobIsNotRetried(t *testing.T) {
 	} {
 		pair := newTestPair(t)
 		number := pair.saveUpload(100)
-		pair.ground.apply(number, Command{Forbid: true}, 0)
+		pair.ground.apply(number, Command{Operation: &Forbid{}}, 0)
 		markStream(pair.ground.getStream(number))
 		if pair.ground.getStream(number).IsRetryable() {
 			t.Errorf("stream %d is retryable", index)
 		}
-		if result := pair.ground.apply(number, Command{Retry: true}, 0); result.Failure != FailureConflict {
+		if result := pair.ground.apply(number, Command{Operation: &Retry{}}, 0); result.Failure != FailureConflict {
 			t.Errorf("the retry of stream %d has the failure %v, expected a conflict", index, result.Failure)
 		}
 	}

@@ -6,7 +6,7 @@ func TestLossOnBoardIsReportedWithItsCauseAndSize(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveDownlink(10)
 	pair.space.release(number, 10)
-	pair.space.apply(number, Command{Lose: true}, 0)
+	pair.space.apply(number, Command{Operation: &Lose{}}, 0)
 	pair.exchangeReports(number)
 	pair.requireEventKinds(EventFailed)
 	if event := pair.ground.GetRecentHistory().Events[0]; event.Reason != stopReasons[StopStateLost] || event.SavedBytes != 10 || event.DeliveredBytes != 0 {

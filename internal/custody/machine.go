@@ -18,6 +18,8 @@
 package custody
 
 import (
+	"time"
+
 	"github.com/google/btree"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
@@ -42,6 +44,8 @@ type Machine struct {
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
 	// finished has the finished streams that are not archived, by FinishedAt.
 	finished *btree.BTreeG[*Stream]
+	// applying is the storage of the current transaction.
+	applying transaction
 }
 
 // NewMachine returns the initial state of a shard.
@@ -64,13 +68,14 @@ type transaction struct {
 	queue          *Queue
 	now, latestNow fleet.Time
 	// latestStart is an upper bound on the start of the process, or 0 without a clock.
-	latestStart   fleet.Time
-	index         uint64
-	payloadBytes  uint64
-	loadedNumbers []uint64
-	isPayloadKept bool
-	processID     uint64
-	isInContact   bool
+	latestStart           fleet.Time
+	index                 uint64
+	payloadBytes          uint64
+	loadedNumbers         []uint64
+	isPayloadKept         bool
+	processID, ownerEpoch uint64
+	uptime                time.Duration
+	isInContact           bool
 	// hasPublishedEvent says that no reader can have seen the last event.
 	hasPublishedEvent      bool
 	resolvedDependentCount int
@@ -87,8 +92,9 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 // ApplyInto is Apply that overwrites result, and reuses its arrays.
 func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payloadBytes int) {
 	*result = Result{Changed: result.Changed[:0], FreedPayloads: result.FreedPayloads[:0]}
-	t := transaction{
-		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), isInContact: command.IsInContact, processID: command.ProcessID,
+	t := &m.applying
+	*t = transaction{
+		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), ownerEpoch: command.OwnerEpoch, processID: command.ProcessID, uptime: command.Uptime,
 		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: result,
 	}
 	if t.now != 0 {
@@ -100,65 +106,10 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)
-	switch {
-	case command.Stream.Number != 0:
+	if command.Stream.Number != 0 {
 		t.applyToStream(command)
-	case command.Open != nil:
-		t.openStream(command.Open, command.OwnerEpoch)
-	case command.WithdrawOpen != nil:
-		t.withdrawOpen(command.WithdrawOpen)
-	case command.SaveReports != nil:
-		t.queue.passLog.applyTallies(command.SaveReports.Tallies)
-		t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, command.SaveReports.SegmentEnd)
-		for _, report := range command.SaveReports.Reports {
-			t.applyReport(&report, command.SaveReports.Peer)
-		}
-	case command.SaveDatagram != nil:
-		t.saveDatagram(command.SaveDatagram)
-	case command.TakeDatagrams != nil:
-		t.takeDatagrams(command.TakeDatagrams)
-	case command.ResumeDatagrams != nil:
-		t.resumeDatagrams(*command.ResumeDatagrams)
-	case command.LockDatagrams != nil:
-		t.datagramLockBoot = *command.LockDatagrams
-	case command.UnlockDatagrams:
-		t.datagramLockBoot = 0
-	case command.ConfirmEvents != nil:
-		t.confirmEvents(*command.ConfirmEvents)
-	case command.SetEstimates != nil:
-		t.setEstimates(command.SetEstimates)
-	case command.ObservePasses != nil:
-		t.observePasses(command.ObservePasses)
-	case command.SetDownlinkSource != "":
-		t.queue.passLog.DownlinkSource = command.SetDownlinkSource
-	case command.SaveBoot != nil:
-		t.saveBoot(*command.SaveBoot)
-	case command.SaveOneWayProgress != nil:
-		t.queue.oneWayProgress = *command.SaveOneWayProgress
-	case command.SaveUptime != nil:
-		t.saveUptime(*command.SaveUptime, command.Uptime)
-	case command.Expire:
-		t.expireQueue(command.getSliceLength())
-	case command.AddEvent != nil:
-		t.addEvent(*command.AddEvent)
-	case command.AddLocalEvents != nil:
-		t.addLocalEvents(command.AddLocalEvents)
-	case command.CancelDatagrams != nil:
-		t.cancelDatagrams(*command.CancelDatagrams, command.CancelReason)
-	case command.Archive != nil:
-		t.archiveHistory(command.Archive)
-	case command.RecordOverride != 0:
-		t.recordOverride(command.RecordOverride)
-	case command.RecordRestarts != 0:
-		t.recordRestarts(command.RecordRestarts)
-	case command.RestoreKeys != nil:
-		t.restoreKeys(command.RestoreKeys)
-	case command.PutRecord != nil:
-		t.putRecord(command.PutRecord)
-	case command.Blob != nil:
-		t.changeBlobs(command.Blob)
-	case command.ClaimDevice != nil:
-		t.claimDevice(command.ClaimDevice)
+	} else if operation, isQueueOperation := command.Operation.(queueOperation); isQueueOperation {
+		operation.applyToQueue(t)
 	}
 	t.storeFinishedStreams()
 	if payloadBytes > 0 && !t.isPayloadKept {
@@ -173,64 +124,8 @@ func (t *transaction) applyToStream(command *Command) {
 		return
 	}
 	t.result.Stream = stream
-	isFromEdge := command.Append != nil || command.Attach != nil || command.MarkDelivered != nil || command.Detach != nil
-	switch {
-	case isFromEdge && stream.IsFenced(command.OwnerEpoch):
-		t.result.Failure = FailureFenced
-	case t.precedesRefusal(stream, command.RequestedAt):
-		t.result.Failure = FailureSuperseded
-	case command.RefuseChange:
-		t.recordChangeRefusal(stream)
-	case command.Append != nil:
-		t.updateStream(stream, func() {
-			if t.appendBytes(stream, command.Append); t.result.HasAppended {
-				stream.recordDevices(command.WriterDevice)
-			}
-		})
-	case command.Attach != nil:
-		t.updateStream(stream, func() { t.attachEdge(stream, command.Attach, command.OwnerEpoch) })
-		t.retractConnections(command.Attach.AlsoRetracted)
-	case command.MarkDelivered != nil:
-		t.updateStream(stream, func() { t.markDelivered(stream, *command.MarkDelivered) })
-	case command.Detach != nil:
-		t.updateStream(stream, func() { t.detachEdge(stream, *command.Detach) })
-	case command.Release != nil:
-		t.releaseStream(stream, command.Release, command.getSliceLength())
-	case command.Receive != nil:
-		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
-	case command.Fill != nil:
-		t.updateStream(stream, func() { t.fillStream(stream, command.Fill) })
-	case command.SaveDeadlines != nil:
-		t.updateStream(stream, func() { t.addPeerDeadlines(stream, command.SaveDeadlines...) })
-	case command.Merge != nil:
-		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
-		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })
-	case command.RaiseReadLimit != 0:
-		t.updateStream(stream, func() { stream.raiseReadLimit(command.RaiseReadLimit) })
-	case command.ScheduleInbox != nil:
-		t.updateStream(stream, func() { t.scheduleInbox(stream, *command.ScheduleInbox) })
-	case command.SetPriority != nil:
-		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority, command.RequestID) })
-	case command.Cancel:
-		t.updateStream(stream, func() { t.cancelStream(stream, command) })
-	case command.Abandon:
-		t.updateStream(stream, func() { t.abandonUpload(stream, command.WriterEnd) })
-	case command.Resume:
-		t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
-	case command.Lose:
-		t.updateStream(stream, func() { t.failLostStream(stream) })
-	case command.LosePayload != 0:
-		t.updateStream(stream, func() { t.losePayload(stream, command.LosePayload) })
-	case command.Forbid:
-		t.updateStream(stream, func() { t.forbidStream(stream) })
-	case command.EndLink:
-		t.updateStream(stream, func() { t.endLink(stream) })
-	case command.ForbidDevice:
-		t.updateStream(stream, func() { t.forbidDevice(stream) })
-	case command.Confirm:
-		t.updateStream(stream, stream.confirmOpen)
-	case command.Retry:
-		t.retryStream(stream, command)
+	if operation, isStreamOperation := command.Operation.(streamOperation); isStreamOperation {
+		operation.applyToStream(t, stream)
 	}
 }
 

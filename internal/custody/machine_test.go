@@ -18,7 +18,7 @@ func TestP1RepeatedAndOverlappingAppendsAddEachByteOnce(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.ground.openStream(0)
 	for _, write := range []struct{ offset, length, expectedSaved int }{{0, 100, 100}, {0, 100, 100}, {50, 100, 150}, {200, 10, 150}} {
-		pair.ground.apply(number, Command{Append: &Append{Offset: uint64(write.offset)}}, write.length)
+		pair.ground.apply(number, Command{Operation: &Append{Offset: uint64(write.offset)}}, write.length)
 		if saved := pair.ground.getStream(number).Out.Saved; saved != uint64(write.expectedSaved) {
 			t.Fatalf("after %+v, %d bytes are saved", write, saved)
 		}
@@ -51,8 +51,8 @@ func TestP1StreamThatAnEarlierBootMayHaveRunIsNotSentAgain(t *testing.T) {
 	if pair.space.getStream(number) != nil {
 		t.Fatal("the new boot received the stream")
 	}
-	retried := pair.ground.apply(number, Command{Retry: true}, 0).Stream
-	if again := pair.ground.apply(number, Command{Retry: true}, 0).Stream; retried.Out.CountHeldBytes() != 100 || again != retried {
+	retried := pair.ground.apply(number, Command{Operation: &Retry{}}, 0).Stream
+	if again := pair.ground.apply(number, Command{Operation: &Retry{}}, 0).Stream; retried.Out.CountHeldBytes() != 100 || again != retried {
 		t.Fatalf("retry gave %+v, then %+v", retried, again)
 	}
 }
@@ -98,7 +98,7 @@ func TestP5ReleasedBytesAreUnconfirmedUntilTheSpacecraftAcceptsTheCut(t *testing
 		pair.advanceTime(testLifetime)
 		pair.requireState(number, StateUnconfirmed, 0, 100)
 		pair.ground.transmit(number, pair.space)
-		pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: delivered, Sent: delivered}}, 0)
+		pair.space.apply(number, Command{Operation: &Detach{Stop: StopCut, Delivered: delivered, Sent: delivered}}, 0)
 		pair.exchangeReports(number)
 		pair.requireState(number, expected, delivered, 0)
 	}
@@ -111,7 +111,7 @@ func TestDependentStreamFollowsItsDependency(t *testing.T) {
 	if pair.ground.release(activate, 1); pair.ground.getStream(activate).IsReleased {
 		t.Fatal("the stream overtook its dependency")
 	}
-	pair.ground.apply(cancelled, Command{Cancel: true}, 0)
+	pair.ground.apply(cancelled, Command{Operation: &Cancel{}}, 0)
 	pair.requireState(orphan, StateFailed, 0, 0)
 	pair.ground.release(firmware, 100)
 	pair.exchangeReports(firmware)
@@ -135,8 +135,8 @@ func TestReleaseOpensEarlierStreamsFirst(t *testing.T) {
 func TestOldEdgeIsFenced(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.ground.openStream(0)
-	pair.ground.apply(number, Command{OwnerEpoch: 2, Attach: &Attach{}}, 0)
-	result := pair.ground.apply(number, Command{OwnerEpoch: 1, Detach: &Detach{Stop: StopReset}}, 0)
+	pair.ground.apply(number, Command{OwnerEpoch: 2, Operation: &Attach{}}, 0)
+	result := pair.ground.apply(number, Command{OwnerEpoch: 1, Operation: &Detach{Stop: StopReset}}, 0)
 	if result.Failure != FailureFenced || result.Stream.IsDetached {
 		t.Fatalf("the old edge's detach gave %+v", result)
 	}
@@ -147,9 +147,9 @@ func TestBytesSavedWithoutTheTimeAgeFromWhenItIsKnown(t *testing.T) {
 	synchronizedAt := pair.now
 	pair.now = 0
 	number := pair.space.openStream(0)
-	pair.space.apply(number, Command{Append: &Append{}}, 100)
+	pair.space.apply(number, Command{Operation: &Append{}}, 100)
 	pair.now = synchronizedAt
-	pair.space.apply(0, Command{Expire: true}, 0)
+	pair.space.apply(0, Command{Operation: &Expire{}}, 0)
 	if deadline := pair.space.getStream(number).Out.getDeadline(); deadline != synchronizedAt.Add(testLifetime) {
 		t.Fatalf("the deadline is %s", deadline)
 	}
@@ -165,7 +165,7 @@ func applyRandomStep(pair *testPair, random *rand.Rand, number uint64, received 
 	switch action := random.IntN(40); {
 	case stream == nil:
 	case action < 8 && stream.IsEstablished:
-		side.apply(number, Command{Append: &Append{Offset: stream.Out.Saved, IsFIN: action < 2}}, random.IntN(100))
+		side.apply(number, Command{Operation: &Append{Offset: stream.Out.Saved, IsFIN: action < 2}}, random.IntN(100))
 	case action < 16:
 		side.release(number, random.Uint64N(400))
 	case action < 30:
@@ -173,14 +173,14 @@ func applyRandomStep(pair *testPair, random *rand.Rand, number uint64, received 
 	case action < 36:
 		received[number] = max(received[number], pair.deliverToPayload(number, random.Uint64N(400)))
 	case action == 36 && side.isOnBoard:
-		side.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: received[number], Sent: received[number]}}, 0)
+		side.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: received[number], Sent: received[number]}}, 0)
 	case action == 36:
-		side.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+		side.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	case action == 37 && !side.isOnBoard:
-		side.apply(number, Command{Cancel: true}, 0)
+		side.apply(number, Command{Operation: &Cancel{}}, 0)
 	default:
 		pair.now = pair.now.Add(testLifetime / 4)
-		side.apply(0, Command{Expire: true}, 0)
+		side.apply(0, Command{Operation: &Expire{}}, 0)
 	}
 }
 
@@ -196,7 +196,7 @@ func TestRandomHistoriesEndWithOneTrueOutcomeAndNoLeak(t *testing.T) {
 			for _, number := range numbers {
 				pair.space.release(number, 0)
 				pair.exchangeReports(number)
-				pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: received[number]}}, 0)
+				pair.space.apply(number, Command{Operation: &Detach{Stop: StopCut, Delivered: received[number]}}, 0)
 				pair.exchangeReports(number)
 			}
 		}
@@ -244,7 +244,7 @@ func TestP5ReleasedEmptyStreamIsUnconfirmedUntilTheSpacecraftAcceptsTheCut(t *te
 	pair := newTestPair(t)
 	number := pair.saveUpload(0)
 	pair.ground.release(number, 0)
-	pair.ground.apply(number, Command{Cancel: true}, 0)
+	pair.ground.apply(number, Command{Operation: &Cancel{}}, 0)
 	pair.requireState(number, StateUnconfirmed, 0, 0)
 	pair.exchangeReports(number)
 	pair.requireState(number, StateCancelled, 0, 0)

@@ -20,7 +20,7 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 		pair.now = pair.now.Add(time.Duration(random.IntN(400)) * time.Millisecond)
 		overlapBytes := min(out.Saved, random.Uint64N(3)*300)
 		deadlines[out.Saved] = pair.now.Add(testLifetime)
-		pair.ground.apply(number, Command{Append: &Append{Offset: out.Saved - overlapBytes}}, int(overlapBytes)+1+random.IntN(1400))
+		pair.ground.apply(number, Command{Operation: &Append{Offset: out.Saved - overlapBytes}}, int(overlapBytes)+1+random.IntN(1400))
 		if random.IntN(30) == 0 {
 			pair.ground.indexStream(stream, -1)
 			out.freeBytesBelow(out.Start+random.Uint64N(out.CountHeldBytes()+1), &Result{})
@@ -28,7 +28,7 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 		}
 		if random.IntN(4) == 0 {
 			if run != nil {
-				pair.ground.apply(number, Command{Merge: &Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
+				pair.ground.apply(number, Command{Operation: &Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
 				mergeCount++
 			}
 			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, false)
@@ -51,7 +51,7 @@ func TestLargeExtentsAreNotMerged(t *testing.T) {
 	pair := newTestPair(t)
 	stream := pair.ground.getStream(pair.ground.openStream(0))
 	for range 20 {
-		pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 32<<10)
+		pair.ground.apply(stream.ID.Number, Command{Operation: &Append{Offset: stream.Out.Saved}}, 32<<10)
 	}
 	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, false); run != nil {
 		t.Fatalf("FindMergeableRun returned %+v, expected nil", run)
@@ -62,7 +62,7 @@ func TestMergeOfFreedBytesFreesItsPayload(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveUpload(100)
 	pair.advanceTime(testLifetime)
-	if pair.ground.apply(number, Command{Merge: &Merge{}}, 100); len(pair.ground.retained) != 0 {
+	if pair.ground.apply(number, Command{Operation: &Merge{}}, 100); len(pair.ground.retained) != 0 {
 		t.Fatalf("payloads %v are retained, expected none", pair.ground.retained)
 	}
 }
@@ -72,10 +72,10 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 	pair := newTestPair(t)
 	stream, start, rewrittenBytes := pair.ground.getStream(pair.ground.openStream(0)), pair.now, 0
 	for range writeCount {
-		pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 1)
+		pair.ground.apply(stream.ID.Number, Command{Operation: &Append{Offset: stream.Out.Saved}}, 1)
 		if run, offset := stream.FindMergeableRun(false, max(stream.Out.Saved, 2)-2, stream.Out.Saved, true); run != nil {
 			byteCount := int(run[len(run)-1].End - offset)
-			pair.ground.apply(stream.ID.Number, Command{Merge: &Merge{Offset: offset}}, byteCount)
+			pair.ground.apply(stream.ID.Number, Command{Operation: &Merge{Offset: offset}}, byteCount)
 			rewrittenBytes += byteCount
 		}
 		pair.now = pair.now.Add(time.Second)
@@ -96,11 +96,11 @@ func TestMergeKeepsTheDeadlineOfTheOldestByte(t *testing.T) {
 		pair := newTestPair(t)
 		stream, expected := pair.ground.getStream(pair.ground.openStream(0)), pair.now.Add(testLifetime)
 		for range 20 {
-			pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 100)
+			pair.ground.apply(stream.ID.Number, Command{Operation: &Append{Offset: stream.Out.Saved}}, 100)
 			pair.now = pair.now.Add(time.Microsecond)
 		}
 		run, offset := stream.FindMergeableRun(false, 0, stream.Out.Saved, isCoarse)
-		pair.ground.apply(stream.ID.Number, Command{Merge: &Merge{Offset: offset}}, int(run[len(run)-1].End-offset))
+		pair.ground.apply(stream.ID.Number, Command{Operation: &Merge{Offset: offset}}, int(run[len(run)-1].End-offset))
 		if actual := stream.Out.getDeadline(); actual != expected || len(stream.Out.Extents) != 2 {
 			t.Errorf("with isCoarse %t, the deadline is %d and %d extents remain, expected %d and 2", isCoarse, actual, len(stream.Out.Extents), expected)
 		}

@@ -38,8 +38,14 @@ func (m *Machine) GetEventBatch() []LocalEvent { return m.outbox.Events[:m.outbo
 
 // MayAddOnboardEvent reports whether the command needs ProcessID on board.
 func (c *Command) MayAddOnboardEvent() bool {
-	return c.Expire || c.AddEvent != nil || c.AddLocalEvents != nil || c.TakeDatagrams != nil || c.ResumeDatagrams != nil ||
-		c.SaveDatagram != nil && c.SaveDatagram.Refusal != nil
+	switch operation := c.Operation.(type) {
+	case *Expire, *AddEvent, *AddLocalEvents, *TakeDatagrams, *ResumeDatagrams:
+		return true
+	case *SaveDatagram:
+		return operation.Refusal != nil
+	default:
+		return false
+	}
 }
 
 // addOnboardEvent ignores the outcomes of streams, which the ground derives from their reports.

@@ -15,7 +15,7 @@ func TestOnboardEventsReachTheGroundOnceAndStayBounded(t *testing.T) {
 			Kind: EventRefused, Customer: 1, Stream: id, PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(index)),
 			DeviceAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 144, byte(index >> 8), byte(index)}), 1),
 		}
-		space.Apply(0, &Command{Stream: id, ProcessID: 7, AddEvent: &event}, 0)
+		space.Apply(0, &Command{Stream: id, ProcessID: 7, Operation: &AddEvent{Event: event}}, 0)
 	}
 	space, err := RestoreMachine(1, true, space.Snapshot()())
 	if err != nil || len(space.outbox.Events) > 2*maxDetailedEventCount+1 {
@@ -23,8 +23,8 @@ func TestOnboardEventsReachTheGroundOnceAndStayBounded(t *testing.T) {
 	}
 	for batch := space.GetEventBatch(); len(batch) > 0; batch = space.GetEventBatch() {
 		for range 2 { // The link repeats a batch and its confirmation.
-			ground.Apply(0, &Command{Stream: id, Now: 1, AddLocalEvents: batch}, 0)
-			space.Apply(0, &Command{Stream: id, ConfirmEvents: new(batch[len(batch)-1].GetID())}, 0)
+			ground.Apply(0, &Command{Stream: id, Now: 1, Operation: &AddLocalEvents{Events: batch}}, 0)
+			space.Apply(0, &Command{Stream: id, Operation: &ConfirmEvents{Last: batch[len(batch)-1].GetID()}}, 0)
 		}
 	}
 	var count uint64
@@ -44,8 +44,8 @@ func TestOnlyLockedDatagramsOfTheSameBootSurviveARestart(t *testing.T) {
 		isKept     bool
 	}{
 		"locked":       {nil, bootID, true},
-		"locked again": {[]Command{{UnlockDatagrams: true}, {LockDatagrams: new(uint64(bootID))}}, bootID, true},
-		"unlocked":     {[]Command{{UnlockDatagrams: true}}, bootID, false},
+		"locked again": {[]Command{{Operation: &UnlockDatagrams{}}, {Operation: &LockDatagrams{BootID: uint64(bootID)}}}, bootID, true},
+		"unlocked":     {[]Command{{Operation: &UnlockDatagrams{}}}, bootID, false},
 		"old disk":     {nil, bootID + 1, false},
 	} {
 		machine, class := NewMachine(1, true), Class{Customer: 1}
@@ -53,14 +53,14 @@ func TestOnlyLockedDatagramsOfTheSameBootSurviveARestart(t *testing.T) {
 			command.Stream.Spacecraft, command.ProcessID = 1, 7
 			return machine.Apply(1, &command, payloadBytes)
 		}
-		applyCommand(Command{ResumeDatagrams: new(uint64(bootID))}, 0)
-		applyCommand(Command{SaveDatagram: &SaveDatagram{Incarnation: 1, Counter: 1, Class: class}}, 100)
+		applyCommand(Command{Operation: &ResumeDatagrams{BootID: uint64(bootID)}}, 0)
+		applyCommand(Command{Operation: &SaveDatagram{Incarnation: 1, Counter: 1, Class: class}}, 100)
 		for _, command := range test.commands {
-			if applyCommand(command, 0); command.UnlockDatagrams && !machine.IsCounted(&command) {
+			if applyCommand(command, 0); IsOperation[UnlockDatagrams](&command) && !machine.IsCounted(&command) {
 				t.Errorf("%s: the unlock is not counted", name)
 			}
 		}
-		result, events := applyCommand(Command{ResumeDatagrams: &test.nextBootID}, 0), machine.GetEventBatch()
+		result, events := applyCommand(Command{Operation: &ResumeDatagrams{BootID: test.nextBootID}}, 0), machine.GetEventBatch()
 		isKept, isReported := len(machine.GetQueue(1).ListDatagrams(class)) == 1, len(events) == 1 && events[0].Kind == EventOutcomeUnknown
 		if isKept != test.isKept || isReported == test.isKept || len(result.ExpiredDatagrams) > 0 {
 			t.Errorf("%s: the datagram is kept: %t, with events %+v and %d ICMP errors", name, isKept, events, len(result.ExpiredDatagrams))

@@ -7,13 +7,13 @@ import (
 )
 
 func TestReleasedStreamKeepsItsNeighborsWhenItsPriorityChanges(t *testing.T) {
-	for _, change := range []Command{{SetPriority: new(fleet.PriorityBulk)}, {Detach: &Detach{Stop: StopReset}}} {
+	for _, change := range []Command{{Operation: &SetPriority{Priority: fleet.PriorityBulk}}, {Operation: &Detach{Stop: StopReset}}} {
 		pair := newTestPair(t)
 		firstNormal, firstBulk, changed := pair.saveUpload(1), pair.saveUpload(1), pair.ground.openStream(0)
 		lastNormal, lastBulk := pair.saveUpload(1), pair.saveUpload(1)
-		pair.ground.apply(changed, Command{Append: &Append{}}, 1<<20)
-		pair.ground.apply(firstBulk, Command{SetPriority: new(fleet.PriorityBulk)}, 0)
-		pair.ground.apply(lastBulk, Command{SetPriority: new(fleet.PriorityBulk)}, 0)
+		pair.ground.apply(changed, Command{Operation: &Append{}}, 1<<20)
+		pair.ground.apply(firstBulk, Command{Operation: &SetPriority{Priority: fleet.PriorityBulk}}, 0)
+		pair.ground.apply(lastBulk, Command{Operation: &SetPriority{Priority: fleet.PriorityBulk}}, 0)
 		pair.ground.release(lastNormal, 1)
 		pair.ground.release(lastBulk, 1)
 		pair.ground.apply(changed, change, 0)
@@ -28,10 +28,10 @@ func TestReleasedStreamKeepsItsNeighborsWhenItsPriorityChanges(t *testing.T) {
 func TestStreamThatIsConfirmedLateIsNotOvertakenByLaterOnes(t *testing.T) {
 	pair := newTestPair(t)
 	spec := pair.ground.getStream(pair.saveUpload(1)).Spec
-	late := pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: pair.ground.getStream(2).Engineer, IsTentative: true}}, 0).Stream.ID.Number
+	late := pair.ground.apply(0, Command{Operation: &Open{Spec: spec, Engineer: pair.ground.getStream(2).Engineer, IsTentative: true}}, 0).Stream.ID.Number
 	concurrent := pair.saveUpload(1)
 	pair.ground.release(concurrent, 1)
-	pair.ground.apply(late, Command{Append: &Append{}}, 1)
+	pair.ground.apply(late, Command{Operation: &Append{}}, 1)
 	last := pair.saveUpload(1)
 	pair.ground.release(last, 1)
 	for number, expected := range map[uint64]uint64{late: concurrent, last: late} {
@@ -56,11 +56,11 @@ func TestLateStreamFollowsEarlierOnesInARestoredCluster(t *testing.T) {
 	pair := newTestPair(t)
 	spec := pair.ground.getStream(pair.saveUpload(1)).Spec
 	openStream := func(isTentative bool) uint64 {
-		return pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 9, IsTentative: isTentative, RegistryVersion: fleet.GetBaseVersion(5)}}, 0).Stream.ID.Number
+		return pair.ground.apply(0, Command{Operation: &Open{Spec: spec, Engineer: 9, IsTentative: isTentative, RegistryVersion: fleet.GetBaseVersion(5)}}, 0).Stream.ID.Number
 	}
 	late, earlier := openStream(true), openStream(false)
 	for _, number := range []uint64{earlier, late} {
-		pair.ground.apply(number, Command{Append: &Append{}}, 1)
+		pair.ground.apply(number, Command{Operation: &Append{}}, 1)
 		pair.ground.release(number, 1)
 	}
 	if actual := pair.ground.BuildLinkStream(pair.ground.getStream(late), pair.boot).Report.After; actual != earlier {
@@ -85,19 +85,19 @@ func TestLateStreamStaysBeforeLaterTentativeOnes(t *testing.T) {
 	pair := newTestPair(t)
 	spec := pair.ground.getStream(pair.saveUpload(1)).Spec
 	openTentative := func() uint64 {
-		return pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
+		return pair.ground.apply(0, Command{Operation: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
 	}
 	first, concurrent, second, third := openTentative(), pair.saveUpload(1), openTentative(), openTentative()
 	pair.ground.release(concurrent, 1)
 	for _, number := range []uint64{first, second, third} {
-		pair.ground.apply(number, Command{Append: &Append{}}, 1)
+		pair.ground.apply(number, Command{Operation: &Append{}}, 1)
 	}
 	pair.requireOrder(concurrent, first, second, third)
 }
 
 func (p *testPair) saveDependent(dependency uint64, byteCount int) uint64 {
 	number := p.ground.openStream(dependency)
-	p.ground.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	p.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, byteCount)
 	return number
 }
 
@@ -122,16 +122,16 @@ func TestPriorityChangeFollowsAMovedStreamOnlyIfNoNewerOneIsQueued(t *testing.T)
 	for _, hasNewerStream := range []bool{false, true} {
 		pair := newTestPair(t)
 		spec := pair.ground.getStream(pair.saveUpload(1)).Spec
-		late := pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
+		late := pair.ground.apply(0, Command{Operation: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
 		released, changed := pair.saveUpload(1), pair.saveUpload(1)
-		pair.ground.apply(changed, Command{SetPriority: new(fleet.PriorityBulk)}, 0)
+		pair.ground.apply(changed, Command{Operation: &SetPriority{Priority: fleet.PriorityBulk}}, 0)
 		expected := []uint64{released, late, changed}
 		if hasNewerStream {
 			expected = []uint64{released, changed, pair.saveUpload(1), late}
 		}
 		pair.ground.release(released, 1)
-		pair.ground.apply(late, Command{Append: &Append{}}, 1)
-		pair.ground.apply(changed, Command{SetPriority: new(spec.Priority)}, 0)
+		pair.ground.apply(late, Command{Operation: &Append{}}, 1)
+		pair.ground.apply(changed, Command{Operation: &SetPriority{Priority: spec.Priority}}, 0)
 		pair.requireOrder(expected...)
 	}
 }

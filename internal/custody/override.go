@@ -28,7 +28,7 @@ type overrideRecord struct {
 	Time                 fleet.Time
 }
 
-// GetOverrideEpoch returns the highest Command.RecordOverride.
+// GetOverrideEpoch returns the highest RecordOverride.Epoch.
 func (m *Machine) GetOverrideEpoch() uint64 { return m.history.Override.Epoch }
 
 // GetOverrideEvent returns the event of the latest override, which is for every reader. Without one, its Sequence is 0.
@@ -52,7 +52,7 @@ func (t *transaction) recordOverride(epoch uint64) {
 	}
 }
 
-// GetRestartCount returns the highest Command.RecordRestarts since the last override.
+// GetRestartCount returns the highest RecordRestarts.Count since the last override.
 func (m *Machine) GetRestartCount() uint64 { return m.history.RestartCount }
 
 func (t *transaction) recordRestarts(count uint64) {

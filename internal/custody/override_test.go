@@ -17,7 +17,7 @@ func (p *testPair) overrideFrom(snapshot []byte) {
 	for index := range p.ground.index {
 		p.ground.retained[index+1] = true
 	}
-	p.ground.apply(0, Command{RecordOverride: 1}, 0)
+	p.ground.apply(0, Command{Operation: &RecordOverride{Epoch: 1}}, 0)
 }
 
 func TestOverrideTransmitsACancelledStreamOnlyAfterARetry(t *testing.T) {
@@ -26,12 +26,12 @@ func TestOverrideTransmitsACancelledStreamOnlyAfterARetry(t *testing.T) {
 		pair.commitBoot()
 		number := pair.saveUpload(100)
 		dependent := pair.ground.openStream(number)
-		pair.ground.apply(dependent, Command{Append: &Append{IsFIN: true}}, 7)
+		pair.ground.apply(dependent, Command{Operation: &Append{IsFIN: true}}, 7)
 		if isReleased {
 			pair.ground.release(number, 50)
 		}
 		survivor := pair.ground.Snapshot()()
-		pair.ground.apply(number, Command{Cancel: true}, 0)
+		pair.ground.apply(number, Command{Operation: &Cancel{}}, 0)
 		pair.overrideFrom(survivor)
 		pair.requireState(number, StateFailed, 0, 100)
 		pair.requireState(dependent, StateFailed, 0, 7)
@@ -42,8 +42,8 @@ func TestOverrideTransmitsACancelledStreamOnlyAfterARetry(t *testing.T) {
 		pair.ground.saveReport(Report{Number: number, IsUnknown: true})
 		pair.requireState(number, StateFailed, 0, 100)
 
-		retry := pair.ground.apply(number, Command{Retry: true}, 0).Stream.ID.Number
-		if dependency := pair.ground.apply(dependent, Command{Retry: true}, 0).Stream.Dependency; dependency != retry {
+		retry := pair.ground.apply(number, Command{Operation: &Retry{}}, 0).Stream.ID.Number
+		if dependency := pair.ground.apply(dependent, Command{Operation: &Retry{}}, 0).Stream.Dependency; dependency != retry {
 			t.Errorf("the dependent's retry follows stream %d, expected %d", dependency, retry)
 		}
 		waitingStream{pair, retry}.requireDelivery()
@@ -64,7 +64,7 @@ func TestOverrideConfirmsNoExpiryAndNoCancellation(t *testing.T) {
 	pair := newTestPair(t)
 	expired, cancelled := pair.saveUpload(100), pair.saveUpload(100)
 	pair.ground.release(cancelled, 100)
-	pair.ground.apply(cancelled, Command{Cancel: true}, 0)
+	pair.ground.apply(cancelled, Command{Operation: &Cancel{}}, 0)
 	snapshot := pair.ground.Snapshot()()
 	pair.now = pair.now.Add(2 * testLifetime)
 	pair.overrideFrom(snapshot)
@@ -78,11 +78,11 @@ func TestOverrideConfirmsNoExpiryAndNoCancellation(t *testing.T) {
 func TestOverrideMarksOnlyPendingRecords(t *testing.T) {
 	pair := newTestPair(t)
 	for key, isPending := range map[string]bool{"pending": true, "settled": false} {
-		pair.ground.apply(0, Command{PutRecord: &PutRecord{Record: Record{Key: key, IsPending: isPending}, LimitBytes: 1 << 20}}, 0)
+		pair.ground.apply(0, Command{Operation: &PutRecord{Record: Record{Key: key, IsPending: isPending}, LimitBytes: 1 << 20}}, 0)
 	}
 	before := pair.ground.GetRecordView().ListPendingRecords()[0]
 	pair.overrideFrom(pair.ground.Snapshot()())
-	if failure := pair.ground.apply(0, Command{PutRecord: &PutRecord{Record: before}}, 0).Failure; failure != FailureConflict {
+	if failure := pair.ground.apply(0, Command{Operation: &PutRecord{Record: before}}, 0).Failure; failure != FailureConflict {
 		t.Errorf("a write from before the override has the failure %v, expected a conflict", failure)
 	}
 	if records := pair.ground.GetRecordView().ListRecords(RecordFilter{}); len(records) != 2 || !records[0].IsOverridden || records[1].IsOverridden {
@@ -118,7 +118,7 @@ func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
 	for _, streamCount := range []int{20, 1} {
 		ground := newTestPair(t).ground
 		now = now.Add(time.Second)
-		ground.apply(0, Command{RecordOverride: fleet.ComputeOverrideEpoch(now, 0)}, 0)
+		ground.apply(0, Command{Operation: &RecordOverride{Epoch: fleet.ComputeOverrideEpoch(now, 0)}}, 0)
 		if number, sequence := ground.openStream(0), ground.GetOverrideEvent().Sequence; number <= lastNumber || sequence <= lastSequence {
 			t.Errorf("the stream number is %d and the sequence %d, expected more than %d and %d", number, sequence, lastNumber, lastSequence)
 		}
@@ -131,9 +131,9 @@ func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
 func TestOverrideRefusesToExtendAnUpload(t *testing.T) {
 	for _, isTentative := range []bool{false, true} {
 		pair := newTestPair(t)
-		number := pair.ground.apply(0, Command{Open: &Open{Spec: Spec{Lifetime: testLifetime}, IsTentative: isTentative}}, 0).Stream.ID.Number
+		number := pair.ground.apply(0, Command{Operation: &Open{Spec: Spec{Lifetime: testLifetime}, IsTentative: isTentative}}, 0).Stream.ID.Number
 		pair.overrideFrom(pair.ground.Snapshot()())
-		if pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 200).HasAppended {
+		if pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, 200).HasAppended {
 			t.Errorf("with IsTentative %t, the append was saved", isTentative)
 		}
 		pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
@@ -142,7 +142,7 @@ func TestOverrideRefusesToExtendAnUpload(t *testing.T) {
 
 func TestOverrideForgetsTheDataKey(t *testing.T) {
 	pair := newTestPair(t)
-	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1, DataSalt: 7}}, 0)
+	pair.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: 1, DataSalt: 7}}}, 0)
 	pair.overrideFrom(pair.ground.Snapshot()())
 	if salt := pair.ground.GetQueue(1).GetLastBoot().DataSalt; salt != 0 {
 		t.Errorf("the salt is %d, expected 0: its key's segments do not mark streams that may have been delivered", salt)
@@ -158,7 +158,7 @@ func TestRestartOnADiskThatLacksStreamsRepeatsNoNumber(t *testing.T) {
 		t.Fatal(err)
 	}
 	ground.Machine = machine
-	ground.apply(0, Command{RecordRestarts: 1}, 0)
+	ground.apply(0, Command{Operation: &RecordRestarts{Count: 1}}, 0)
 	if number := ground.openStream(0); number <= lostNumber {
 		t.Errorf("the new stream has number %d, expected more than %d", number, lostNumber)
 	}

@@ -44,7 +44,7 @@ func (p *testPair) startProcess(bootID uint64) {
 
 // commitBoot acts as the ground's handshake.
 func (p *testPair) commitBoot() {
-	p.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: p.boot.ID, Secret: p.secret}}, 0)
+	p.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: p.boot.ID, Secret: p.secret}}}, 0)
 }
 
 // rebootWithEmptyDisk also loses the counter.
@@ -97,12 +97,12 @@ func (s *testSide) getStream(number uint64) *Stream { return s.GetQueue(1).GetSt
 func (s *testSide) openStream(dependency uint64) uint64 {
 	spec := Spec{Customer: 1, Lifetime: testLifetime, PayloadAddress: netip.MustParseAddrPort("10.128.1.2:80")}
 	open := &Open{Spec: spec, Engineer: 1, Dependency: dependency, BootID: s.pair.boot.ID, Connection: []byte{1}}
-	return s.apply(0, Command{Open: open}, 0).Stream.ID.Number
+	return s.apply(0, Command{Operation: open}, 0).Stream.ID.Number
 }
 
 func (p *testPair) saveUpload(byteCount int) uint64 {
 	number := p.ground.openStream(0)
-	p.ground.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	p.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, byteCount)
 	return number
 }
 
@@ -115,7 +115,7 @@ func (s *testSide) getPeer() PeerBoot {
 }
 
 func (s *testSide) release(number, limit uint64) {
-	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID, Process: s.pair.boot.Process, GroundEpoch: s.getPeer().GroundEpoch}}, 0)
+	s.apply(number, Command{Operation: &Release{Limit: limit, BootID: s.pair.boot.ID, Process: s.pair.boot.Process, GroundEpoch: s.getPeer().GroundEpoch}}, 0)
 }
 
 // transmit sends a stream's report and released bytes, and returns any IsUnknown report.
@@ -130,12 +130,12 @@ func (s *testSide) transmit(number uint64, peer *testSide) {
 		unknown.IsClosed = !peer.isOnBoard
 		s.saveReport(unknown)
 	} else if view.SendLimit > view.SendStart {
-		peer.apply(number, Command{Receive: &Receive{Offset: view.SendStart}}, int(view.SendLimit-view.SendStart))
+		peer.apply(number, Command{Operation: &Receive{Offset: view.SendStart}}, int(view.SendLimit-view.SendStart))
 	}
 }
 
 func (s *testSide) saveReport(report Report) *Result {
-	return s.apply(0, Command{SaveReports: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report}}}}, 0)
+	return s.apply(0, Command{Operation: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report}}}}, 0)
 }
 
 func (p *testPair) exchangeReports(number uint64) {
@@ -148,17 +148,17 @@ func (p *testPair) exchangeReports(number uint64) {
 // deliverToPayload acts as the spacecraft's edge, and returns how many bytes the payload has.
 func (p *testPair) deliverToPayload(number, limit uint64) uint64 {
 	stream := p.space.getStream(number)
-	if stream == nil || p.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0).Failure != FailureNone {
+	if stream == nil || p.space.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0).Failure != FailureNone {
 		return 0
 	}
 	offset := min(limit, stream.In.Saved)
-	p.space.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: offset, IsComplete: true}}, 0)
+	p.space.apply(number, Command{Operation: &MarkDelivered{Offset: offset, IsComplete: true}}, 0)
 	return offset
 }
 
 func (p *testPair) advanceTime(duration time.Duration) {
 	p.now = p.now.Add(duration)
-	p.ground.apply(0, Command{Expire: true}, 0)
+	p.ground.apply(0, Command{Operation: &Expire{}}, 0)
 }
 
 func (p *testPair) requireState(number uint64, state State, delivered, inDoubt uint64) {

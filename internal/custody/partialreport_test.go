@@ -9,7 +9,7 @@ import (
 
 func (s *testSide) savePartialReport(report Report) *Result {
 	report.IsPartial = true
-	return s.apply(0, Command{SaveReports: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report, Device: fleet.InboxDevice}}}}, 0)
+	return s.apply(0, Command{Operation: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report, Device: fleet.InboxDevice}}}}, 0)
 }
 
 func buildInboxSpec() *Spec {
@@ -19,7 +19,7 @@ func buildInboxSpec() *Spec {
 func TestPartialReportsAloneOpenAndEndAStream(t *testing.T) {
 	ground := newTestPair(t).ground
 	ground.savePartialReport(Report{Number: 3, Spec: buildInboxSpec(), Saved: 40})
-	ground.apply(3, Command{Receive: &Receive{}}, 100)
+	ground.apply(3, Command{Operation: &Receive{}}, 100)
 	if ground.savePartialReport(Report{Number: 3, Saved: 100, End: EndFIN}); ground.getStream(3).In.End != EndFIN {
 		t.Errorf("the direction is %+v, expected a FIN after 100 bytes", ground.getStream(3).In)
 	}
@@ -44,8 +44,8 @@ func TestOldOpeningDoesNotCreateAnArchivedStream(t *testing.T) {
 		t.Fatal("a stream has ended before its opening")
 	}
 	ground.savePartialReport(opening)
-	ground.apply(id.Number, Command{EndLink: true}, 0)
-	ground.apply(0, Command{Archive: &Archive{Streams: []fleet.StreamID{id}, LastFinishedAt: pair.now}}, 1)
+	ground.apply(id.Number, Command{Operation: &EndLink{}}, 0)
+	ground.apply(0, Command{Operation: &Archive{Streams: []fleet.StreamID{id}, LastFinishedAt: pair.now}}, 1)
 	if ground.savePartialReport(opening); ground.getStream(id.Number) != nil || !ground.HasStreamEnded(id) {
 		t.Errorf("the stream is %+v, expected only its tombstone", ground.getStream(id.Number))
 	}

@@ -201,7 +201,8 @@ func (q *Queue) ListUsageRecords() []UsageRecord { return q.passLog.Usage }
 
 // advancePasses runs before each command, while the queue is as it was since the previous one.
 func (q *Queue) advancePasses(command *Command) {
-	isNewLeader := command.ObservePasses != nil && command.ObservePasses.IsNewLeader
+	observation := GetOperation[ObservePasses](command)
+	isNewLeader := observation != nil && observation.IsNewLeader
 	for index, openCount := len(q.passLog.Passes)-1, q.passLog.OpenCount; index >= 0 && openCount > 0; index-- {
 		if pass := &q.passLog.Passes[index]; !pass.IsEnded {
 			q.advancePass(pass, command.Now, isNewLeader)

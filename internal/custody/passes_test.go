@@ -23,7 +23,7 @@ func buildTally(contact *fleet.Contact, byteCount uint64) Tally {
 }
 
 func (p *testPair) observePasses(isNewLeader bool, passes ...PassObservation) {
-	p.ground.apply(0, Command{ObservePasses: &ObservePasses{Passes: passes, IsNewLeader: isNewLeader}}, 0)
+	p.ground.apply(0, Command{Operation: &ObservePasses{Passes: passes, IsNewLeader: isNewLeader}}, 0)
 }
 
 func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
@@ -47,7 +47,7 @@ func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
 	pair.observePasses(false, second)
 	pair.now = getTime(191)
 	pair.observePasses(false)
-	pair.space.apply(number, Command{Append: &Append{}}, 50)
+	pair.space.apply(number, Command{Operation: &Append{}}, 50)
 	pair.space.release(number, 50)
 	pair.exchangeReports(number)
 
@@ -73,7 +73,7 @@ func TestOnlyANewerPlanReopensAPass(t *testing.T) {
 		planVersion    uint64
 		expectedIsOpen bool
 	}{{passes, 1, true}, {nil, 2, false}, {passes, 1, false}, {passes, 3, true}, {passes, 1, true}} {
-		pair.ground.apply(0, Command{ObservePasses: &ObservePasses{Passes: step.passes, PlanVersion: step.planVersion}}, 0)
+		pair.ground.apply(0, Command{Operation: &ObservePasses{Passes: step.passes, PlanVersion: step.planVersion}}, 0)
 		queue := pair.ground.GetQueue(1)
 		if record := queue.passLog.Passes[0]; record.IsEnded == step.expectedIsOpen || queue.HasOpenPass() != step.expectedIsOpen {
 			t.Fatalf("after step %d IsEnded is %t and HasOpenPass %t", index, record.IsEnded, queue.HasOpenPass())
@@ -126,7 +126,7 @@ func TestTalliedBytesCountTowardTheirOwnPass(t *testing.T) {
 	queue.passLog.getUsage(day.Add(dayLength), "gs-03", 1)
 	tally := buildTally(cutOff.Contact, 500)
 	tally.IsAutonomous = true
-	pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{tally, tally, {ContactTag: 1, Customer: 1, Bytes: 9}}}}, 0)
+	pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{tally, tally, {ContactTag: 1, Customer: 1, Bytes: 9}}}}, 0)
 	pair.exchangeReports(number)
 	expected := []UsageRecord{{day, "gs-01", Traffic{1, 500, 0}}, {day, "gs-02", Traffic{1, 200, 0}}, {day.Add(dayLength), "gs-03", Traffic{Customer: 1}}}
 	if difference := cmp.Diff(expected, queue.ListUsageRecords()); difference != "" {

@@ -11,7 +11,7 @@ import (
 func (p *testPair) saveOnBoard(count int, interval time.Duration) uint64 {
 	number := p.space.openStream(0)
 	for index := range uint64(count) {
-		p.space.apply(number, Command{Append: &Append{Offset: 10 * index}}, 10)
+		p.space.apply(number, Command{Operation: &Append{Offset: 10 * index}}, 10)
 		p.advanceTime(interval)
 	}
 	return number
@@ -27,7 +27,7 @@ func TestP5PayloadBytesKeepTheirDeadlinesOnTheGround(t *testing.T) {
 			pair.space.release(number, 10*(index+1))
 			pair.exchangeReports(number)
 		}
-		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10 * deliveredCount}}, 0)
+		pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: 10 * deliveredCount}}, 0)
 		if pair.advanceTime(deadline.Sub(pair.now) - 1); pair.ground.getStream(number).State != StateActive {
 			t.Fatalf("with deliveredCount %d, the stream ended before its deadline", deliveredCount)
 		}
@@ -43,7 +43,7 @@ func TestP5GroundConnectsNoStreamAfterItsDeadline(t *testing.T) {
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
 	pair.now = pair.now.Add(testLifetime/2 + DeadlineResolution)
-	if failure := pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0).Failure; failure != FailureCut {
+	if failure := pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0).Failure; failure != FailureCut {
 		t.Errorf("Attach gave failure %d, expected FailureCut", failure)
 	}
 }
@@ -71,9 +71,9 @@ func TestP5LifetimeStartsAtTheSaveWithoutAClock(t *testing.T) {
 	startTime := pair.now
 	pair.now = 0
 	number := pair.space.openStream(0)
-	pair.space.apply(number, Command{MaxClockLag: uptimeAtSave, Append: &Append{}}, 10)
+	pair.space.apply(number, Command{MaxClockLag: uptimeAtSave, Operation: &Append{}}, 10)
 	pair.now = startTime.Add(uptimeAtPass)
-	pair.space.apply(0, Command{Uptime: uptimeAtPass, Expire: true}, 0)
+	pair.space.apply(0, Command{Uptime: uptimeAtPass, Operation: &Expire{}}, 0)
 	if actual, expected := pair.space.getStream(number).Out.getDeadline(), startTime.Add(uptimeAtSave+testLifetime); actual != expected {
 		t.Errorf("the deadline is %v, expected %v", actual, expected)
 	}
@@ -84,9 +84,9 @@ func TestP5BytesSavedWithoutAClockBehindEarlierOnesAreReportedWithADeadline(t *t
 	number := pair.saveOnBoard(1, time.Minute)
 	startTime := pair.now
 	pair.now = 0
-	pair.space.apply(number, Command{Append: &Append{Offset: 10}}, 10)
+	pair.space.apply(number, Command{Operation: &Append{Offset: 10}}, 10)
 	pair.now = startTime.Add(time.Minute)
-	pair.space.apply(number, Command{Uptime: time.Minute, Release: &Release{Limit: 20}}, 0)
+	pair.space.apply(number, Command{Uptime: time.Minute, Operation: &Release{Limit: 20}}, 0)
 	report := pair.space.BuildLinkStream(pair.space.getStream(number), pair.boot).Report
 	if expected := roundDeadline(startTime.Add(testLifetime)); report.LastDeadline != expected {
 		t.Errorf("LastDeadline is %v, expected %v", report.LastDeadline, expected)
@@ -98,9 +98,9 @@ func TestP5ConnectionThatIsRebuiltAfterItsDeadlineGetsNoBytes(t *testing.T) {
 	number := pair.saveOnBoard(1, 0)
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
-	pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
 	pair.now = pair.now.Add(testLifetime + DeadlineResolution)
-	if in := pair.ground.apply(number, Command{Attach: &Attach{}}, 0).Stream.In; !in.IsOverdue(pair.now) {
+	if in := pair.ground.apply(number, Command{Operation: &Attach{}}, 0).Stream.In; !in.IsOverdue(pair.now) {
 		t.Errorf("the inbound direction is %+v, expected overdue bytes, which no edge may read", in)
 	}
 	if in := pair.answerProgressRequest(number, 9).In; !in.IsCut || in.CountHeldBytes() != 0 {
@@ -115,14 +115,14 @@ func TestP5BytesInTheMiddleOfATransferKeepTheirDeadline(t *testing.T) {
 		number, deliveredCount := pair.space.openStream(0), writeCount-3
 		deadline := pair.now.Add(testLifetime + time.Duration(deliveredCount)*interval)
 		for index := range writeCount {
-			pair.space.apply(number, Command{Append: &Append{Offset: writeBytes * index}}, int(writeBytes))
+			pair.space.apply(number, Command{Operation: &Append{Offset: writeBytes * index}}, int(writeBytes))
 			pair.advanceTime(interval)
 		}
 		marks := pair.space.getStream(number).ListOutboundDeadlines(0, writeCount*writeBytes)
 		pair.space.release(number, writeCount*writeBytes)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{SaveDeadlines: marks}, 0)
-		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: writeBytes * deliveredCount}}, 0)
+		pair.ground.apply(number, Command{Operation: &SaveDeadlines{Marks: marks}}, 0)
+		pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: writeBytes * deliveredCount}}, 0)
 		if actual := pair.ground.getStream(number).In.getDeadline(); actual != roundDeadline(deadline) {
 			t.Errorf("with writeBytes %d, the oldest byte expires %v after its deadline", writeBytes, actual.Sub(deadline))
 		}
@@ -139,7 +139,7 @@ func TestDeadlinesOfSlowWritesAreLateByAFractionOfTheirDuration(t *testing.T) {
 		}
 		pair.ground.saveReport(Report{Number: 1, Spec: &sender.Spec, Saved: writeCount, LastDeadline: sender.Out.getLastDeadline()})
 		for start := uint64(0); start < writeCount; start += segmentBytes {
-			pair.ground.apply(1, Command{SaveDeadlines: sender.ListOutboundDeadlines(start, min(start+segmentBytes, writeCount))}, 0)
+			pair.ground.apply(1, Command{Operation: &SaveDeadlines{Marks: sender.ListOutboundDeadlines(start, min(start+segmentBytes, writeCount))}}, 0)
 		}
 		marks, maxExcess := pair.ground.getStream(1).In.PeerDeadlines, time.Duration(0)
 		for _, extent := range sender.Out.Extents {

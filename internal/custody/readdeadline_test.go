@@ -8,14 +8,14 @@ import (
 // answerProgressRequest reports offset as the edge of a stream with overdue bytes does.
 func (p *testPair) answerProgressRequest(number, offset uint64) *Stream {
 	progress := &MarkDelivered{Offset: offset, OverdueAt: p.ground.GetProgressRequest(p.ground.getStream(number))}
-	p.ground.apply(number, Command{MarkDelivered: progress}, 0)
+	p.ground.apply(number, Command{Operation: progress}, 0)
 	return p.ground.getStream(number)
 }
 
 func TestP5ReplyThatWasAcknowledgedWithoutALeaderIsNotCut(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
-	pair.space.apply(number, Command{Append: &Append{}}, 50)
+	pair.space.apply(number, Command{Operation: &Append{}}, 50)
 	pair.space.release(number, 50)
 	pair.exchangeReports(number)
 	pair.advanceBothSides(testLifetime + time.Hour)

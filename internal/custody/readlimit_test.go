@@ -5,10 +5,10 @@ import "testing"
 // announceDownlink opens a stream of byteCount bytes on board, of which the ground has only the report and a connection.
 func (p *testPair) announceDownlink(byteCount int) uint64 {
 	number := p.space.openStream(0)
-	p.space.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	p.space.apply(number, Command{Operation: &Append{IsFIN: true}}, byteCount)
 	p.space.release(number, uint64(byteCount))
 	p.ground.saveReport(p.space.BuildLinkStream(p.space.getStream(number), p.boot).Report)
-	p.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+	p.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
 	return number
 }
 
@@ -20,14 +20,14 @@ func TestP1SpacecraftFreesUnstoredBytesOnlyOnceTheClientsACKIsCommitted(t *testi
 		expectedHeldBytes uint64
 		expectedState     State
 	}{
-		{Command{MarkDelivered: &MarkDelivered{Offset: 100}}, 1000, StateActive},
-		{Command{RaiseReadLimit: 600}, 1000, StateActive},
-		{Command{MarkDelivered: &MarkDelivered{Offset: 400}}, 600, StateActive},
-		{Command{RaiseReadLimit: 500}, 600, StateActive},
-		{Command{MarkDelivered: &MarkDelivered{Offset: 900}}, 400, StateActive},
-		{Command{RaiseReadLimit: 5000}, 400, StateActive},
-		{Command{MarkDelivered: &MarkDelivered{Offset: 2000}}, 0, StateActive},
-		{Command{MarkDelivered: &MarkDelivered{Offset: 2000, IsComplete: true}}, 0, StateDelivered},
+		{Command{Operation: &MarkDelivered{Offset: 100}}, 1000, StateActive},
+		{Command{Operation: &RaiseReadLimit{Limit: 600}}, 1000, StateActive},
+		{Command{Operation: &MarkDelivered{Offset: 400}}, 600, StateActive},
+		{Command{Operation: &RaiseReadLimit{Limit: 500}}, 600, StateActive},
+		{Command{Operation: &MarkDelivered{Offset: 900}}, 400, StateActive},
+		{Command{Operation: &RaiseReadLimit{Limit: 5000}}, 400, StateActive},
+		{Command{Operation: &MarkDelivered{Offset: 2000}}, 0, StateActive},
+		{Command{Operation: &MarkDelivered{Offset: 2000, IsComplete: true}}, 0, StateDelivered},
 	} {
 		pair.ground.apply(number, step.command, 0)
 		pair.ground.transmit(number, pair.space)
@@ -40,7 +40,7 @@ func TestP1SpacecraftFreesUnstoredBytesOnlyOnceTheClientsACKIsCommitted(t *testi
 
 func TestOutcomeCountsBytesBelowTheReadLimitAsInDoubt(t *testing.T) {
 	for kind, cutStream := range map[EventKind]func(*testPair, uint64){
-		EventCancelled: func(pair *testPair, number uint64) { pair.ground.apply(number, Command{Cancel: true}, 0) },
+		EventCancelled: func(pair *testPair, number uint64) { pair.ground.apply(number, Command{Operation: &Cancel{}}, 0) },
 		EventExpired: func(pair *testPair, number uint64) {
 			pair.ground.saveReport(Report{Number: number, Saved: 1000, End: EndFIN, IsCut: true})
 		},
@@ -51,10 +51,10 @@ func TestOutcomeCountsBytesBelowTheReadLimitAsInDoubt(t *testing.T) {
 	} {
 		pair := newTestPair(t)
 		number := pair.announceDownlink(1000)
-		pair.ground.apply(number, Command{RaiseReadLimit: 600}, 0)
-		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 400}}, 0)
+		pair.ground.apply(number, Command{Operation: &RaiseReadLimit{Limit: 600}}, 0)
+		pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: 400}}, 0)
 		cutStream(pair, number)
-		pair.ground.apply(number, Command{RaiseReadLimit: 1000}, 0)
+		pair.ground.apply(number, Command{Operation: &RaiseReadLimit{Limit: 1000}}, 0)
 		events, limit := pair.ground.GetRecentHistory().Events, pair.ground.getStream(number).In.GetReadLimit()
 		if len(events) != 1 || events[0].Kind != kind || events[0].DeliveredBytes != 400 || events[0].InDoubtBytes != 200 || limit != 600 {
 			t.Errorf("the read limit is %d after events %+v, expected 600 after one %s event with 400 delivered and 200 in doubt", limit, events, kind)

@@ -27,7 +27,7 @@ func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
 		}
 		pair.observePasses(false, second)
 		earlier, later := buildTally(first.Contact, 500), buildTally(second.Contact, 200)
-		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{earlier, later}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{earlier, later}}}, 0)
 		pair.exchangeReports(number)
 		var byteCounts []uint64
 		for _, pass := range pair.ground.GetQueue(1).passLog.Passes {

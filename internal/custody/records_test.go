@@ -15,7 +15,7 @@ var testScope = RecordScope{Kind: "job", Customer: 1, Spacecraft: 1}
 func putTestRecord(machine *Machine, now fleet.Time, record Record) Failure {
 	record.Value = make([]byte, 1024-recordOverheadBytes-len(record.Key))
 	put := &PutRecord{Record: record, LimitBytes: testRecordLimitBytes, Events: []Event{{Kind: EventInstalled}}}
-	return machine.Apply(0, &Command{Now: now, Stream: fleet.StreamID{Spacecraft: 1}, PutRecord: put}, 0).Failure
+	return machine.Apply(0, &Command{Now: now, Stream: fleet.StreamID{Spacecraft: 1}, Operation: put}, 0).Failure
 }
 
 func TestRepeatedPutPublishesOneEventAndSurvivesSnapshot(t *testing.T) {

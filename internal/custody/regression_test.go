@@ -28,7 +28,7 @@ func TestP5BytesThatAnEarlierBootMayHaveDeliveredAreInDoubt(t *testing.T) {
 	oldDisk := pair.space.Snapshot()()
 	pair.deliverToPayload(number, 60)
 	pair.rebootWithDisk(oldDisk)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10, Sent: 10}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 10, Sent: 10}}, 0)
 	pair.exchangeReports(number)
 	pair.requireState(number, StateFailed, 10, 90)
 }
@@ -37,7 +37,7 @@ func TestP5DownlinkEndsWhenAnOldDiskHasLostAnnouncedBytes(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.space.openStream(0)
 	oldDisk := pair.space.Snapshot()()
-	pair.space.apply(number, Command{Append: &Append{}}, 100)
+	pair.space.apply(number, Command{Operation: &Append{}}, 100)
 	pair.space.release(number, 0)
 	pair.exchangeReports(number)
 	pair.rebootWithDisk(oldDisk)
@@ -49,11 +49,11 @@ func TestP5CancelledDownlinkIsInDoubtOnlyWithAnEstablishedConnection(t *testing.
 	for isEstablished, expected := range map[bool]uint64{true: 100, false: 0} {
 		pair := newTestPair(t)
 		number := pair.space.openStream(0)
-		pair.space.apply(number, Command{Append: &Append{}}, 100)
+		pair.space.apply(number, Command{Operation: &Append{}}, 100)
 		pair.space.release(number, 100)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: isEstablished}}, 0)
-		stream := pair.ground.apply(number, Command{Cancel: true}, 0).Stream
+		pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: isEstablished}}, 0)
+		stream := pair.ground.apply(number, Command{Operation: &Cancel{}}, 0).Stream
 		if events := pair.ground.GetRecentHistory().Events; len(events) != 1 || events[0].InDoubtBytes != expected {
 			t.Errorf("events are %+v, expected one with %d bytes in doubt", events, expected)
 		}
@@ -70,7 +70,7 @@ func TestP3RepeatedDatagramKeepsItsFirstResult(t *testing.T) {
 		payloadBytes int
 		expected     Failure
 	}{{1, 50, FailureNone}, {2, 0, FailureConflict}, {1, 0, FailureNone}, {2, 50, FailureConflict}, {3, 50, FailureNone}} {
-		command := Command{SaveDatagram: &SaveDatagram{Incarnation: 1, Counter: step.counter, Class: Class{Customer: 1}}}
+		command := Command{Operation: &SaveDatagram{Incarnation: 1, Counter: step.counter, Class: Class{Customer: 1}}}
 		if actual := ground.apply(0, command, step.payloadBytes).Failure; actual != step.expected {
 			t.Fatalf("%+v gave failure %d", step, actual)
 		}
@@ -99,10 +99,10 @@ func TestP5LaggingClockOnBoardExpiresNothingEarly(t *testing.T) {
 	const lag = 4 * time.Second
 	pair := newTestPair(t)
 	number := pair.space.openStream(0)
-	pair.space.apply(number, Command{MaxClockLag: lag, Append: &Append{}}, 100)
+	pair.space.apply(number, Command{MaxClockLag: lag, Operation: &Append{}}, 100)
 	pair.now = pair.now.Add(lag + testLifetime - 1)
 	for _, expected := range []State{"", StateExpired} {
-		if pair.space.apply(0, Command{Expire: true}, 0); pair.space.getStream(number).Out.Cut != expected {
+		if pair.space.apply(0, Command{Operation: &Expire{}}, 0); pair.space.getStream(number).Out.Cut != expected {
 			t.Fatalf("Out.Cut is %q, expected %q", pair.space.getStream(number).Out.Cut, expected)
 		}
 		pair.now++
@@ -114,9 +114,9 @@ func TestAbortBeforeTheFirstByteIsCancelledAfterThePayloadAccepted(t *testing.T)
 	number := p.ground.openStream(0)
 	p.ground.release(number, 0)
 	p.exchangeReports(number)
-	p.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	p.ground.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	p.exchangeReports(number)
-	p.space.apply(number, Command{Detach: &Detach{Stop: StopComplete}}, 0)
+	p.space.apply(number, Command{Operation: &Detach{Stop: StopComplete}}, 0)
 	p.exchangeReports(number)
 	p.requireState(number, StateCancelled, 0, 0)
 }

@@ -100,16 +100,16 @@ func TestP5ShutdownProofOfAnEarlierReleaseIsUsedOnce(t *testing.T) {
 func TestOnlyTheSameBootMayRetractAnUnacceptedHandshake(t *testing.T) {
 	for _, isSameBoot := range []bool{true, false} {
 		s := startWaitingStream(t, true)
-		s.space.apply(s.number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true, AwaitsAcceptance: true}}, 0)
-		acceptance := Command{Stream: s.space.getStream(s.number).ID, Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}
+		s.space.apply(s.number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true, AwaitsAcceptance: true}}, 0)
+		acceptance := Command{Stream: s.space.getStream(s.number).ID, Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}
 		if !s.space.IsCounted(&acceptance) {
 			t.Fatal("the counter does not cover the acceptance")
 		}
 		if !isSameBoot {
 			s.rebootWithDisk(s.space.Snapshot()())
 		}
-		s.space.apply(s.number, Command{Attach: &Attach{BootID: s.boot.ID}}, 0)
-		s.space.apply(s.number, Command{Attach: &Attach{Connection: []byte{1}, IsRetracted: true}}, 0)
+		s.space.apply(s.number, Command{Operation: &Attach{BootID: s.boot.ID}}, 0)
+		s.space.apply(s.number, Command{Operation: &Attach{Connection: []byte{1}, IsRetracted: true}}, 0)
 		if isRetracted := !s.space.getStream(s.number).IsEstablished; isRetracted != isSameBoot {
 			t.Errorf("isRetracted is %t with isSameBoot %t", isRetracted, isSameBoot)
 		}

@@ -11,7 +11,7 @@ func TestRestoredGroundDialsOnlyStreamsThatTheEarlierOneCannotHave(t *testing.T)
 	pair.space.release(waiting, 10)
 	for number, isWithheld := range map[uint64]bool{transmitted: true, waiting: false} {
 		pair.exchangeReports(number)
-		failure := pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}}}, 0).Failure
+		failure := pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}}}, 0).Failure
 		if stream := pair.ground.getStream(number); (failure == FailureCut) != isWithheld || stream.In.CountHeldBytes() != 10 {
 			t.Errorf("a dial of %+v gave failure %d, expected 10 readable bytes, and FailureCut: %t", stream, failure, isWithheld)
 		}

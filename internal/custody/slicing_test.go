@@ -22,8 +22,8 @@ func newLongQueue() (*Machine, func(elapsed time.Duration, number uint64, comman
 		return machine.Apply(index, &command, payloadBytes)
 	}
 	for range longQueueStreamCount {
-		stream := apply(0, 0, Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}}}, 0).Stream
-		apply(0, stream.ID.Number, Command{Append: &Append{IsFIN: true}}, 200)
+		stream := apply(0, 0, Command{Operation: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}}}, 0).Stream
+		apply(0, stream.ID.Number, Command{Operation: &Append{IsFIN: true}}, 200)
 	}
 	return machine, apply
 }
@@ -35,12 +35,17 @@ func TestBulkCommandsChangeOneSliceAtATime(t *testing.T) {
 		command       Command
 		expectedState State
 	}{
-		"expiry":                     {testLifetime, 0, Command{Expire: true}, StateExpired},
-		"release of the last stream": {0, 2 * longQueueStreamCount, Command{Release: &Release{Limit: 200}}, StateActive},
+		"expiry":                     {testLifetime, 0, Command{Operation: &Expire{}}, StateExpired},
+		"release of the last stream": {0, 2 * longQueueStreamCount, Command{Operation: &Release{Limit: 200}}, StateActive},
 	} {
 		t.Run(name, func(t *testing.T) {
 			machine, apply := newLongQueue()
-			test.command.SliceLength = testSliceLength
+			switch operation := test.command.Operation.(type) {
+			case *Expire:
+				operation.SliceLength = testSliceLength
+			case *Release:
+				operation.SliceLength = testSliceLength
+			}
 			for isIncomplete := true; isIncomplete; {
 				result := apply(test.elapsed, test.number, test.command, 0)
 				if isIncomplete = result.IsIncomplete; len(result.Changed) > 2*testSliceLength {
@@ -58,9 +63,9 @@ func TestBulkCommandsChangeOneSliceAtATime(t *testing.T) {
 
 func TestEndOfAStreamReportsOnlyItsReleasedSuccessor(t *testing.T) {
 	machine, apply := newLongQueue()
-	apply(0, 6, Command{Release: &Release{}}, 0)
+	apply(0, 6, Command{Operation: &Release{}}, 0)
 	for _, expected := range [][]uint64{{8}, {4, 6}} {
-		if changed := apply(0, expected[0], Command{Cancel: true}, 0).Changed; !slices.Equal(changed, expected) {
+		if changed := apply(0, expected[0], Command{Operation: &Cancel{}}, 0).Changed; !slices.Equal(changed, expected) {
 			t.Errorf("cancelling stream %d changed %d streams, expected %v", expected[0], len(changed), expected)
 		}
 	}
@@ -73,9 +78,9 @@ func TestViewIgnoresLaterCommands(t *testing.T) {
 	machine, apply := newLongQueue()
 	view, positions := machine.OpenView(machine.GetQueue(1)), make(chan []Position)
 	defer view.Close()
-	apply(testLifetime, 0, Command{Expire: true, SliceLength: testSliceLength}, 0)
+	apply(testLifetime, 0, Command{Operation: &Expire{SliceLength: testSliceLength}}, 0)
 	go func() { positions <- view.ListPositions() }()
-	apply(testLifetime, 0, Command{Expire: true}, 0)
+	apply(testLifetime, 0, Command{Operation: &Expire{}}, 0)
 	if actual := <-positions; len(actual) != longQueueStreamCount || actual[len(actual)-1].Bytes != 200*longQueueStreamCount {
 		t.Errorf("the view has %d positions, expected %d of 200 bytes each", len(actual), longQueueStreamCount)
 	}
@@ -90,10 +95,10 @@ func TestDatagramsWithMixedLifetimesExpireAtTheirDeadlines(t *testing.T) {
 			deadline = pair.now.Add(time.Duration(1+random.IntN(20)) * time.Second)
 		}
 		deadlines = append(deadlines, deadline)
-		pair.ground.apply(0, Command{SaveDatagram: &SaveDatagram{Counter: counter + 1, Class: Class{Customer: 1}, Datagram: Datagram{Deadline: deadline}}}, 10)
+		pair.ground.apply(0, Command{Operation: &SaveDatagram{Counter: counter + 1, Class: Class{Customer: 1}, Datagram: Datagram{Deadline: deadline}}}, 10)
 		pair.now = pair.now.Add(time.Duration(random.IntN(2)) * time.Second)
 		for isIncomplete := true; isIncomplete; {
-			isIncomplete = pair.ground.apply(0, Command{Expire: true, SliceLength: 2}, 0).IsIncomplete
+			isIncomplete = pair.ground.apply(0, Command{Operation: &Expire{SliceLength: 2}}, 0).IsIncomplete
 		}
 		deadlines = slices.DeleteFunc(deadlines, func(deadline fleet.Time) bool { return deadline <= pair.now })
 		queue := pair.ground.GetQueue(1)

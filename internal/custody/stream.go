@@ -24,7 +24,7 @@ type Stream struct {
 	FirstAttempt uint64 `cbor:",omitempty"`
 	// ChangeRefusedAt is the time of the latest refusal of a retry or a change of priority.
 	ChangeRefusedAt fleet.Time `cbor:",omitempty"`
-	// PriorityRequests has the Command.RequestID of the latest changes of priority, newest first. Snapshots share the array.
+	// PriorityRequests has the SetPriority.RequestID of the latest changes of priority, newest first. Snapshots share the array.
 	PriorityRequests []uint64 `cbor:",omitempty"`
 
 	Connection                []byte `cbor:",omitempty"`

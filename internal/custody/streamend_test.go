@@ -8,7 +8,7 @@ import (
 // deliverRequest returns a stream without a FIN, whose 100 bytes the payload has. The ground does not know that yet.
 func (p *testPair) deliverRequest() uint64 {
 	number := p.ground.openStream(0)
-	p.ground.apply(number, Command{Append: &Append{}}, 100)
+	p.ground.apply(number, Command{Operation: &Append{}}, 100)
 	p.ground.release(number, 100)
 	p.exchangeReports(number)
 	p.deliverToPayload(number, 100)
@@ -18,13 +18,13 @@ func (p *testPair) deliverRequest() uint64 {
 // saveDownlink returns a complete stream that a payload opened.
 func (p *testPair) saveDownlink(byteCount int) uint64 {
 	number := p.space.openStream(0)
-	p.space.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	p.space.apply(number, Command{Operation: &Append{IsFIN: true}}, byteCount)
 	return number
 }
 
 func (p *testPair) advanceBothSides(duration time.Duration) {
 	p.advanceTime(duration)
-	p.space.apply(0, Command{Expire: true}, 0)
+	p.space.apply(0, Command{Operation: &Expire{}}, 0)
 }
 
 func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
@@ -32,15 +32,15 @@ func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
 		command      Command
 		payloadBytes int
 	}{
-		StateDelivered: {Command{Append: &Append{Offset: 100, IsFIN: true}}, 0},
-		StateFailed:    {Command{Append: &Append{Offset: 100, IsFIN: true}}, 1},
-		StateTruncated: {Command{Detach: &Detach{Stop: StopReset}}, 0},
-		StateCancelled: {Command{Cancel: true}, 0},
+		StateDelivered: {Command{Operation: &Append{Offset: 100, IsFIN: true}}, 0},
+		StateFailed:    {Command{Operation: &Append{Offset: 100, IsFIN: true}}, 1},
+		StateTruncated: {Command{Operation: &Detach{Stop: StopReset}}, 0},
+		StateCancelled: {Command{Operation: &Cancel{}}, 0},
 	} {
 		pair := newTestPair(t)
 		number := pair.deliverRequest()
-		pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 50)
-		pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+		pair.space.apply(number, Command{Operation: &Append{IsFIN: true}}, 50)
+		pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
 		pair.space.release(number, 50)
 		pair.exchangeReports(number)
 		if stream := pair.ground.getStream(number); pair.ground.IsWriteCut(stream) || stream.In.End != EndFIN || pair.space.getStream(number) != nil {
@@ -54,7 +54,7 @@ func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
 func TestSpacecraftDeletesAClosedStreamWhileItsDeviceIsOffline(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveDownlink(10)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset}}, 0)
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
 	if stream := pair.ground.getStream(number); pair.ground.IsWriteCut(stream) || pair.space.getStream(number) != nil {
@@ -67,9 +67,9 @@ func TestUploadIsDeliveredOnlyWithItsFIN(t *testing.T) {
 	number := pair.deliverRequest()
 	pair.exchangeReports(number)
 	dependent := pair.ground.openStream(number)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 100, IsFIN: true}}, 0)
 	pair.requireState(number, StateActive, 100, 0)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}, Delivered: 100, Sent: 100}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}, Delivered: 100, Sent: 100}}, 0)
 	pair.exchangeReports(number)
 	pair.requireState(number, StateFailed, 100, 0)
 	pair.requireState(dependent, StateFailed, 0, 0)
@@ -78,10 +78,10 @@ func TestUploadIsDeliveredOnlyWithItsFIN(t *testing.T) {
 func TestAbortAfterAHalfCloseFailsTheUpload(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
-	pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true, IsAborted: true}, Delivered: 100, Sent: 100}}, 0)
+	pair.space.apply(number, Command{Operation: &Append{IsFIN: true}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true, IsAborted: true}, Delivered: 100, Sent: 100}}, 0)
 	pair.exchangeReports(number)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 100, IsFIN: true}}, 0)
 	pair.requireState(number, StateFailed, 100, 0)
 }
 
@@ -89,9 +89,9 @@ func TestResetWithoutStopDetailMayAcknowledgeOnlyASavedFIN(t *testing.T) {
 	for expected, isFINSaved := range map[State]bool{StateDelivered: true, StateFailed: false} {
 		pair := newTestPair(t)
 		number := pair.deliverRequest()
-		pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: isFINSaved}}, 0)
+		pair.ground.apply(number, Command{Operation: &Append{Offset: 100, IsFIN: isFINSaved}}, 0)
 		pair.exchangeReports(number)
-		pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+		pair.space.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
 		pair.exchangeReports(number)
 		pair.requireState(number, expected, 100, 0)
 	}
@@ -105,7 +105,7 @@ func TestEmptyDownlinkStreamIsDeliveredOnlyWithItsFIN(t *testing.T) {
 		pair.exchangeReports(number)
 	}
 	pair.requireEventKinds()
-	pair.ground.apply(read, Command{MarkDelivered: &MarkDelivered{IsComplete: true}}, 0)
+	pair.ground.apply(read, Command{Operation: &MarkDelivered{IsComplete: true}}, 0)
 	pair.advanceTime(testLifetime)
 	pair.requireEventKinds(EventDelivered, EventExpired)
 }
@@ -115,19 +115,19 @@ func TestDownlinkStreamFailsIfItsReceiverResetsBeforeTheFIN(t *testing.T) {
 	number := pair.saveDownlink(10)
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
-	pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-	pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10}}, 0)
-	pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10}}, 0)
+	pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: 10}}, 0)
+	pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 10}}, 0)
 	pair.requireEventKinds(EventFailed)
 }
 
 func TestCancellationThatPrecedesTheFINIsNotReportedDelivered(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
-	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
-	pair.ground.apply(number, Command{Cancel: true}, 0)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Cancel{}}, 0)
 	pair.exchangeReports(number)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: 100, Sent: 100}}, 0)
+	pair.space.apply(number, Command{Operation: &Detach{Stop: StopCut, Delivered: 100, Sent: 100}}, 0)
 	pair.exchangeReports(number)
 	pair.requireEventKinds(EventUnconfirmed, EventCancelled)
 }
@@ -136,10 +136,10 @@ func TestExpiryOfDeliveredRequestIsRevoked(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
 	pair.advanceBothSides(testLifetime / 2)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, 20)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 100}}, 20)
 	pair.advanceBothSides(testLifetime / 2)
 	pair.requireState(number, StateUnconfirmed, 0, 100)
-	pair.ground.apply(number, Command{Append: &Append{Offset: 120, IsFIN: true}}, 0)
+	pair.ground.apply(number, Command{Operation: &Append{Offset: 120, IsFIN: true}}, 0)
 	pair.exchangeReports(number)
 	pair.ground.release(number, 120)
 	pair.exchangeReports(number)
@@ -152,10 +152,10 @@ func TestExpiryOfReplyDoesNotCutTheUpload(t *testing.T) {
 	for releasedBytes, expected := range map[uint64][]EventKind{0: {EventReplyExpired}, 50: nil} {
 		pair := newTestPair(t)
 		number := pair.deliverRequest()
-		pair.space.apply(number, Command{Append: &Append{}}, 50)
+		pair.space.apply(number, Command{Operation: &Append{}}, 50)
 		pair.space.release(number, releasedBytes)
 		pair.space.transmit(number, pair.ground)
-		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: releasedBytes}}, 0)
+		pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: releasedBytes}}, 0)
 		pair.advanceBothSides(testLifetime)
 		if pair.space.IsWriteCut(pair.space.getStream(number)) {
 			t.Fatalf("with %d released bytes, the expiry resets the payload's connection", releasedBytes)
@@ -175,7 +175,7 @@ func TestPayloadIsNotResetForBytesThatArrivedInAReceiveOnlyPass(t *testing.T) {
 	pair.space.release(received, 10)
 	pair.space.release(lost, 10)
 	pair.space.transmit(received, pair.ground)
-	pair.ground.apply(received, Command{MarkDelivered: &MarkDelivered{Offset: 10, IsComplete: true}}, 0)
+	pair.ground.apply(received, Command{Operation: &MarkDelivered{Offset: 10, IsComplete: true}}, 0)
 	pair.advanceBothSides(testLifetime)
 	for number, isCutExpected := range map[uint64]bool{received: false, lost: true} {
 		pair.exchangeReports(number)
@@ -192,7 +192,7 @@ func TestExpiredDownlinkStreamIsNotConnected(t *testing.T) {
 	pair.space.release(number, 10)
 	pair.exchangeReports(number)
 	pair.requireEventKinds(EventExpired)
-	if failure := pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}}}, 0).Failure; failure != FailureCut {
+	if failure := pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}}}, 0).Failure; failure != FailureCut {
 		t.Fatalf("a dial gave failure %d, expected FailureCut", failure)
 	}
 }
@@ -200,7 +200,7 @@ func TestExpiredDownlinkStreamIsNotConnected(t *testing.T) {
 func TestExpiredReplyResetsThePayloadBeforeTheClientIsDetached(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()
-	pair.space.apply(number, Command{Append: &Append{}}, 50)
+	pair.space.apply(number, Command{Operation: &Append{}}, 50)
 	pair.space.release(number, 50)
 	pair.exchangeReports(number)
 	pair.advanceBothSides(testLifetime)
@@ -211,7 +211,7 @@ func TestExpiredReplyResetsThePayloadBeforeTheClientIsDetached(t *testing.T) {
 }
 
 func TestForbiddenReplyOfDeliveredStreamIsReported(t *testing.T) {
-	for _, command := range []Command{{Forbid: true}, {Cancel: true, CancelReason: "device_revoked"}} {
+	for _, command := range []Command{{Operation: &Forbid{}}, {Operation: &Cancel{Reason: "device_revoked"}}} {
 		pair := newTestPair(t)
 		number := pair.saveUpload(100)
 		pair.ground.release(number, 100)
@@ -237,10 +237,10 @@ func TestDownlinkStreamFailsIfItsReceiverAbortsAfterAHalfClose(t *testing.T) {
 			number := pair.saveDownlink(10)
 			pair.space.release(number, 10)
 			pair.exchangeReports(number)
-			pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-			pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10}}, 0)
-			pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
-			pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10, StopDetail: test.detail}}, 0)
+			pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+			pair.ground.apply(number, Command{Operation: &MarkDelivered{Offset: 10}}, 0)
+			pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, 0)
+			pair.ground.apply(number, Command{Operation: &Detach{Stop: StopReset, Delivered: 10, StopDetail: test.detail}}, 0)
 			pair.requireEventKinds(test.expected)
 		})
 	}
@@ -250,11 +250,11 @@ func TestDeliveredUploadSaysWhetherItsFINWasAcknowledged(t *testing.T) {
 	for expected, detach := range map[string]Detach{"": {Stop: StopComplete}, ReasonFINUnconfirmed: {Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}}} {
 		pair := newTestPair(t)
 		number := pair.deliverRequest()
-		pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
-		pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+		pair.ground.apply(number, Command{Operation: &Append{Offset: 100, IsFIN: true}}, 0)
+		pair.space.apply(number, Command{Operation: &Append{IsFIN: true}}, 0)
 		pair.exchangeReports(number)
 		detach.Delivered, detach.Sent = 100, 100
-		pair.space.apply(number, Command{Detach: &detach}, 0)
+		pair.space.apply(number, Command{Operation: &detach}, 0)
 		pair.exchangeReports(number)
 		pair.requireState(number, StateDelivered, 100, 0)
 		if events := pair.ground.GetRecentHistory().Events; len(events) != 1 || events[0].Reason != expected {
@@ -267,13 +267,13 @@ func TestDeliveredStreamOfAPayloadSaysWhetherItsFINWasAcknowledged(t *testing.T)
 	for expected, detach := range map[string]Detach{"": {Stop: StopComplete}, ReasonFINUnconfirmed: {Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}}} {
 		pair := newTestPair(t)
 		number := pair.saveDownlink(10)
-		pair.space.apply(number, Command{Append: &Append{Offset: 10, IsFIN: true}}, 0)
+		pair.space.apply(number, Command{Operation: &Append{Offset: 10, IsFIN: true}}, 0)
 		pair.space.release(number, 10)
 		pair.exchangeReports(number)
-		pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
-		pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+		pair.ground.apply(number, Command{Operation: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, 0)
 		detach.Delivered = 10
-		pair.ground.apply(number, Command{Detach: &detach}, 0)
+		pair.ground.apply(number, Command{Operation: &detach}, 0)
 		if stream := pair.ground.getStream(number); stream.State != StateDelivered || stream.Reason != expected {
 			t.Errorf("the stream is %s (%s), expected delivered with the reason %q", stream.State, stream.Reason, expected)
 		}

@@ -11,7 +11,7 @@ func TestBytesWhoseTalliesARestartLostCountTowardTheEarlierPass(t *testing.T) {
 	for _, isCutOff := range []bool{true, false} {
 		pair := newTestPair(t)
 		number, earlier := pair.saveUpload(700), pair.newLockedPass("gs-01")
-		pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, Secret: fleet.Key{1}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: pair.boot.ID, Secret: fleet.Key{1}}}}, 0)
 		if pair.ground.release(number, 700); isCutOff {
 			earlier = PassObservation{Contact: earlier.Contact, StagedBytes: 700, IsCutOff: true}
 		}
@@ -20,7 +20,7 @@ func TestBytesWhoseTalliesARestartLostCountTowardTheEarlierPass(t *testing.T) {
 		pair.observePasses(false)
 		pair.now = pair.now.Add(time.Minute)
 		pair.observePasses(false, pair.newLockedPass("gs-02"))
-		pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, Secret: fleet.Key{2}, StartedBefore: pair.now.Add(-time.Second)}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: pair.boot.ID, Secret: fleet.Key{2}, StartedBefore: pair.now.Add(-time.Second)}}}, 0)
 		pair.exchangeReports(number)
 		if usage := pair.ground.GetQueue(1).ListUsageRecords(); len(usage) != 1 || usage[0].Station != "gs-01" || usage[0].UplinkBytes != 700 {
 			t.Errorf("usage is %+v with isCutOff %t, expected 700 bytes at gs-01", usage, isCutOff)
@@ -31,7 +31,7 @@ func TestBytesWhoseTalliesARestartLostCountTowardTheEarlierPass(t *testing.T) {
 func TestOneWayProgressSurvivesASnapshotButNotARestartOnBoard(t *testing.T) {
 	pair := newTestPair(t)
 	pair.saveUpload(700)
-	pair.ground.apply(0, Command{SaveOneWayProgress: &[]StreamPosition{{2, 300}}}, 0)
+	pair.ground.apply(0, Command{Operation: &SaveOneWayProgress{Positions: []StreamPosition{{2, 300}}}}, 0)
 	restored, err := RestoreMachine(1, false, pair.ground.Snapshot()())
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func TestOneWayProgressSurvivesASnapshotButNotARestartOnBoard(t *testing.T) {
 	if actual := restored.GetQueue(1).GetOneWayProgress(); len(actual) != 1 || actual[0] != (StreamPosition{2, 300}) {
 		t.Errorf("the restored progress is %v, expected position 300 of stream 2", actual)
 	}
-	if pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1, Secret: fleet.Key{1}}}, 0); pair.ground.GetQueue(1).GetOneWayProgress() != nil {
+	if pair.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: 1, Secret: fleet.Key{1}}}}, 0); pair.ground.GetQueue(1).GetOneWayProgress() != nil {
 		t.Error("the progress remains after a restart of the spacecraft")
 	}
 }
@@ -57,7 +57,7 @@ func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
 		pair.observePasses(false, second)
 		shifted, original := buildTally(first.Contact, 300), buildTally(first.Contact, 200)
 		original.ContactStart = first.Contact.Start.Add(-time.Second)
-		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{original, shifted, shifted}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{original, shifted, shifted}}}, 0)
 		pair.exchangeReports(number)
 		for index, expectedBytes := range []uint64{500, 200} {
 			if traffic := pair.ground.GetQueue(1).passLog.Passes[index].Traffic; len(traffic) != 1 || traffic[0].UplinkBytes != expectedBytes {
@@ -89,9 +89,9 @@ func TestDownlinkBytesCountTowardTheContactThatCarriedThem(t *testing.T) {
 			pair.observePasses(false, passes[0])
 		}
 		pair.now = pair.now.Add(test.sinceLOS)
-		pair.ground.apply(0, Command{SetDownlinkSource: passes[test.source].Contact.ID}, 0)
-		pair.ground.apply(number, Command{Receive: &Receive{}}, 300)
-		pair.ground.apply(number, Command{Receive: &Receive{Offset: 300}}, 200)
+		pair.ground.apply(0, Command{Operation: &SetDownlinkSource{Contact: passes[test.source].Contact.ID}}, 0)
+		pair.ground.apply(number, Command{Operation: &Receive{}}, 300)
+		pair.ground.apply(number, Command{Operation: &Receive{Offset: 300}}, 200)
 		actual := map[string]uint64{}
 		for _, usage := range pair.ground.GetQueue(1).ListUsageRecords() {
 			actual[usage.Station] = usage.DownlinkBytes

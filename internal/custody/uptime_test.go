@@ -41,12 +41,12 @@ func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	pair.now = 0
 	number := pair.saveDownlink(10)
 	for processID := range uint64(3) {
-		pair.space.apply(0, Command{SaveUptime: &processID}, 0)
-		pair.space.apply(0, Command{SaveUptime: &processID, Uptime: testLifetime / 8}, 0)
-		pair.space.apply(0, Command{SaveUptime: &processID, Uptime: testLifetime / 4}, 0)
+		pair.space.apply(0, Command{Operation: &SaveUptime{ProcessID: processID}}, 0)
+		pair.space.apply(0, Command{Operation: &SaveUptime{ProcessID: processID}, Uptime: testLifetime / 8}, 0)
+		pair.space.apply(0, Command{Operation: &SaveUptime{ProcessID: processID}, Uptime: testLifetime / 4}, 0)
 	}
 	pair.now = synchronizedAt
-	pair.space.apply(0, Command{Expire: true, Uptime: testLifetime / 4}, 0)
+	pair.space.apply(0, Command{Operation: &Expire{}, Uptime: testLifetime / 4}, 0)
 	if actual, expected := pair.space.getStream(number).Out.getDeadline(), synchronizedAt.Add(testLifetime/4); actual != expected {
 		t.Fatalf("the deadline is %s, expected %s", actual, expected)
 	}
@@ -55,12 +55,12 @@ func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	boot, id := startBoot(t, 1, nil), fleet.StreamID{Spacecraft: 1, Number: 2}
 	report := Report{Number: id.Number, Saved: 10, Spec: &Spec{Lifetime: time.Hour, ConnectDeadline: absoluteTestTime}}
-	boot.applyCommand(Command{SaveReports: &SaveReports{Reports: []PeerReport{{Report: report}}}}, 0)
-	boot.applyCommand(Command{Stream: id, Receive: &Receive{}}, 10)
+	boot.applyCommand(Command{Operation: &SaveReports{Reports: []PeerReport{{Report: report}}}}, 0)
+	boot.applyCommand(Command{Stream: id, Operation: &Receive{}}, 10)
 	for processID := uint64(1); processID <= 2; processID++ {
-		boot.applyCommand(Command{SaveUptime: &processID, Uptime: 20 * time.Minute}, 0)
+		boot.applyCommand(Command{Operation: &SaveUptime{ProcessID: processID}, Uptime: 20 * time.Minute}, 0)
 		boot = startBoot(t, processID+1, boot)
-		boot.applyCommand(Command{SaveUptime: new(processID + 1)}, 0)
+		boot.applyCommand(Command{Operation: &SaveUptime{ProcessID: processID + 1}}, 0)
 	}
 	for uptime, expected := range map[time.Duration]bool{20*time.Minute - 1: false, 20 * time.Minute: true} {
 		if actual := boot.IsOverdueWithoutClock(boot.GetStream(id), 3, uptime); actual != expected {
@@ -72,8 +72,8 @@ func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 func TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock(t *testing.T) {
 	for now, expected := range map[fleet.Time]fleet.Time{0: absoluteTestTime.Add(time.Hour), absoluteTestTime + 1: absoluteTestTime + 1} {
 		boot := startBoot(t, 1, nil)
-		boot.applyCommand(Command{Now: absoluteTestTime, Expire: true}, 0)
-		boot.applyCommand(Command{Now: now, SaveUptime: new(uint64(2)), Uptime: time.Hour}, 0)
+		boot.applyCommand(Command{Now: absoluteTestTime, Operation: &Expire{}}, 0)
+		boot.applyCommand(Command{Now: now, Operation: &SaveUptime{ProcessID: uint64(2)}, Uptime: time.Hour}, 0)
 		if actual := boot.history.LatestTime; actual != expected {
 			t.Errorf("Now = %d: LatestTime is %d, expected %d", now, actual, expected)
 		}
@@ -83,14 +83,14 @@ func TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock(t *testing.T) {
 func TestDatagramLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	first, class := startBoot(t, 1, nil), Class{Customer: 1}
 	for index, deadline := range []fleet.Time{absoluteTestTime, fleet.Time(time.Hour)} {
-		first.applyCommand(Command{SaveDatagram: &SaveDatagram{Counter: uint64(index + 1), Class: class, Datagram: Datagram{Deadline: deadline}}}, 100)
+		first.applyCommand(Command{Operation: &SaveDatagram{Counter: uint64(index + 1), Class: class, Datagram: Datagram{Deadline: deadline}}}, 100)
 	}
 	if !first.GetQueue(1).HasRelativeDeadline() {
 		t.Error("HasRelativeDeadline is false")
 	}
-	first.applyCommand(Command{SaveUptime: new(uint64(10)), Uptime: 20 * time.Minute}, 0)
+	first.applyCommand(Command{Operation: &SaveUptime{ProcessID: uint64(10)}, Uptime: 20 * time.Minute}, 0)
 	boot := startBoot(t, 1, first)
-	boot.applyCommand(Command{SaveUptime: new(uint64(11))}, 0)
+	boot.applyCommand(Command{Operation: &SaveUptime{ProcessID: uint64(11)}}, 0)
 	if datagrams := boot.GetQueue(1).ListDatagrams(class); len(datagrams) != 2 || datagrams[0].Deadline != absoluteTestTime || datagrams[1].Deadline != fleet.Time(40*time.Minute) {
 		t.Errorf("the datagrams are %+v, expected the first unchanged, and 40 minutes for the second", datagrams)
 	}

@@ -5,10 +5,11 @@ import "testing"
 func TestOpenIsWithdrawnOnlyIfNoOtherCallUsedItsStream(t *testing.T) {
 	const key, number = "key", 2
 	buildOpen := func(callID uint64) Command {
-		return Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Key: key, IsTentative: true, CallID: callID}}
+		return Command{Operation: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Key: key, IsTentative: true, CallID: callID}}
 	}
 	dependent := buildOpen(2)
-	dependent.Open.Key, dependent.Open.Dependency = "other", number
+	open := GetOperation[Open](&dependent)
+	open.Key, open.Dependency = "other", number
 	for name, test := range map[string]struct {
 		command       Command
 		refusedCallID uint64
@@ -19,21 +20,21 @@ func TestOpenIsWithdrawnOnlyIfNoOtherCallUsedItsStream(t *testing.T) {
 		"uncommitted other call": {Command{}, 2, false},
 		"accepted repeat":        {buildOpen(2), 1, false},
 		"refused repeat":         {buildOpen(2), 2, false},
-		"confirmed":              {Command{Confirm: true}, 1, false},
-		"attached":               {Command{Attach: &Attach{}}, 1, false},
-		"complete":               {Command{Append: &Append{IsFIN: true}}, 1, false},
-		"cancelled by its owner": {Command{Cancel: true}, 1, false},
+		"confirmed":              {Command{Operation: &Confirm{}}, 1, false},
+		"attached":               {Command{Operation: &Attach{}}, 1, false},
+		"complete":               {Command{Operation: &Append{IsFIN: true}}, 1, false},
+		"cancelled by its owner": {Command{Operation: &Cancel{}}, 1, false},
 		"dependency":             {dependent, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ground := newTestPair(t).ground
 			ground.apply(0, buildOpen(1), 0)
-			if test.command.Open != nil {
+			if IsOperation[Open](&test.command) {
 				ground.apply(0, test.command, 0)
 			} else {
 				ground.apply(number, test.command, 0)
 			}
-			withdrawal := Command{WithdrawOpen: &WithdrawOpen{Engineer: 1, Key: key, CallID: test.refusedCallID}}
+			withdrawal := Command{Operation: &WithdrawOpen{Engineer: 1, Key: key, CallID: test.refusedCallID}}
 			ground.apply(0, withdrawal, 0)
 			if stream := ground.getStream(number); (stream.State == StateCancelled && stream.Reason == ReasonNoQuorum && stream.isFinished()) != test.isWithdrawn {
 				t.Errorf("the stream is %+v, expected isWithdrawn %t", stream, test.isWithdrawn)
@@ -48,16 +49,16 @@ func TestOpenIsWithdrawnOnlyIfNoOtherCallUsedItsStream(t *testing.T) {
 }
 
 func TestStreamThatExpiresEmptyFreesItsKey(t *testing.T) {
-	open := Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Key: "key", IsTentative: true}}
+	open := Command{Operation: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Key: "key", IsTentative: true}}
 	for name, test := range map[string]struct {
 		command           Command
 		byteCount         int
 		isFreed, isListed bool
 	}{
 		"unused":    {Command{}, 0, true, false},
-		"confirmed": {Command{Confirm: true}, 0, true, true},
-		"byte":      {Command{Append: &Append{}}, 1, false, true},
-		"FIN":       {Command{Append: &Append{IsFIN: true}}, 0, false, true},
+		"confirmed": {Command{Operation: &Confirm{}}, 0, true, true},
+		"byte":      {Command{Operation: &Append{}}, 1, false, true},
+		"FIN":       {Command{Operation: &Append{IsFIN: true}}, 0, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair := newTestPair(t)

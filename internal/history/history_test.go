@@ -45,11 +45,11 @@ func formatKey(streamIndex int) string { return fmt.Sprint("api:", streamIndex) 
 func (a *archive) finishStreams(count int) {
 	for range count {
 		owner := 1 + a.streamCount%2
-		id := a.applyCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: 1}, Open: &custody.Open{
+		id := a.applyCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: 1}, Operation: &custody.Open{
 			Spec: custody.Spec{Customer: fleet.CustomerID(owner), Lifetime: time.Hour}, Engineer: fleet.EngineerID(owner),
 			Key: formatKey(a.streamCount), Label: fmt.Sprint("job-", a.streamCount/100),
 		}}, nil).Stream.ID
-		a.applyCommand(custody.Command{Stream: id, Cancel: true}, nil)
+		a.applyCommand(custody.Command{Stream: id, Operation: &custody.Cancel{}}, nil)
 		a.streamCount++
 	}
 }
@@ -60,7 +60,7 @@ func (a *archive) archiveStreams(count int) {
 	if cap(batch.Payload) > 2*len(batch.Payload) {
 		a.t.Errorf("a payload of %d bytes has a capacity of %d", len(batch.Payload), cap(batch.Payload))
 	}
-	a.applyCommand(custody.Command{Archive: &batch.Command}, batch.Payload)
+	a.applyCommand(custody.Command{Operation: &batch.Command}, batch.Payload)
 }
 
 func (a *archive) indexBatches(batches []custody.HistoryBatch) Reader {
@@ -177,7 +177,7 @@ func TestOverrideRemovesALostBatchFromTheIndex(t *testing.T) {
 			if keys, err := a.indexBatches(survivor.ListHistoryBatches()).ListKeys(custody.KeyRecord{}, 10); len(keys) != 5 {
 				t.Errorf("in epoch %d, a table that is only ahead has %d keys (%v), expected 5", epoch, len(keys), err)
 			}
-			a.applyCommand(custody.Command{RecordOverride: epoch + 1}, nil)
+			a.applyCommand(custody.Command{Operation: &custody.RecordOverride{Epoch: epoch + 1}}, nil)
 			if events, err := a.indexBatches(survivor.ListHistoryBatches()).ListEvents(Scope{}, 0, 10); len(events) != 2 {
 				t.Errorf("override %d leaves %d events (%v), expected 2", epoch+1, len(events), err)
 			}

@@ -9,7 +9,7 @@ import (
 func (h *Handle) Abandon() {
 	h.host.config.Loop.Post(func() {
 		h.readInput()
-		command := custody.Command{Stream: h.info.ID, Abandon: true, RequestID: h.id, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}
+		command := custody.Command{Stream: h.info.ID, Operation: &custody.Abandon{RequestID: h.id, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}}
 		options := buildOptions(h.info.Spec.Customer)
 		options.IsLongPoll = true
 		CallForStream(h.host, h.info.ID, protocol.MethodAbandon, command, options, func(protocol.StreamReply, error) {})
@@ -19,6 +19,6 @@ func (h *Handle) Abandon() {
 // Resume implements Attachment.
 func (h *Handle) Resume() {
 	h.host.config.Loop.Post(func() {
-		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, Resume: true}, func() {})
+		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, Operation: &custody.Resume{}}, func() {})
 	})
 }

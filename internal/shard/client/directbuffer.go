@@ -168,7 +168,7 @@ func (b *directBuffer) computeLeadBytes() uint64 {
 func (b *directBuffer) raiseReadLimit(minLeadBytes uint64) {
 	if h := b.handle; max(b.requestedLimit, b.leaderStatus.ReadLimit) < b.endOffset+minLeadBytes {
 		b.requestedLimit = b.endOffset + b.computeLeadBytes() + protocol.ReadLimitLeadBytes/2
-		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, RaiseReadLimit: b.requestedLimit}, func() {})
+		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Operation: &custody.RaiseReadLimit{Limit: b.requestedLimit}}, func() {})
 	}
 }
 

@@ -242,7 +242,7 @@ func (h *Handle) sendDueProgress() {
 	if b := h.direct.buffer; b != nil {
 		b.raiseReadLimit(b.computeLeadBytes())
 	}
-	callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: &progress}, func() {
+	callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Operation: &progress}, func() {
 		h.isProgressPending = false
 		h.sendDueProgress()
 	})
@@ -251,13 +251,13 @@ func (h *Handle) sendDueProgress() {
 func (h *Handle) answerProgressRequest(overdueAt fleet.Time) {
 	progress, _ := h.getProgress()
 	if progress.OverdueAt = overdueAt; overdueAt == h.status.OverdueAt {
-		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: &progress}, func() {})
+		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Operation: &progress}, func() {})
 	}
 }
 
 // StartSaveConnection is Attachment.SaveConnection for code on the loop.
 func (h *Handle) StartSaveConnection(request custody.Attach, done func(error)) {
-	h.SendCommand(custody.Command{Attach: &request}, done)
+	h.SendCommand(custody.Command{Operation: &request}, done)
 }
 
 // SaveConnection implements Attachment.
@@ -268,7 +268,7 @@ func (h *Handle) SaveConnection(ctx context.Context, request custody.Attach) err
 // Confirm implements Attachment.
 func (h *Handle) Confirm() {
 	h.host.config.Loop.Post(func() {
-		h.SendCommand(custody.Command{Confirm: true}, func(error) {})
+		h.SendCommand(custody.Command{Operation: &custody.Confirm{}}, func(error) {})
 	})
 }
 
@@ -281,7 +281,7 @@ func (h *Handle) StartDetach(request shard.Detachment, done func(error)) {
 				request.Stop = custody.StopComplete
 			}
 			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, progress.Offset), Sent: request.Sent, StopDetail: request.StopDetail}
-			h.SendCommand(custody.Command{Detach: detach}, func(err error) {
+			h.SendCommand(custody.Command{Operation: detach}, func(err error) {
 				h.CloseOnLoop()
 				done(err)
 			})
@@ -311,7 +311,7 @@ func (h *Handle) awaitError(ctx context.Context, start func(done func(error))) e
 func (h *Handle) Close() {
 	h.host.config.Loop.Post(func() {
 		if progress, _ := h.getProgress(); !h.isClosed && (h.isProgressPending || progress != h.sentProgress) {
-			h.SendCommand(custody.Command{MarkDelivered: &progress}, func(error) {})
+			h.SendCommand(custody.Command{Operation: &progress}, func(error) {})
 		}
 		wasOpen := !h.isClosed
 		if h.CloseOnLoop(); wasOpen {
@@ -340,7 +340,7 @@ func (h *Handle) CloseUnclaimed(isUnreachable bool) {
 	case h == nil:
 	case isUnreachable:
 		// A repeat of the refused SYN may have established the connection meanwhile.
-		h.SendCommand(custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}}, func(error) { h.offerToOwner() })
+		h.SendCommand(custody.Command{Operation: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}}, func(error) { h.offerToOwner() })
 	default:
 		h.offerToOwner()
 	}
@@ -355,7 +355,7 @@ func (h *Handle) offerToOwner() {
 
 // SaveDelivered implements Attachment. It does not wait for the status, which omits a change of Delivered alone during a download.
 func (h *Handle) SaveDelivered(ctx context.Context, offset uint64, isComplete bool) (uint64, error) {
-	command := custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: &custody.MarkDelivered{Offset: offset, IsComplete: isComplete}}
+	command := custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Operation: &custody.MarkDelivered{Offset: offset, IsComplete: isComplete}}
 	info, err := loop.Await(ctx, h.host.config.Loop, func(done func(custody.StreamInfo, error)) func() {
 		return StartFetchInfo(h.host, h.info.ID, protocol.MethodChangeStream, protocol.ChangeRequest{Command: command}, buildOptions(h.info.Spec.Customer), done)
 	})

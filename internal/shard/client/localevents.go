@@ -151,7 +151,7 @@ func (l *localEvents) commitLocalEvents() {
 		l.committing[spacecraft] = batches[spacecraft]
 		host := l.host.GetSpacecraftHost(spacecraft)
 		host.config.Loop.Post(func() {
-			command := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, AddLocalEvents: batches[spacecraft]}
+			command := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, Operation: &custody.AddLocalEvents{Events: batches[spacecraft]}}
 			host.SendCommand(command, rpc.Options{}, func(protocol.StreamReply, error) { l.finishCommit(spacecraft) })
 		})
 	}

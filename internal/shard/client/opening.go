@@ -64,6 +64,6 @@ func (o *opening) handleTimeout() {
 func (o *opening) withdrawOpen() {
 	if open := &o.call.Open; open.CallID != 0 { // A repeat of the key may own the stream, so only custody can decide whether to cancel it.
 		withdrawal := &custody.WithdrawOpen{Engineer: open.Engineer, Key: open.Key, CallID: open.CallID}
-		o.host.SendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: o.call.Spacecraft}, WithdrawOpen: withdrawal}, o.options, func(protocol.StreamReply, error) {})
+		o.host.SendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: o.call.Spacecraft}, Operation: withdrawal}, o.options, func(protocol.StreamReply, error) {})
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // PutRecord implements RecordStore.
 func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) error {
-	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: put.Record.Spacecraft}, PutRecord: &put}, s.getCallOptions()
+	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: put.Record.Spacecraft}, Operation: &put}, s.getCallOptions()
 	options.Credential = rpc.GetCredential(ctx)
 	host := s.GetSpacecraftHost(put.Record.Spacecraft)
 	_, err := loop.Await(ctx, host.config.Loop, func(done func(struct{}, error)) func() {

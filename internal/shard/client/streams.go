@@ -90,7 +90,7 @@ func (s streamService) OpenStream(ctx context.Context, request shard.OpenRequest
 
 // StartAttach is Service.Attach for code on the loop.
 func (h *Host) StartAttach(id fleet.StreamID, ownerEpoch uint64, done func(*Handle, error)) {
-	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Attach: &custody.Attach{BootID: h.config.BootID}}
+	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Operation: &custody.Attach{BootID: h.config.BootID}}
 	h.SendCommand(command, h.getCallOptions(), func(reply protocol.StreamReply, err error) { done(h.NewHandle(reply, err, ownerEpoch)) })
 }
 
@@ -165,12 +165,12 @@ func fetchInfo[Request any](
 
 // StartCancel is Service.CancelStream for code on the loop.
 func (h *Host) StartCancel(id fleet.StreamID, done func(custody.StreamInfo, error)) (cancel func()) {
-	return StartFetchInfo(h, id, protocol.MethodCommand, custody.Command{Stream: id, Cancel: true}, h.getCallOptions(), done)
+	return StartFetchInfo(h, id, protocol.MethodCommand, custody.Command{Stream: id, Operation: &custody.Cancel{}}, h.getCallOptions(), done)
 }
 
 // CancelStream implements Service.
 func (s streamService) CancelStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return fetchInfo(ctx, s.hostSet, id, protocol.MethodCommand, custody.Command{Stream: id, Cancel: true}, s.getCallOptions())
+	return fetchInfo(ctx, s.hostSet, id, protocol.MethodCommand, custody.Command{Stream: id, Operation: &custody.Cancel{}}, s.getCallOptions())
 }
 
 // authorizeStream is authorizeTraffic for a stream with key, or for a datagram if key is empty.

@@ -37,7 +37,7 @@ func (q *writeQueue) isBulk() bool { return protocol.IsBulkPayload(q.getStartOff
 
 func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
 	queue := &h.writes
-	command := custody.Append{Offset: queue.getStartOffset()}
+	command := custody.Append{Offset: queue.getStartOffset(), WriterDevice: queue.writerDevice}
 	payload = h.takeInput(min(queue.queuedBytes, protocol.MaxAppendBytes))
 	if queue.queuedBytes -= len(payload); queue.queuedBytes == 0 {
 		command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
@@ -48,7 +48,7 @@ func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
 		command.EndHash = uint64(queue.hash)
 	}
 	queue.pendingCount++
-	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, WriterDevice: queue.writerDevice, ByteCount: uint32(len(payload))}, payload
+	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, ByteCount: uint32(len(payload))}, payload
 }
 
 func (h *Handle) finishAppend(reply protocol.StreamReply, err error) {

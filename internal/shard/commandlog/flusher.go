@@ -35,7 +35,6 @@ type Flusher struct {
 	spentUntil     time.Duration
 
 	scratch []byte
-	encoder encoder
 	decoder decoder
 }
 

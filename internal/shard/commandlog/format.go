@@ -10,25 +10,32 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// An entry is batchVersion followed by commands. Each of those is its kind and its payload's length as
-// varints, and then a wire value or varints (compact.go). Package migrate reads the earlier versions.
+// An entry is batchVersion followed by commands. Each of those is its payload's length as a varint, and then
+// the encoding of custody.Command. Package migrate reads the earlier versions.
 const batchVersion = 3
 
 // EncodeEmptyEntry returns an entry without commands.
 func EncodeEmptyEntry() []byte { return []byte{batchVersion} }
 
 // needsOwnEntry reports whether the command's reference must be an entry index, which history batches are read by.
-func needsOwnEntry(command *custody.Command) bool { return command.Archive != nil }
+func needsOwnEntry(command *custody.Command) bool {
+	return custody.IsOperation[custody.Archive](command)
+}
 
-// encoder has the storage that a command needs while it is encoded.
-type encoder struct{ scratch decodedCommand }
-
-func (e *encoder) appendCommand(buffer []byte, command *custody.Command, payloadBytes int) []byte {
-	if kind, values := listOperands(command); kind != kindValue && e.scratch.isLossless(command, kind, values) {
-		return appendCompact(wire.AppendVarints(buffer, kind, uint64(payloadBytes)), command, kind, values)
+func appendCommand(buffer []byte, command *custody.Command, payloadBytes int) []byte {
+	buffer, err := command.AppendBinary(wire.AppendVarints(buffer, uint64(payloadBytes)))
+	if err != nil {
+		panic(err)
 	}
-	e.scratch.command = *command
-	return wire.AppendEncoded(wire.AppendVarints(buffer, kindValue, uint64(payloadBytes)), &e.scratch.command)
+	return buffer
+}
+
+// decodedCommand has the storage of an Append that command may point to.
+type decodedCommand struct {
+	command      custody.Command
+	reference    uint64
+	payloadBytes int
+	append       custody.Append
 }
 
 // decoder reuses its commands, so a result is valid only until the next call.
@@ -51,16 +58,10 @@ func (d *decoder) decodeEntry(entry replication.Entry) ([]decodedCommand, error)
 func (d *decoder) decodeBatch(index uint64, rest []byte) (err error) {
 	for offset := 0; len(rest) > 0 && err == nil; {
 		reader := wire.NewUnversionedReader(rest)
-		kind := wire.ReadUnsigned[uint64](&reader)
-		if kind >= kindCount {
-			return fmt.Errorf("%w: command kind %d, expected at most %d", wire.ErrUnknownFormat, kind, kindCount-1)
-		}
 		next := d.addCommand(buildReference(index, offset), int(reader.ReadVarint(math.MaxInt32)))
-		if reader.RejectIf(offset >= 1<<offsetBits); kind != kindValue {
-			next.readCompact(&reader, kind)
-		}
-		if rest, err = reader.GetRemainder(); err == nil && kind == kindValue {
-			rest, err = wire.DecodeStored(rest, &next.command)
+		reader.RejectIf(offset >= 1<<offsetBits)
+		if rest, err = reader.GetRemainder(); err == nil {
+			rest, err = next.command.Decode(rest, &next.append)
 		}
 		if needsOwnEntry(&next.command) {
 			next.reference = index

@@ -82,7 +82,7 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 	if len(l.unsent) == 0 {
 		l.flusher.logs = append(l.flusher.logs, l)
 	}
-	l.flusher.scratch = l.flusher.encoder.appendCommand(l.flusher.scratch[:0], command, payloadBytes)
+	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, payloadBytes)
 	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].hasSpace(len(l.flusher.scratch)+payloadBytes) {
 		l.unsent = append(l.unsent, &batch{encoded: append(make([]byte, 0, l.lastEncodedBytes), batchVersion), isExclusive: needsOwnEntry(command)})
 	}

@@ -64,7 +64,7 @@ func TestPayloadsStayReadableUntilEachIsFreed(t *testing.T) {
 		if index%200 == 0 {
 			payload = make([]byte, 2*maxBatchBytes)
 		}
-		if g.log.Propose(&custody.Command{Append: &custody.Append{}}, payload, Options{}, func(*custody.Result) {}); len(payload) > 0 {
+		if g.log.Propose(&custody.Command{Operation: &custody.Append{}}, payload, Options{}, func(*custody.Result) {}); len(payload) > 0 {
 			expected = append(expected, payload)
 		}
 	}
@@ -115,28 +115,28 @@ func TestWaitingCommandIsFlushedOrFailed(t *testing.T) {
 	}
 }
 
-const goldenBatch = "030105808080808080808010030406070801090a0105000000000000020000000501a3634e6f77016643616e63656cf56653747265616d820000" +
-	"02050000000000090102030400" + "030500000000000007" + "04050000000000000701" + "05050000000000000701" + "060500000000000007" + "0705000000000000"
+const goldenBatch = "0305010180808080808080801004060703000008090a0001" + "050100000000000000000002" + "050e000100000001a0" +
+	"05020100000000000900010200000304" + "0503000000000007" + "050400000000000701" + "05050000000000070001" + "0506000000000007" + "0507000000000001a0"
 
 var goldenCommands = []custody.Command{
 	{
 		Now: 1 << 60, MaxClockLag: 3, Stream: fleet.StreamID{Spacecraft: 4, Number: 6}, OwnerEpoch: 7,
-		Append: &custody.Append{Offset: 8, IsFIN: true, StartHash: 9, EndHash: 10},
+		Operation: &custody.Append{Offset: 8, IsFIN: true, StartHash: 9, EndHash: 10},
 	},
-	{Append: &custody.Append{IsRefused: true}},
-	{Now: 1, Cancel: true},
-	{Uptime: 9, SliceLength: 4, Release: &custody.Release{Limit: 1, BootID: 2, StagedUntil: 3}},
-	{Receive: &custody.Receive{Offset: 7}},
-	{Merge: &custody.Merge{Offset: 7, IsInbound: true}},
-	{MarkDelivered: &custody.MarkDelivered{Offset: 7, IsComplete: true}},
-	{RaiseReadLimit: 7},
-	{Confirm: true},
+	{Operation: &custody.Append{IsRefused: true}},
+	{Now: 1, Operation: &custody.Cancel{}},
+	{Uptime: 9, Operation: &custody.Release{Limit: 1, BootID: 2, StagedUntil: 3, SliceLength: 4}},
+	{Operation: &custody.Receive{Offset: 7}},
+	{Operation: &custody.Merge{Offset: 7, IsInbound: true}},
+	{Operation: &custody.MarkDelivered{Offset: 7, IsComplete: true}},
+	{Operation: &custody.RaiseReadLimit{Limit: 7}},
+	{Operation: &custody.Confirm{}},
 }
 
 func TestGoldenBatch(t *testing.T) {
 	encoded := []byte{batchVersion}
 	for index := range goldenCommands {
-		encoded = new(encoder).appendCommand(encoded, &goldenCommands[index], 5)
+		encoded = appendCommand(encoded, &goldenCommands[index], 5)
 	}
 	if actual := hex.EncodeToString(encoded); actual != goldenBatch {
 		t.Errorf("the batch is %s, expected %s", actual, goldenBatch)
@@ -150,33 +150,8 @@ func TestGoldenBatch(t *testing.T) {
 			t.Errorf("command %d is %+v, expected %+v", index, actual, expected)
 		}
 	}
-	if err := newTestGroup().log.CheckEntry(append(encoded, kindCount, 0)); !errors.Is(err, wire.ErrUnknownFormat) {
+	if err := newTestGroup().log.CheckEntry(append(encoded, 0, 127, 0)); !errors.Is(err, wire.ErrUnknownFormat) {
 		t.Errorf("an unknown kind gives %v, expected ErrUnknownFormat", err)
-	}
-}
-
-func TestCommandWithAFurtherFieldIsNotCompacted(t *testing.T) {
-	for _, expected := range goldenCommands {
-		expected.IsInContact = true
-		decoded, err := new(decoder).decodeEntry(replication.Entry{Command: new(encoder).appendCommand([]byte{batchVersion}, &expected, 0)})
-		if err != nil || !reflect.DeepEqual(decoded[0].command, expected) {
-			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
-		}
-	}
-}
-
-func BenchmarkEncodeOnceAndDecodeThreeTimes(b *testing.B) {
-	for name, isInContact := range map[string]bool{"varints": false, "CBOR": true} {
-		b.Run(name, func(b *testing.B) {
-			flusher, command := &Flusher{}, goldenCommands[0]
-			command.Append, command.Release, command.IsInContact = nil, goldenCommands[3].Release, isInContact
-			for b.Loop() {
-				flusher.scratch = flusher.encoder.appendCommand(append(flusher.scratch[:0], batchVersion), &command, 0)
-				for range 3 {
-					_, _ = flusher.decoder.decodeEntry(replication.Entry{Command: flusher.scratch})
-				}
-			}
-		})
 	}
 }
 

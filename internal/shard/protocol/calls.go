@@ -137,10 +137,9 @@ type AttachmentKey struct {
 }
 
 type AppendRequest struct {
-	WriterDevice fleet.DeviceID `cbor:",omitempty"`
-	Attachment   AttachmentKey
-	Append       custody.Append
-	ByteCount    uint32
+	Attachment AttachmentKey
+	Append     custody.Append
+	ByteCount  uint32
 }
 
 // AppendBatch describes the bytes that are concatenated in the call's payload.

@@ -48,7 +48,7 @@ func (b *AppendBatch) AppendFields(buffer []byte) []byte {
 	for index := range *b {
 		request, write := &(*b)[index], &(*b)[index].Append
 		buffer = wire.AppendVarints(request.Attachment.appendFields(buffer),
-			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused)|uint64(request.WriterDevice)<<32)
+			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused)|uint64(write.WriterDevice)<<32)
 	}
 	return buffer
 }
@@ -60,7 +60,7 @@ func (b *AppendBatch) ReadFields(reader *wire.Reader) {
 		request.Attachment, request.ByteCount = readAttachmentKey(reader), wire.ReadUnsigned[uint32](reader)
 		write.Offset, write.StartHash, write.EndHash = readNumber(reader), readNumber(reader), readNumber(reader)
 		flags := readNumber(reader)
-		request.WriterDevice = fleet.DeviceID(flags >> 32)
+		write.WriterDevice = fleet.DeviceID(flags >> 32)
 		unpackFlags(flags, &write.IsFIN, &write.IsRefused)
 	}
 }

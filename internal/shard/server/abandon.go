@@ -15,11 +15,12 @@ const abandonCheckInterval = 250 * time.Millisecond
 // A gateway notices such a departure only at a timeout, if the client's path to it has failed.
 func (r *replica) hasAttachment(command *custody.Command) bool {
 	q := r.queues[command.Stream.Spacecraft]
-	if q == nil {
+	abandon := custody.GetOperation[custody.Abandon](command)
+	if q == nil || abandon == nil {
 		return false
 	}
 	w := q.writers.byStream[command.Stream.Number]
-	return w != nil && (w.lastAppenderID == 0 || w.lastAppenderID != command.RequestID)
+	return w != nil && (w.lastAppenderID == 0 || w.lastAppenderID != abandon.RequestID)
 }
 
 func (w *writer) recordAppend(handleID uint64, hasAppended bool) {
@@ -43,7 +44,7 @@ func (r *replica) handleAbandon(call *rpc.Incoming[custody.Command, protocol.Str
 				return
 			}
 			// An Attach was in the log ahead of the command.
-			r.proposeCommand(custody.Command{Stream: command.Stream, Resume: true}, nil, func(*custody.Result) { r.handleAbandon(call) })
+			r.proposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.Resume{}}, nil, func(*custody.Result) { r.handleAbandon(call) })
 		})
 	})
 	if call.IsPending() {

@@ -163,7 +163,7 @@ func (a *admitter) completeRefusalEvent(event custody.Event, refusal *shard.Refu
 
 func (a *admitter) commitRefusal(event custody.Event, refusal *shard.RefusalError, done func(*shard.RefusalError)) *shard.RefusalError {
 	a.host.Counters.Refusals.Add(1)
-	a.proposeCommand(0, custody.Command{AddEvent: a.completeRefusalEvent(event, refusal)}, nil, func(*custody.Result) {
+	a.proposeCommand(0, custody.Command{Operation: &custody.AddEvent{Event: *a.completeRefusalEvent(event, refusal)}}, nil, func(*custody.Result) {
 		if done != nil {
 			done(refusal)
 		}

@@ -67,7 +67,7 @@ func (r *replica) handleAppend(p *pendingAppend) {
 		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendReply(protocol.AppendReply{Failure: protocol.ReplyNotFound.Failure}) })
 		return
 	}
-	if r.host.IsWriterRevoked(stream, p.WriterDevice) {
+	if r.host.IsWriterRevoked(stream, p.Append.WriterDevice) {
 		p.sendReply(protocol.AppendReply{Failure: protocol.FailureRevoked})
 		return
 	}
@@ -88,7 +88,7 @@ func (t *writerTable) proposeContiguousAppends(stream *custody.Stream, w *writer
 			}
 			next.Append.IsRefused = w.finalRefusal != nil
 		}
-		command := custody.Command{Append: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch, WriterDevice: next.WriterDevice}
+		command := custody.Command{Operation: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch}
 		t.bulk.proposePayload(stream.ID.Number, next.Append.Offset, command, next.payload, next.finishAppend)
 	}
 }

@@ -62,5 +62,5 @@ func (a *archiver) archiveBatch() {
 }
 
 func (a *archiver) proposeBatch(batch history.Batch) {
-	a.shard.proposeCommand(custody.Command{Archive: &batch.Command}, batch.Payload, func(*custody.Result) { a.archiveBatch() })
+	a.shard.proposeCommand(custody.Command{Operation: &batch.Command}, batch.Payload, func(*custody.Result) { a.archiveBatch() })
 }

@@ -72,7 +72,7 @@ func (r *replica) proposeBlobCommand(call *blobChangeCall, done func(*custody.Re
 		call.Reply(protocol.BlobReply{Refusal: &shard.RefusalError{Reason: shard.ReasonDiskFull, RetryAt: r.host.config.Clock.Now().Add(defaultRetryDelay)}}, nil)
 		done(nil)
 	default:
-		r.submitProposal(custody.Command{Blob: &command}, call.Payload, func(result *custody.Result) {
+		r.submitProposal(custody.Command{Operation: &custody.ChangeBlobs{Command: command}}, call.Payload, func(result *custody.Result) {
 			if result != nil {
 				call.Reply(protocol.BlobReply{Result: result.Blob}, nil)
 			}
@@ -116,7 +116,7 @@ func (r *replica) ReadBlob(location shard.BlobLocation, done func(data []byte)) 
 	r.log.ReadPayloads([]commandlog.Payload{{Reference: chunk.Reference, Length: int(chunk.End - start)}}, func(parts [][]byte, mayRetry bool) {
 		if !mayRetry && r.observeRead(chunk.Reference, parts[0] != nil) {
 			loss := &blobtable.Command{Customer: location.Customer, Lose: &blobtable.Lose{Digest: location.Digest, Reference: chunk.Reference}}
-			r.proposeCommand(custody.Command{Blob: loss}, nil, nil)
+			r.proposeCommand(custody.Command{Operation: &custody.ChangeBlobs{Command: *loss}}, nil, nil)
 		}
 		if parts[0] == nil {
 			done(nil)

@@ -132,7 +132,7 @@ func (p *bulkProposer) isDelayed(number, offset uint64) bool {
 // proposeNext proposes a stream's first waiting payload, and calls returnCredit once that is applied or the leadership ends.
 func (p *bulkProposer) proposeNext(number uint64, returnCredit func()) {
 	next := p.takeProposal(number)
-	done, byteCount, isUpload := next.done, len(next.payload), next.command.Append != nil
+	done, byteCount, isUpload := next.done, len(next.payload), custody.IsOperation[custody.Append](next.command)
 	p.shard.submitProposal(*next.command, next.payload, func(result *custody.Result) {
 		if result != nil {
 			p.shard.recordBulkDelay(p.window, byteCount, isUpload)
@@ -147,12 +147,13 @@ func (p *bulkProposer) proposeProgress(number uint64) {
 	queue, stream := p.waiting[number], p.queue.GetStream(number)
 	queue.turnTimer.Reset(maxTurnInterval)
 	for _, next := range queue.proposals {
-		if stream == nil || next.command.Append == nil || next.offset > stream.Out.Saved {
+		write := custody.GetOperation[custody.Append](next.command)
+		if stream == nil || write == nil || next.offset > stream.Out.Saved {
 			return
 		}
 		if start := int(stream.Out.Saved - next.offset); start < len(next.payload) {
 			command, end := *next.command, min(start+progressPieceBytes, len(next.payload))
-			command.Append = new(sliceAppend(*command.Append, next.payload, start, end, stream.Out.IsHashed))
+			command.Operation = new(sliceAppend(*write, next.payload, start, end, stream.Out.IsHashed))
 			p.shard.proposeCommand(command, next.payload[start:end], nil)
 			return
 		}

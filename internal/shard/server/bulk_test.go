@@ -114,7 +114,7 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	d.receiveChunks(3)
 	d.requireCounts(1, 1, 0) // the start of the stream
 	isCommitted := false
-	d.getLeader().proposeCommand(0, custody.Command{Expire: true}, nil, func(*custody.Result) { isCommitted = true })
+	d.getLeader().proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Millisecond); !isCommitted {
 		t.Fatal("a command without a payload waited for the follower")
 	}
@@ -134,7 +134,7 @@ func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 	d.host.replicas[1].group.(*postingGroup).delay = time.Second
 	d.receiveChunks(2 * replicationBytes / testChunkBytes)
 	isCommitted := false
-	d.getLeader().bulk.proposePayload(1<<20, 0, custody.Command{Append: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
+	d.getLeader().bulk.proposePayload(1<<20, 0, custody.Command{Operation: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Second + time.Millisecond); !isCommitted {
 		t.Fatal("the append waited for the window of the received bytes")
 	}
@@ -168,7 +168,7 @@ func TestSmallPiecesOfAnUploadWaitForALaggingFollower(t *testing.T) {
 	for byteCount, isExpected := range map[int]bool{100: true, 1400: false} {
 		d, isCommitted := startDownload(t, nil), false
 		d.host.replicas[1].group.(*postingGroup).isThrottled = true
-		command := custody.Command{Append: &custody.Append{Offset: protocol.MaxAppendBytes}}
+		command := custody.Command{Operation: &custody.Append{Offset: protocol.MaxAppendBytes}}
 		d.getLeader().bulk.proposePayload(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
 		if d.scheduler.RunFor(time.Second); isCommitted != isExpected {
 			t.Errorf("isCommitted is %t for %d bytes, expected %t", isCommitted, byteCount, isExpected)

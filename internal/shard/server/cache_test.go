@@ -22,7 +22,7 @@ func TestCacheServesTwoReadersInRunsOfExtents(t *testing.T) {
 	for range writeCount {
 		data := make([]byte, 1+scheduler.Random.IntN(20))
 		_, _ = source.Read(data)
-		q.proposeCommand(number, custody.Command{Append: &custody.Append{Offset: uint64(len(content))}}, data, nil)
+		q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: uint64(len(content))}}, data, nil)
 		content = append(content, data...)
 	}
 	var received [2][]byte
@@ -41,7 +41,7 @@ func TestCacheServesTwoReadersInRunsOfExtents(t *testing.T) {
 func TestP5BytesPastTheirDeadlineAreNotReadForTheLink(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
 	number := streams[0].ID.Number
-	q.proposeCommand(number, custody.Command{Append: &custody.Append{}}, []byte("command"), nil)
+	q.proposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("command"), nil)
 	for range 2 {
 		q.store.ReadStream(number, 0, 1)
 		scheduler.RunFor(20 * time.Millisecond)
@@ -61,9 +61,9 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 	q := l.replicas[1].queues[1]
 	var number uint64
 	open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-	q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { number = result.Stream.ID.Number })
+	q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { number = result.Stream.ID.Number })
 	l.RunFor(time.Second)
-	q.proposeCommand(number, custody.Command{Append: &custody.Append{}}, []byte("request"), nil)
+	q.proposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
 	l.RunFor(time.Second)
 	for _, hasReadError := range []bool{true, false} {
 		l.group.readErrors = map[uint64]error{}

@@ -90,16 +90,17 @@ func (r *replica) sendCommandReply(result *custody.Result, isAttaching bool, sen
 }
 
 func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, protocol.StreamReply]) {
-	if q := r.queues[call.Request.Stream.Spacecraft]; q != nil && call.Request.Detach != nil {
-		call.Request.IsInContact = !q.side.isOutOfContact()
+	if q, requested := r.queues[call.Request.Stream.Spacecraft], custody.GetOperation[custody.Detach](&call.Request); q != nil && requested != nil {
+		detach := *requested // A caller on this node shares the original.
+		detach.IsInContact, call.Request.Operation = !q.side.isOutOfContact(), &detach
 	}
 	r.proposeCommand(call.Request, nil, func(result *custody.Result) {
 		if result.Failure == custody.FailureNotFound && r.host.hasHistory() {
 			recallStream(r, call, call.Request.Stream, r.handleCommand)
-		} else if call.Request.MarkDelivered != nil || call.Request.Confirm {
+		} else if custody.IsOperation[custody.MarkDelivered](&call.Request) || custody.IsOperation[custody.Confirm](&call.Request) {
 			call.Reply(protocol.StreamReply{Failure: protocol.Failure(result.Failure)}, nil)
 		} else {
-			r.sendCommandReply(result, call.Request.Attach != nil, call.Reply)
+			r.sendCommandReply(result, custody.IsOperation[custody.Attach](&call.Request), call.Reply)
 		}
 	})
 }
@@ -163,7 +164,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 		open.ExpectedBytes = 0
 	}
 	free := q.writers.reservations.reserveForOpen(open, isRepeat)
-	q.proposeCommand(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch, Recalled: recalled}, nil, func(result *custody.Result) {
+	q.proposeCommand(0, custody.Command{Operation: open, OwnerEpoch: request.OwnerEpoch, Recalled: recalled}, nil, func(result *custody.Result) {
 		if free(); open.ExpectedBytes > 0 && result.Failure == custody.FailureNone {
 			q.writers.reservations.reserveRemainder(result.Stream.ID.Number)
 		}

@@ -12,7 +12,7 @@ const datagramLockDelay = 10 * time.Second
 // resumeDatagrams discards, at a spacecraft's start, the datagrams that an earlier process may have transmitted (P4).
 func (d *datagramStore) resumeDatagrams() {
 	if bootID := d.host.config.BootID; !d.shard.machine.HasLockedDatagrams(bootID) {
-		d.proposeCommand(0, custody.Command{ResumeDatagrams: &bootID}, nil, nil)
+		d.proposeCommand(0, custody.Command{Operation: &custody.ResumeDatagrams{BootID: bootID}}, nil, nil)
 	}
 }
 
@@ -22,7 +22,7 @@ func (d *datagramStore) unlockDatagrams() {
 		d.lockTimer = d.loop.NewTimer(d.lockDatagrams)
 	}
 	if !d.lockTimer.IsArmed() {
-		d.proposeCommand(0, custody.Command{UnlockDatagrams: true}, nil, nil)
+		d.proposeCommand(0, custody.Command{Operation: &custody.UnlockDatagrams{}}, nil, nil)
 	}
 	d.lockTimer.Reset(datagramLockDelay)
 }
@@ -32,5 +32,5 @@ func (d *datagramStore) lockDatagrams() {
 		return
 	}
 	d.lockTimer.Stop()
-	d.proposeCommand(0, custody.Command{LockDatagrams: new(d.host.config.BootID)}, nil, nil)
+	d.proposeCommand(0, custody.Command{Operation: &custody.LockDatagrams{BootID: d.host.config.BootID}}, nil, nil)
 }

@@ -108,7 +108,7 @@ func (d *datagramStore) proposeRemoval(command *custody.TakeDatagrams, done func
 	d.host.LastCounter++
 	id, removals := d.host.Incarnation+d.host.LastCounter, d.shard.datagramRemovals
 	command.CallID, removals[id] = id, done
-	d.shard.submitProposal(custody.Command{Stream: fleet.StreamID{Spacecraft: d.spacecraft.ID}, TakeDatagrams: command}, nil, func(result *custody.Result) {
+	d.shard.submitProposal(custody.Command{Stream: fleet.StreamID{Spacecraft: d.spacecraft.ID}, Operation: command}, nil, func(result *custody.Result) {
 		if result == nil {
 			d.host.config.Loop.NewTimer(func() { delete(removals, id) }).Reset(interruptedTakeTimeout)
 		}
@@ -117,9 +117,9 @@ func (d *datagramStore) proposeRemoval(command *custody.TakeDatagrams, done func
 
 // observeDatagramResult follows each applied command, on leaders and followers.
 func (r *replica) observeDatagramResult(command *custody.Command, result *custody.Result) {
-	if command.TakeDatagrams != nil {
-		if done := r.datagramRemovals[command.TakeDatagrams.CallID]; done != nil {
-			delete(r.datagramRemovals, command.TakeDatagrams.CallID)
+	if take := custody.GetOperation[custody.TakeDatagrams](command); take != nil {
+		if done := r.datagramRemovals[take.CallID]; done != nil {
+			delete(r.datagramRemovals, take.CallID)
 			done(result)
 		}
 	}

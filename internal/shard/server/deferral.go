@@ -23,23 +23,28 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 	if !r.host.isDeferrable(command) || !r.IsServing() {
 		return false
 	}
-	switch stream := r.machine.GetStream(command.Stream); {
-	case command.SaveReports != nil:
-		return !slices.ContainsFunc(command.SaveReports.Reports, func(report custody.PeerReport) bool {
+	if save := custody.GetOperation[custody.SaveReports](command); save != nil {
+		return !slices.ContainsFunc(save.Reports, func(report custody.PeerReport) bool {
 			known := r.machine.GetStream(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: report.Number})
 			return known == nil || report.End != known.In.PeerEnd || report.Stop != known.Out.Stop
 		})
-	case stream == nil:
+	}
+	stream := r.machine.GetStream(command.Stream)
+	if stream == nil {
 		return false
-	case command.Merge != nil, command.SaveDeadlines != nil:
+	}
+	switch operation := command.Operation.(type) {
+	case *custody.Merge, *custody.SaveDeadlines:
 		return true
-	case command.Release != nil:
-		return stream.Out.SendLimit >= admission.SmallStreamBytes && command.Release.Limit < stream.Out.Saved
-	case command.Receive != nil:
-		return command.Receive.Offset >= admission.SmallStreamBytes && command.Receive.Offset+uint64(payloadBytes) < stream.In.PeerSaved
-	case command.RaiseReadLimit != 0:
-		return stream.In.Saved >= admission.SmallStreamBytes && command.RaiseReadLimit < stream.In.PeerSaved
+	case *custody.Release:
+		return stream.Out.SendLimit >= admission.SmallStreamBytes && operation.Limit < stream.Out.Saved
+	case *custody.Receive:
+		return operation.Offset >= admission.SmallStreamBytes && operation.Offset+uint64(payloadBytes) < stream.In.PeerSaved
+	case *custody.RaiseReadLimit:
+		return stream.In.Saved >= admission.SmallStreamBytes && operation.Limit < stream.In.PeerSaved
+	case *custody.MarkDelivered:
+		return max(stream.In.Saved, operation.Offset) < stream.In.PeerSaved
 	default:
-		return command.MarkDelivered != nil && max(stream.In.Saved, command.MarkDelivered.Offset) < stream.In.PeerSaved
+		return false
 	}
 }

@@ -95,7 +95,7 @@ func (e *estimator) findDependencyRefusal(open *custody.Open) *shard.RefusalErro
 // isRetryLate reports whether command retries a stream whose dependency leaves too little volume before its deadline.
 func (e *estimator) isRetryLate(failed *custody.Stream, command *custody.Command) bool {
 	deadline := findLastDeadline(failed)
-	if !command.Retry || command.IgnoresDependency || !failed.IsRetryable() || failed.RetriedAs != 0 || deadline == 0 {
+	if retry := custody.GetOperation[custody.Retry](command); retry == nil || retry.IgnoresDependency || !failed.IsRetryable() || failed.RetriedAs != 0 || deadline == 0 {
 		return false
 	}
 	number, _ := e.queue.FindLastAttempt(failed.Dependency)

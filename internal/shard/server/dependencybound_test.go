@@ -32,7 +32,7 @@ func TestDependentIsRefusedOnlyForUnreleasedBytesOfItsDependency(t *testing.T) {
 		q.estimates.forecaster.config.GetPlan = func() *plan.Plan { return contactPlan }
 		saveUpload(l, q, test.earlierBytes)
 		number := saveUpload(l, q, test.dependencyBytes).ID.Number
-		q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: test.releasedBytes}}, nil, nil)
+		q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: test.releasedBytes}}, nil, nil)
 		l.RunFor(0)
 
 		spec := custody.Spec{Lifetime: 10 * time.Minute}

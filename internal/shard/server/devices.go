@@ -9,7 +9,7 @@ import (
 )
 
 func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, protocol.ClaimReply]) {
-	r.proposeCommand(custody.Command{ClaimDevice: &call.Request}, nil, func(result *custody.Result) {
+	r.proposeCommand(custody.Command{Operation: &call.Request}, nil, func(result *custody.Result) {
 		if previous, owner := result.PreviousOwner, result.Owner; previous.Gateway != "" && previous.Gateway != owner.Gateway {
 			protocol.NoticeNotification.Send(r.host.router, previous.Gateway, shard.Notice{Kind: shard.NoticeDeviceLost, Device: owner.Device, OwnerEpoch: owner.Epoch})
 		}

@@ -103,10 +103,10 @@ func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
 			q := l.replicas[1].queues[1]
 			var stream *custody.Stream
 			open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-			q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { stream = result.Stream })
+			q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { stream = result.Stream })
 			l.RunFor(time.Second)
-			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{}}, []byte("request"), nil)
-			q.proposeCommand(stream.ID.Number, custody.Command{Receive: &custody.Receive{}}, []byte("reply"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Receive{}}, []byte("reply"), nil)
 			l.RunFor(time.Second)
 			l.group.readErrors = map[uint64]error{}
 			for index := range l.group.payloads {
@@ -147,7 +147,7 @@ func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 			q.receiver.SaveData(number, 0, make([]byte, uploadBytes))
 			l.RunFor(time.Second)
 			deliveredBytes := uploadBytes - custody.ComputeHoldBackBytes(spec.Lifetime) - unreadBytes
-			q.proposeCommand(number, custody.Command{MarkDelivered: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
+			q.proposeCommand(number, custody.Command{Operation: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
 			l.RunFor(time.Second)
 		}
 		l.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }

@@ -147,7 +147,7 @@ func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet
 func (e *estimator) logBaseline(stream *custody.Stream, arrival fleet.Time, done func()) {
 	if arrival != 0 && stream.Out.CountPendingBytes() > 0 && (stream.Out.End != custody.EndNone || stream.Connection != nil) {
 		if reported, baseline := e.buildEstimate(stream, arrival), stream.GetBaselinePassEnd(); baseline == 0 || reported.PassEnd != 0 && reported.PassEnd < baseline {
-			e.proposeCommand(0, custody.Command{SetEstimates: []custody.Estimate{reported}}, nil, func(*custody.Result) { done() })
+			e.proposeCommand(0, custody.Command{Operation: &custody.SetEstimates{Estimates: []custody.Estimate{reported}}}, nil, func(*custody.Result) { done() })
 			return
 		}
 	}
@@ -186,7 +186,7 @@ func (e *estimator) takeReportedEstimates(current estimate.Forecast) (estimates 
 func (e *estimator) logEstimates(estimates []custody.Estimate) {
 	if e.isUpdating = len(estimates) > 0; e.isUpdating {
 		count := min(len(estimates), loop.SliceLength)
-		e.proposeCommand(0, custody.Command{SetEstimates: estimates[:count]}, nil, func(*custody.Result) { e.logEstimates(estimates[count:]) })
+		e.proposeCommand(0, custody.Command{Operation: &custody.SetEstimates{Estimates: estimates[:count]}}, nil, func(*custody.Result) { e.logEstimates(estimates[count:]) })
 	}
 }
 

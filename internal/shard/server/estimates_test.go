@@ -61,9 +61,9 @@ func startEstimateLeader(t *testing.T, firstDelay time.Duration, routes fixedRou
 
 func saveUpload(l *localLeader, q *queueLeader, byteCount int) (stream *custody.Stream) {
 	open := &custody.Open{Spec: custody.Spec{Lifetime: fleet.MaxLifetime}, RegistryVersion: 1 << 20}
-	q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) {
+	q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
 		stream = result.Stream
-		q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{}}, make([]byte, byteCount), nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, byteCount), nil)
 	})
 	l.RunFor(0)
 	return stream
@@ -92,7 +92,7 @@ func TestEstimateCountsOnTheSpoolOfACutOffStation(t *testing.T) {
 	const stagedBytes = 2 * 970_000 // 2 s
 	l, q := startEstimateLeader(t, 7*time.Second, fixedRoutes{stagedBytes: stagedBytes})
 	staged, later := saveUpload(l, q, stagedBytes-4), saveUpload(l, q, 4)
-	q.proposeCommand(staged.ID.Number, custody.Command{Release: &custody.Release{Limit: stagedBytes}}, nil, nil)
+	q.proposeCommand(staged.ID.Number, custody.Command{Operation: &custody.Release{Limit: stagedBytes}}, nil, nil)
 	l.RunFor(0)
 	for stream, expected := range map[*custody.Stream]time.Duration{staged: 9 * time.Second, later: 2 * time.Hour} {
 		if actual := q.estimates.describeStream(stream).EstimatedDelivery.Sub(estimateTestTime).Round(time.Second); actual != expected {
@@ -148,7 +148,7 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 	for _, removed := range [][]fleet.ContactID{nil, {"gs-1"}, {"gs-1", "gs-2"}} {
 		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
 		id := saveUpload(l, q, 4).ID
-		q.proposeCommand(id.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+		q.proposeCommand(id.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
 		l.RunFor(0)
 		hasReplied := false
 		protocol.MethodGetStream.Call(l.router, 1, protocol.GetStreamRequest{Stream: id}, rpc.Options{}, func(protocol.StreamReply, []byte, error) { hasReplied = true })
@@ -169,7 +169,7 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing.T) {
 	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{})
 	config, stream := q.estimates.forecaster.config, saveUpload(l, q, 4)
-	q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+	q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
 	l.RunFor(3*estimate.EstimateInterval - time.Second)
 	config.Routes = fixedRoutes{isReachable: true}
 	l.RunFor(time.Second)
@@ -187,14 +187,14 @@ func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing
 
 func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
 	l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 200_000})
-	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Release: &custody.Release{Limit: 200_000}}, nil, nil)
+	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Operation: &custody.Release{Limit: 200_000}}, nil, nil)
 	config, start := q.estimates.forecaster.config, l.Now()
 	config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 	l.ObserveRoutes(1)
 	l.RunFor(10 * time.Minute)
 	later := saveUpload(l, q, 4)
 	l.RunFor(2 * estimate.EstimateInterval)
-	q.proposeCommand(later.ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
+	q.proposeCommand(later.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
 	l.RunFor(0)
 	changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
 	config.GetPlan = func() *plan.Plan { return changed }
@@ -218,7 +218,7 @@ func TestDelayedFollowsEachEstimatedPassThatEndsUnconfirmed(t *testing.T) {
 			config, start, stream := q.estimates.forecaster.config, l.Now(), saveUpload(l, q, 4)
 			config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = test.downlinkBPS
 			config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
-			q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
 			l.ObserveRoutes(1)
 			if l.RunFor(8 * time.Minute); countDelayedEvents(l, stream) > 0 && test.routes != (fixedRoutes{isReachable: true}) {
 				t.Errorf("%s: the stream is delayed during its pass", name)

@@ -49,7 +49,7 @@ func (c *queueContext) saveUptime() { c.proposeUptime(nil) }
 
 func (c *queueContext) proposeUptime(done func(*custody.Result)) {
 	c.savedUptime = c.host.getUptime()
-	c.proposeCommand(0, custody.Command{SaveUptime: new(c.host.Incarnation)}, nil, done)
+	c.proposeCommand(0, custody.Command{Operation: &custody.SaveUptime{ProcessID: c.host.Incarnation}}, nil, done)
 }
 
 func (c *queueContext) saveUptimeIfDue() {
@@ -66,7 +66,7 @@ func (e *expirer) runExpiry() {
 		e.armExpiryTimer()
 		return
 	}
-	e.proposeCommand(0, custody.Command{Expire: true}, nil, func(*custody.Result) {
+	e.proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) {
 		e.nextDeadline = 0
 		e.scheduleExpiry(e.shard.machine.FindNextDeadline(e.queue))
 	})

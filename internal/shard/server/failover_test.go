@@ -60,7 +60,7 @@ func (l *localLeader) commitCommand(number uint64, command custody.Command) {
 // openConnection commits a SYN of device 1, which this node owns, without attaching to its stream.
 func (l *localLeader) openConnection() fleet.StreamID {
 	l.StartClaimDevice(shard.DeviceClaim{Device: 1}, func(custody.DeviceOwner, error) {})
-	l.commitCommand(0, custody.Command{Open: &custody.Open{Spec: custody.Spec{Lifetime: time.Hour}, Device: 1, Connection: []byte("record")}})
+	l.commitCommand(0, custody.Command{Operation: &custody.Open{Spec: custody.Spec{Lifetime: time.Hour}, Device: 1, Connection: []byte("record")}})
 	return fleet.StreamID{Spacecraft: 1, Number: 2}
 }
 
@@ -89,9 +89,9 @@ func TestLateRefusalEndsOnlyAConnectionThatNoEdgeTookOver(t *testing.T) {
 		l := startLocalLeader(0, nil)
 		id := l.openConnection()
 		if isAttached {
-			l.commitCommand(id.Number, custody.Command{Attach: &custody.Attach{}})
+			l.commitCommand(id.Number, custody.Command{Operation: &custody.Attach{}})
 		}
-		l.commitCommand(id.Number, custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}})
+		l.commitCommand(id.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}})
 		if stream := l.replicas[1].machine.GetStream(id); stream.IsRefused == isAttached || stream.Connection == nil {
 			t.Errorf("with isAttached %t, the stream is %+v", isAttached, stream)
 		}
@@ -126,7 +126,7 @@ func TestIgnoredReplyToARepeatedAppendHidesNoStatus(t *testing.T) {
 	handle.Write(0, content)
 	g.RunFor(time.Second)
 	watch := protocol.WatchRequest{Attachment: handle.BuildKey(), Known: handle.Version}
-	g.commitCommand(handle.GetInfo().ID.Number, custody.Command{Cancel: true})
+	g.commitCommand(handle.GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
 	protocol.MethodAppend.Call(g.router, 1, protocol.AppendBatch{{Attachment: watch.Attachment, ByteCount: uint32(len(content))}}, rpc.Options{Payload: content}, func(protocol.AppendReplies, []byte, error) {})
 	g.RunFor(time.Second)
 	if reply := callLocalLeader(g, protocol.MethodWatch, watch); reply.Status == nil || !reply.Status.IsWriteCut {

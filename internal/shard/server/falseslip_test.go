@@ -29,11 +29,11 @@ func TestEstimateIsTheBaselineOnlyForBytesFromBeforeItsPassEnded(t *testing.T) {
 		config, stream := q.estimates.forecaster.config, saveUpload(l, q, 4)
 		l.RunFor(estimate.EstimateInterval)
 		report := custody.Report{Number: stream.ID.Number, Durable: test.deliveredBytes, Delivered: test.deliveredBytes}
-		q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
-		q.proposeCommand(0, custody.Command{SaveReports: &custody.SaveReports{Reports: []custody.PeerReport{{Report: report}}}}, nil, nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+		q.proposeCommand(0, custody.Command{Operation: &custody.SaveReports{Reports: []custody.PeerReport{{Report: report}}}}, nil, nil)
 		l.RunFor(estimate.EstimateInterval)
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(time.Hour) })
-		q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
 		if l.RunFor(0); test.isPassRemoved {
 			q.estimates.describeStream(stream)
 			changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
@@ -50,7 +50,7 @@ func TestFadeDelaysOnlyAStreamThatWasEstimatedBeforeIt(t *testing.T) {
 		for hasLock, expectedCount := range map[bool]int{false: 0, true: 1} {
 			l, q := startEstimateLeader(t, -time.Minute, fixedRoutes{isReachable: true, hasLock: hasLock, isConfirmed: hasLock})
 			stream := saveUpload(l, q, 4)
-			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: isLogged}}, nil, nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: isLogged}}, nil, nil)
 			l.RunFor(0)
 			q.estimates.logBaseline(stream, q.side.estimateDelivery(stream), func() {})
 			l.RunFor(0)
@@ -84,11 +84,11 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 		l.ObserveRoutes(1)
 		stream := saveUpload(l, q, firstBytes)
-		q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: firstBytes}}, nil, nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: firstBytes}}, nil, nil)
 		l.RunFor(time.Second + test.interval)
 		number := saveUpload(l, q, laterBytes).ID.Number
-		q.proposeCommand(number, custody.Command{SetPriority: new(fleet.PriorityExpedited)}, nil, nil)
-		q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: laterBytes}}, nil, nil)
+		q.proposeCommand(number, custody.Command{Operation: &custody.SetPriority{Priority: fleet.PriorityExpedited}}, nil, nil)
+		q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: laterBytes}}, nil, nil)
 		if l.RunFor(7 * time.Minute); countDelayedEvents(l, stream) != test.expectedCount {
 			t.Errorf("%s: there are %d delayed events, expected %d", name, countDelayedEvents(l, stream), test.expectedCount)
 		}
@@ -112,7 +112,7 @@ func TestEstimateCountsWhatAnUplinkOnlyPassHasCarried(t *testing.T) {
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 		l.ObserveRoutes(1)
 		stream := saveUpload(l, q, byteCount)
-		q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: 560_000}}, nil, nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 560_000}}, nil, nil)
 		expected := q.estimates.describeStream(stream).EstimatedDelivery
 		for range 10 {
 			l.RunFor(63 * time.Second)

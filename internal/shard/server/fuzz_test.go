@@ -90,7 +90,7 @@ func FuzzCalls(f *testing.F) {
 		sendFuzzCall(protocol.MethodListSpools), sendFuzzCall(protocol.MethodListRecords), sendFuzzCall(protocol.MethodListRecentKeys), sendFuzzCall(protocol.MethodListArchivedKeys),
 		sendFuzzCall(protocol.MethodListPasses), sendFuzzCall(protocol.MethodListUsage), sendFuzzCall(protocol.MethodListLatestEvents), sendFuzzCall(protocol.MethodListBacklog),
 		func(router *rpc.Router, input *fuzzinput.Reader) {
-			command := fuzzinput.ReadOneField[custody.Command](input)
+			command := custody.Command{Operation: input.ReadOneOf(custody.OperationKinds[1:])}
 			command.Stream = fleet.StreamID{Spacecraft: 1, Number: uint64(input.ReadIndex(6))}
 			protocol.MethodCommand.Call(router, 1, command, rpc.Options{}, func(protocol.StreamReply, []byte, error) {})
 		},

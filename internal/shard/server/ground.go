@@ -41,13 +41,10 @@ func (g *groundSide) startSide() {
 }
 
 func (g *groundSide) observeResult(command *custody.Command, result *custody.Result) {
-	if len(result.Changed)+len(result.FreedPayloads) > 0 || command.SaveDatagram != nil {
+	if len(result.Changed)+len(result.FreedPayloads) > 0 || custody.IsOperation[custody.SaveDatagram](command) {
 		g.estimates.isCurrent = false
 	}
-	if command.WriterDevice != 0 && result.Stream != nil { // The scan after a revocation may have preceded this command.
-		g.isolation.cutIfForbidden(result.Stream)
-	}
-	if command.Append != nil || command.Fill != nil {
+	if custody.IsOperation[custody.Append](command) || custody.IsOperation[custody.Fill](command) {
 		g.estimates.scheduleUpdate()
 	}
 }

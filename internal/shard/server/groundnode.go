@@ -31,7 +31,7 @@ func (groundNode) describeCurrentStream(shard *replica, call *rpc.Incoming[proto
 }
 
 func (groundNode) buildLossCommand(id fleet.StreamID, index uint64) custody.Command {
-	return custody.Command{Stream: id, LosePayload: index}
+	return custody.Command{Stream: id, Operation: &custody.LosePayload{Index: index}}
 }
 
 func (groundNode) getMaxClockLag() time.Duration { return 0 }

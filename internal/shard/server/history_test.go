@@ -94,7 +94,7 @@ func TestP5HistoryOutlastsABurstAndLastsForItsRetention(t *testing.T) {
 	g.request.Lifetime = 10 * time.Second
 	first := g.requireOpen("api:first")
 	saveFIN := func(handle *client.Handle, _ error) { // Without it, the stream would expire without an event or a key.
-		handle.SendCommand(custody.Command{Append: &custody.Append{IsFIN: true}}, func(error) { handle.Close() })
+		handle.SendCommand(custody.Command{Operation: &custody.Append{IsFIN: true}}, func(error) { handle.Close() })
 	}
 	saveFIN(first, nil)
 	for index := range streamCount - 1 {
@@ -111,7 +111,7 @@ func TestP5HistoryOutlastsABurstAndLastsForItsRetention(t *testing.T) {
 	if eventCount, infos := g.countEvents(custody.EventExpired, new(uint64)), callLocalLeader(g, protocol.MethodListStreams, shard.StreamFilter{}); eventCount != streamCount || len(infos) != streamCount {
 		t.Errorf("got %d expired events and %d streams, expected %d of each", eventCount, len(infos), streamCount)
 	}
-	if reply := callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: fleet.StreamID{Spacecraft: 1, Number: 4}, Cancel: true}); reply.Info == nil || reply.Info.State != custody.StateExpired {
+	if reply := callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: fleet.StreamID{Spacecraft: 1, Number: 4}, Operation: &custody.Cancel{}}); reply.Info == nil || reply.Info.State != custody.StateExpired {
 		t.Errorf("cancelling an archived stream gave %+v, expected its outcome", reply)
 	}
 	if err := g.replicas[1].indexer.table.Clear(); err != nil {
@@ -149,7 +149,7 @@ func TestP3FollowerCountsEveryRepeatedEvent(t *testing.T) {
 func TestP3EventQuotaRefusesOnlyNewStreams(t *testing.T) {
 	g := startGroundLeader(t)
 	g.config.GetRegistry().GetCustomer(1).Quota.EventCount = 1
-	g.commitCommand(g.requireOpen("api:first").GetInfo().ID.Number, custody.Command{Cancel: true})
+	g.commitCommand(g.requireOpen("api:first").GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
 	_, err := g.openWithKey("")
 	refusal, isRefusal := errors.AsType[*shard.RefusalError](err)
 	if !isRefusal || refusal.Reason != shard.ReasonEventQuota {
@@ -210,7 +210,7 @@ func TestOnlyALostHistoryBatchIsSkipped(t *testing.T) {
 		handle := g.requireOpen(key)
 		lastID = handle.GetInfo().ID
 		handle.Close()
-		g.commitCommand(lastID.Number, custody.Command{Cancel: true})
+		g.commitCommand(lastID.Number, custody.Command{Operation: &custody.Cancel{}})
 		g.clockOffset += 48 * time.Hour
 		g.RunFor(time.Minute)
 	}

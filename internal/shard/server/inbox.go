@@ -59,7 +59,7 @@ func (k *inboxKeeper) handleStream(number uint64) {
 	switch stream, machine := k.queue.GetStream(number), k.shard.machine; {
 	case stream == nil || k.isBusy[number]:
 	case machine.GetInboxAnswer(stream) != nil:
-		k.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Append: &custody.Append{IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
+		k.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
 	case machine.NeedsInboxSchedule(stream):
 		k.readStart(stream, &stream.Out.Buffer, maxHeaderBytes, k.applySchedule)
 	case hasUnreadReport(stream):
@@ -101,7 +101,7 @@ func (k *inboxKeeper) applySchedule(stream *custody.Stream, data []byte) {
 		return
 	}
 	schedule := &custody.InboxSchedule{NewestAt: header.NewestAt, Lifetime: header.Lifetime}
-	k.proposeCommand(number, custody.Command{ScheduleInbox: schedule}, nil, func(*custody.Result) { k.finishWork(number) })
+	k.proposeCommand(number, custody.Command{Operation: &custody.ScheduleInbox{Schedule: *schedule}}, nil, func(*custody.Result) { k.finishWork(number) })
 }
 
 // applyReport frees the stream once its record and events are committed. It takes a malformed report for an empty one.
@@ -129,8 +129,8 @@ func (k *inboxKeeper) applyReport(stream *custody.Stream, data []byte) {
 		value.Sequence, value.Report = stream.Sequence, files.OutboxReport{Time: min(cmp.Or(report.Time, now), now), Classes: report.Classes}
 	}
 	record.Value = wire.Encode(value)
-	free := custody.Command{OwnerEpoch: stream.OwnerEpoch, MarkDelivered: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}
-	k.proposeCommand(0, custody.Command{PutRecord: &custody.PutRecord{Record: record, LimitBytes: outboxRecordLimitBytes, Events: events}}, nil, func(result *custody.Result) {
+	free := custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}
+	k.proposeCommand(0, custody.Command{Operation: &custody.PutRecord{Record: record, LimitBytes: outboxRecordLimitBytes, Events: events}}, nil, func(result *custody.Result) {
 		if result.Failure != custody.FailureNone {
 			k.finishWork(number)
 			return

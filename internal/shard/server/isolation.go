@@ -15,10 +15,10 @@ const reasonDeviceRevoked = "device_revoked"
 
 // These are read-only, and save a scan an allocation for each stream.
 var (
-	cancelRevokedCommand = &custody.Command{Cancel: true, CancelReason: reasonDeviceRevoked}
-	forbidCommand        = &custody.Command{Forbid: true}
-	endLinkCommand       = &custody.Command{EndLink: true}
-	forbidDeviceCommand  = &custody.Command{ForbidDevice: true}
+	cancelRevokedCommand = &custody.Command{Operation: &custody.Cancel{Reason: reasonDeviceRevoked}}
+	forbidCommand        = &custody.Command{Operation: &custody.Forbid{}}
+	endLinkCommand       = &custody.Command{Operation: &custody.EndLink{}}
+	forbidDeviceCommand  = &custody.Command{Operation: &custody.ForbidDevice{}}
 )
 
 // checkDatagramOwner counts a datagram as undeliverable, and returns false, if another customer has its payload.
@@ -135,7 +135,7 @@ func (i *isolator) cancelCompromisedDatagrams() {
 	for _, backlog := range i.queue.ListDatagramBacklog() {
 		for _, datagram := range i.queue.ListDatagrams(custody.Class{Customer: backlog.Customer, Priority: backlog.Priority}) {
 			if !isChecked[datagram.Device] && i.host.IsCompromised(datagram.Device) {
-				i.proposeCommand(0, custody.Command{CancelDatagrams: new(datagram.Device), CancelReason: reasonDeviceRevoked}, nil, nil)
+				i.proposeCommand(0, custody.Command{Operation: &custody.CancelDatagrams{Device: datagram.Device, Reason: reasonDeviceRevoked}}, nil, nil)
 			}
 			isChecked[datagram.Device] = true
 		}

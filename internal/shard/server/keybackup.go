@@ -62,7 +62,7 @@ func (r *replica) restoreKeys() bool {
 		return true
 	}
 	command := &custody.RestoreKeys{Offset: offset, Records: records[offset:min(offset+loop.SliceLength, len(records))]}
-	r.proposeCommand(custody.Command{RestoreKeys: command}, nil, func(*custody.Result) { r.startServing() })
+	r.proposeCommand(custody.Command{Operation: command}, nil, func(*custody.Result) { r.startServing() })
 	return false
 }
 

@@ -171,14 +171,13 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 	for _, datagram := range result.ExpiredDatagrams {
 		q.host.Notices.SendNotice(shard.Notice{Kind: shard.NoticeDatagramExpired, Device: datagram.Device, Packet: datagram.Quote})
 	}
-	if command.SaveDatagram != nil {
-		q.expiry.scheduleExpiry(command.SaveDatagram.Datagram.Deadline)
+	switch operation := command.Operation.(type) {
+	case *custody.SaveDatagram:
+		q.expiry.scheduleExpiry(operation.Datagram.Deadline)
 		q.changes.notifyDatagrams()
-	}
-	if command.Append != nil && result.Stream != nil {
-		q.host.index.scheduleMerge(q.queueContext, result.Stream, false, command.Append.Offset)
-	}
-	if command.Receive != nil && result.Stream != nil {
-		q.host.index.scheduleMerge(q.queueContext, result.Stream, true, command.Receive.Offset)
+	case *custody.Append:
+		q.host.index.scheduleMerge(q.queueContext, result.Stream, false, operation.Offset)
+	case *custody.Receive:
+		q.host.index.scheduleMerge(q.queueContext, result.Stream, true, operation.Offset)
 	}
 }

@@ -60,14 +60,14 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 }
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
-	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, nil)
+	s.proposeCommand(0, custody.Command{Operation: &custody.SaveBoot{Boot: boot}}, nil, nil)
 }
 
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }
 
 func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
 	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
-	s.proposeCommand(0, custody.Command{SaveOneWayProgress: &positions}, nil, nil)
+	s.proposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions}}, nil, nil)
 }
 
 func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.queue.GetOneWayProgress() }
@@ -113,7 +113,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
 	s.requestedLimits[number] = limit
 	s.loadRanges(stream, stream.Out.SendLimit, limit)
-	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
+	s.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)
 		}
@@ -132,7 +132,7 @@ func (s *linkStore) SaveTallies(tallies []custody.Tally) {
 func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
 	if contact != s.downlinkSource {
 		s.downlinkSource = contact
-		s.proposeCommand(0, custody.Command{SetDownlinkSource: contact}, nil, nil)
+		s.proposeCommand(0, custody.Command{Operation: &custody.SetDownlinkSource{Contact: contact}}, nil, nil)
 	}
 }
 
@@ -144,7 +144,7 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)
 	}
-	s.proposeCommand(0, custody.Command{SaveReports: command}, nil, nil)
+	s.proposeCommand(0, custody.Command{Operation: command}, nil, nil)
 }
 
 func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
@@ -160,7 +160,7 @@ func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
 		return stream.In.LacksPeerDeadline(mark)
 	}
 	if stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, isMissing) {
-		s.proposeCommand(number, custody.Command{SaveDeadlines: marks}, nil, nil)
+		s.proposeCommand(number, custody.Command{Operation: &custody.SaveDeadlines{Marks: marks}}, nil, nil)
 	}
 }
 

@@ -40,8 +40,8 @@ func startLongQueue(streamCount int, getDependency func(number uint64) uint64) *
 		if getDependency != nil {
 			open.Dependency = getDependency(number)
 		}
-		q.proposeCommand(0, custody.Command{Open: open}, nil)
-		q.proposeCommand(number, custody.Command{Append: &custody.Append{IsFIN: true}}, []byte{1})
+		q.proposeCommand(0, custody.Command{Operation: open}, nil)
+		q.proposeCommand(number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte{1})
 	}
 	q.RunFor(time.Second)
 	return q
@@ -65,7 +65,9 @@ func (q *longQueue) removePayload() {
 	q.UpdateRegistry()
 }
 
-func (q *longQueue) cancelFirstStream() { q.proposeCommand(2, custody.Command{Cancel: true}, nil) }
+func (q *longQueue) cancelFirstStream() {
+	q.proposeCommand(2, custody.Command{Operation: &custody.Cancel{}}, nil)
+}
 
 // prepareDatagramExpiry returns a function that expires a datagram in the middle of a full class with unsorted deadlines.
 func (q *longQueue) prepareDatagramExpiry() func() {
@@ -74,12 +76,12 @@ func (q *longQueue) prepareDatagramExpiry() func() {
 		if counter == admission.MaxDatagramCount/2 {
 			datagram.Deadline = q.now.Add(time.Minute)
 		}
-		q.proposeCommand(0, custody.Command{SaveDatagram: &custody.SaveDatagram{Counter: counter + 1, Class: custody.Class{Customer: 1}, Datagram: datagram}}, []byte{1})
+		q.proposeCommand(0, custody.Command{Operation: &custody.SaveDatagram{Counter: counter + 1, Class: custody.Class{Customer: 1}, Datagram: datagram}}, []byte{1})
 	}
 	q.RunFor(time.Second)
 	return func() {
 		q.now = q.now.Add(time.Minute)
-		q.proposeCommand(0, custody.Command{Expire: true}, nil)
+		q.proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil)
 	}
 }
 
@@ -134,7 +136,7 @@ func TestReleaseFollowsDeferredCuts(t *testing.T) {
 		q := startLongQueue(0, nil)
 		for number := uint64(2); number <= lastNumber; number += 2 { // Only the last stream has device 2.
 			spec := custody.Spec{Customer: 1, Lifetime: time.Hour, PayloadAddress: netip.AddrPortFrom(longQueuePayload.Address, 80)}
-			q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: spec, Device: fleet.DeviceID(1 + number/lastNumber)}}, nil)
+			q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, Device: fleet.DeviceID(1 + number/lastNumber)}}, nil)
 		}
 		q.RunFor(time.Second)
 		records := q.registry.Records

@@ -61,8 +61,11 @@ func newExtentIndex(target loop.Loop, totals *nodeTotals) *extentIndex {
 
 // scheduleMerge has the bytes that are saved from start on examined after mergeDelay, with the run that they may have ended.
 func (x *extentIndex) scheduleMerge(q *queueContext, stream *custody.Stream, isInbound bool, start uint64) {
+	if stream == nil || len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
+		return
+	}
 	key := mergeKey{q, stream.ID.Number, isInbound}
-	if _, isScheduled := x.scheduled[key]; isScheduled || len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
+	if _, isScheduled := x.scheduled[key]; isScheduled {
 		return
 	}
 	x.scheduled[key] = struct{}{}
@@ -171,7 +174,7 @@ func (t *mergeTask) proposeMerge(offset uint64, merged []byte) {
 			finish(nil)
 			return
 		}
-		command := custody.Command{Stream: q.buildID(t.number), Merge: &custody.Merge{Offset: offset, IsInbound: t.isInbound}}
+		command := custody.Command{Stream: q.buildID(t.number), Operation: &custody.Merge{Offset: offset, IsInbound: t.isInbound}}
 		q.shard.submitProposal(command, merged, finish)
 	}
 	if len(merged) > protocol.MaxSmallPayloadBytes {

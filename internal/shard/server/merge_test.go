@@ -52,7 +52,7 @@ func startIndexFixture(t *testing.T) (scheduler *loop.Scheduler, q *queueLeader,
 	q = host.replicas[1].queues[1]
 	for _, payload := range records.Payloads {
 		open := &custody.Open{Spec: custody.Spec{Customer: payload.Customer, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-		q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
 	scheduler.RunFor(time.Second)
 	return scheduler, q, streams
@@ -64,7 +64,7 @@ func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
 	stream, content := streams[0], make([]byte, writeBytes*writeCount)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	for offset := uint64(0); offset < uint64(len(content)); offset += writeBytes {
-		q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
 		q.receiver.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
 		scheduler.RunFor(5 * time.Millisecond)
 	}
@@ -105,14 +105,14 @@ func TestSlowWritersDoNotFillTheIndex(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
 	spec := streams[0].Spec
 	for range streamCount {
-		q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
 	for offset := range uint64(writeCount) {
 		if scheduler.RunFor(time.Second); q.admission.findRefusalReason(&spec, 1, false) != "" {
 			t.Fatalf("a new stream is refused after %d writes to each, with %d extents", offset, q.host.totals.extentCount.Load())
 		}
 		for _, stream := range streams {
-			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, []byte{byte(offset)}, nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{byte(offset)}, nil)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func TestSlowWritersAreMergedWithoutNetworkCredit(t *testing.T) {
 	spec := streams[0].Spec
 	spec.Lifetime = 24 * time.Hour
 	for range streamCount {
-		q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
 	q.queue.GetCustomerUsage(2).OutboundExtentCount = largeIndexExtentCount
 	for range 2 {
@@ -132,7 +132,7 @@ func TestSlowWritersAreMergedWithoutNetworkCredit(t *testing.T) {
 	for index := range uint64(writeCount) {
 		scheduler.RunFor(time.Second)
 		for _, stream := range streams {
-			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
 		}
 	}
 	for _, stream := range streams {
@@ -148,7 +148,7 @@ func TestSkippedRunsAreMergedLater(t *testing.T) {
 		freeBytes := uint64(0)
 		q.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return freeBytes }
 		for offset := range uint64(100) {
-			q.proposeCommand(streams[0].ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, []byte{1}, nil)
+			q.proposeCommand(streams[0].ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{1}, nil)
 		}
 		if scheduler.RunFor(3 * mergeDelay); hasLeaderChanged {
 			q.stop()

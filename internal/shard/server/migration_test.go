@@ -50,9 +50,9 @@ func restoreRecordingGroup(t *testing.T, snapshot []byte) *recordingGroup {
 	return g
 }
 
-// buildEntry has commands of one version, each with a payload of payloadBytes.
-func buildEntry(version byte, index uint64, payloadBytes int, commands ...any) replication.Entry {
-	entry := replication.Entry{Index: index, Command: []byte{version}, PayloadBytes: payloadBytes * len(commands)}
+// buildOldEntry has commands of release 0.3, each with a payload of payloadBytes.
+func buildOldEntry(index uint64, payloadBytes int, commands ...any) replication.Entry {
+	entry := replication.Entry{Index: index, Command: []byte{frozen.BatchVersion}, PayloadBytes: payloadBytes * len(commands)}
 	for _, command := range commands {
 		entry.Command = wire.AppendEncoded(wire.AppendVarints(entry.Command, 0, uint64(payloadBytes)), command)
 	}
@@ -67,12 +67,14 @@ func buildUpgradedLog() []replication.Entry {
 	}
 	open := buildOld(0, frozen.Command{Open: &frozen.Open{Spec: frozen.Spec{Lifetime: time.Hour}}})
 	write := frozen.Command{Append: &frozen.Append{}}
+	cancel := custody.Command{Now: 2, Stream: fleet.StreamID{Spacecraft: 1, Number: 4}, Operation: &custody.Cancel{}}
+	cancelEntry, _ := cancel.AppendBinary(wire.AppendVarints(commandlog.EncodeEmptyEntry(), 0))
 	return []replication.Entry{
-		buildEntry(frozen.BatchVersion, 1, 0, open, open),
-		buildEntry(frozen.BatchVersion, 2, 10, buildOld(2, write), buildOld(4, write)),
+		buildOldEntry(1, 0, open, open),
+		buildOldEntry(2, 10, buildOld(2, write), buildOld(4, write)),
 		{Index: 3, Command: wire.Encode(buildOld(2, frozen.Command{Cancel: true}))},
 		{Index: 4, Command: commandlog.EncodeEmptyEntry()},
-		buildEntry(commandlog.EncodeEmptyEntry()[0], 5, 0, custody.Command{Now: 2, Stream: fleet.StreamID{Spacecraft: 1, Number: 4}, Cancel: true}),
+		{Index: 5, Command: cancelEntry},
 	}
 }
 
@@ -131,11 +133,12 @@ func TestLeaderServesOldStateOnlyAfterItsBarrier(t *testing.T) {
 
 func TestUnknownCommandHaltsAndKeepsItsPayload(t *testing.T) {
 	version := commandlog.EncodeEmptyEntry()[0]
+	const cancelKind = 14
 	unknownOperation, unknownField := map[string]any{"UnknownOperation": true}, map[string]any{"Append": map[string]any{"UnknownField": 1}}
 	for name, command := range map[string][]byte{
-		"operation":     buildEntry(version, 1, 10, unknownOperation).Command,
-		"field":         buildEntry(version, 1, 10, unknownField).Command,
-		"version":       buildEntry(version+1, 1, 10, custody.Command{}).Command,
+		"operation":     {version, 10, byte(len(custody.OperationKinds)), 0, 0, 0, 0, 0},
+		"field":         wire.AppendEncoded([]byte{version, 10, cancelKind, 0, 0, 0, 0, 0}, map[string]any{"UnknownField": 1}),
+		"version":       {version + 1, 10, 0, 0, 0, 0, 0, 0},
 		"old operation": wire.Encode(unknownOperation),
 		"old field":     wire.Encode(unknownField),
 		"old revision":  wire.Encode(frozen.Command{Revision: frozen.CommandRevision + 1}),

@@ -18,7 +18,7 @@ func TestSuccessorOfAFinishedConnectionIsOfferedAfterARestart(t *testing.T) {
 	l.group.store.SaveReports([]custody.Report{{Number: 2, Spec: spec}, {Number: 4, After: 2, Spec: spec}})
 	l.RunFor(100 * time.Millisecond)
 	for _, command := range []custody.Command{
-		{Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, {Detach: &custody.Detach{Stop: custody.StopComplete}},
+		{Operation: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, {Operation: &custody.Detach{Stop: custody.StopComplete}},
 	} {
 		command.Stream = fleet.StreamID{Spacecraft: 1, Number: 2}
 		l.SendCommand(command, rpc.Options{}, func(protocol.StreamReply, error) {})

@@ -96,7 +96,7 @@ func (o *onboardSide) findIsolationCut(stream *custody.Stream) *custody.Command 
 	if stream.IsDetached || o.mayAccept(stream) {
 		return nil
 	}
-	return &custody.Command{Detach: &custody.Detach{Stop: custody.StopForbidden}}
+	return &custody.Command{Operation: &custody.Detach{Stop: custody.StopForbidden}}
 }
 
 func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return 0, false }

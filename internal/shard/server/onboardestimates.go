@@ -55,6 +55,6 @@ func (e *onboardEstimator) updateEstimates() {
 func (e *onboardEstimator) logEstimates(estimates []custody.Estimate) {
 	if e.isUpdating = len(estimates) > 0; e.isUpdating {
 		count := min(len(estimates), loop.SliceLength)
-		e.proposeCommand(0, custody.Command{SetEstimates: estimates[:count]}, nil, func(*custody.Result) { e.logEstimates(estimates[count:]) })
+		e.proposeCommand(0, custody.Command{Operation: &custody.SetEstimates{Estimates: estimates[:count]}}, nil, func(*custody.Result) { e.logEstimates(estimates[count:]) })
 	}
 }

@@ -39,14 +39,14 @@ func TestStreamThatWaitsOnBoardUntilALaterPassIsDelayed(t *testing.T) {
 		l.ObserveRoutes(1)
 		number := saveUpload(l, q, 4).ID.Number
 		reportProgress := func(durableBytes, deliveredBytes uint64) {
-			q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: durableBytes}}, nil, nil)
+			q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: durableBytes}}, nil, nil)
 			q.store.SaveReports([]custody.Report{{Number: number, Durable: durableBytes, Delivered: deliveredBytes, IsPortClosed: test.isPortClosed}})
 		}
 		reportProgress(4, 0)
 		l.RunFor(2*time.Hour + 3*time.Second)
 		config.Routes = fixedRoutes{isReachable: true, hasLock: true, isConfirmed: !test.isUnconfirmed}
 		if reportProgress(4, test.deliveredBytes); test.hasLaterWrite {
-			q.proposeCommand(number, custody.Command{Append: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
+			q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
 			reportProgress(8, 4)
 		}
 		l.RunFor(time.Minute)

@@ -15,7 +15,7 @@ func (s *linkStore) GetEventBatch() []custody.LocalEvent { return s.shard.machin
 // ConfirmEvents implements link.EventStore.
 func (s *linkStore) ConfirmEvents(last custody.EventID) {
 	if len(s.GetEventBatch()) > 0 {
-		s.proposeCommand(0, custody.Command{ConfirmEvents: &last}, nil, nil)
+		s.proposeCommand(0, custody.Command{Operation: &custody.ConfirmEvents{Last: last}}, nil, nil)
 	}
 }
 
@@ -39,5 +39,5 @@ func (s *linkStore) SaveEvents(events []custody.LocalEvent, done func()) {
 		}
 		authorized = append(authorized, event)
 	}
-	s.proposeCommand(0, custody.Command{AddLocalEvents: authorized}, nil, func(*custody.Result) { done() })
+	s.proposeCommand(0, custody.Command{Operation: &custody.AddLocalEvents{Events: authorized}}, nil, func(*custody.Result) { done() })
 }

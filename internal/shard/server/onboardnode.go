@@ -33,7 +33,7 @@ func (*onboardNode) describeCurrentStream(shard *replica, call *rpc.Incoming[pro
 }
 
 func (*onboardNode) buildLossCommand(id fleet.StreamID, _ uint64) custody.Command {
-	return custody.Command{Stream: id, Lose: true}
+	return custody.Command{Stream: id, Operation: &custody.Lose{}}
 }
 
 func (o *onboardNode) getMaxClockLag() time.Duration {
@@ -50,6 +50,8 @@ func (o *onboardNode) getUptime() time.Duration {
 
 func (*onboardNode) getDeferralInterval() time.Duration { return onBoardDeferralInterval }
 
-func (*onboardNode) isDeferrable(command *custody.Command) bool { return command.MarkDelivered != nil }
+func (*onboardNode) isDeferrable(command *custody.Command) bool {
+	return custody.IsOperation[custody.MarkDelivered](command)
+}
 
 func (*onboardNode) isCongested(time.Duration) bool { return false }

@@ -25,7 +25,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	shard := q.shard
 	host.replicas, shard.queues = map[fleet.GroupID]*replica{1: shard}, map[fleet.SpacecraftID]*queueLeader{1: q}
 	openStream := func(peerSavedBytes uint64) uint64 {
-		command := custody.Command{Stream: q.buildID(0), Open: &custody.Open{Spec: custody.Spec{Customer: 1}}}
+		command := custody.Command{Stream: q.buildID(0), Operation: &custody.Open{Spec: custody.Spec{Customer: 1}}}
 		stream := shard.machine.Apply(peerSavedBytes, &command, 0).Stream
 		stream.In.PeerSaved = peerSavedBytes
 		return stream.ID.Number
@@ -64,7 +64,7 @@ func startCongestedDownload(t *testing.T) *download {
 func (d *download) setCommitDelay(delay time.Duration) {
 	d.host.replicas[1].group.(*postingGroup).delay = delay
 	for range 128 {
-		d.getLeader().proposeCommand(0, custody.Command{Expire: true}, nil, nil)
+		d.getLeader().proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, nil)
 	}
 	d.scheduler.RunFor(delay + 2*deferralInterval)
 }

@@ -19,7 +19,7 @@ func TestOverrideIsReportedAndReusesNoStreamIDOrEventSequence(t *testing.T) {
 		handle := g.requireOpen(key)
 		id := handle.GetInfo().ID
 		handle.Close()
-		g.commitCommand(id.Number, custody.Command{Cancel: true})
+		g.commitCommand(id.Number, custody.Command{Operation: &custody.Cancel{}})
 		g.RunFor(time.Second)
 		return id
 	}

@@ -69,7 +69,7 @@ func (p *passObserver) observePasses() {
 	if !slices.Equal(passes, p.logged) || !p.hasObserved && p.queue.HasOpenPass() {
 		observation := &custody.ObservePasses{Passes: passes, IsNewLeader: !p.hasObserved, PlanVersion: config.GetPlan().GetVersion()}
 		observation.UTCOffset = config.GetRegistry().UTCOffset
-		p.proposeCommand(0, custody.Command{ObservePasses: observation}, nil, nil)
+		p.proposeCommand(0, custody.Command{Operation: observation}, nil, nil)
 	}
 	p.logged, p.hasObserved = passes, true
 	p.timer.Reset(next.Sub(now))

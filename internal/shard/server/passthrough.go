@@ -128,7 +128,7 @@ func (r *receiver) wakeReaders() {
 		end := buffer.getEnd()
 		if buffer.requestedLimit < end+protocol.ReadLimitLeadBytes/2 {
 			buffer.requestedLimit = end + protocol.ReadLimitLeadBytes
-			r.proposeCommand(number, custody.Command{RaiseReadLimit: buffer.requestedLimit}, nil, nil)
+			r.proposeCommand(number, custody.Command{Operation: &custody.RaiseReadLimit{Limit: buffer.requestedLimit}}, nil, nil)
 		}
 		if in := &r.queue.GetStream(number).In; end >= in.PeerSaved && end > in.GetReadLimit() {
 			r.host.flusher.Flush() // The client waits for the last bytes, and they wait for a limit or a report.
@@ -237,7 +237,7 @@ func (r *receiver) storeChunk(number uint64, chunk receivedChunk) {
 	}
 	r.addPendingBytes(customer, byteCount)
 	r.pressure.scheduleUpdate()
-	r.bulk.proposePayload(number, chunk.offset, custody.Command{Receive: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(result *custody.Result) {
+	r.bulk.proposePayload(number, chunk.offset, custody.Command{Operation: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(result *custody.Result) {
 		if r.addPendingBytes(customer, -byteCount); result == nil {
 			r.host.Counters.PassedThroughBytes.Add(uint64(byteCount))
 		} else {

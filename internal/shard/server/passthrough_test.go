@@ -79,7 +79,7 @@ func startDownload(t *testing.T, connection []byte) *download {
 	group.machine = d.host.NewStateMachine(1, group)
 	d.startTerm(1)
 	open := &custody.Open{Spec: custody.Spec{Customer: 1, Lifetime: time.Hour}, Connection: connection}
-	d.getLeader().proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) {
+	d.getLeader().proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
 		d.getLeader().store.ReleaseStream(result.Stream.ID.Number, 0)
 		d.getLeader().store.SaveReports([]custody.Report{{Number: result.Stream.ID.Number, Saved: 1 << 30}})
 		d.host.StartAttach(result.Stream.ID, 0, func(handle *client.Handle, _ error) { d.handle = handle })

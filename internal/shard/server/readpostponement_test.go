@@ -22,7 +22,7 @@ func restartWithHeldBytes(now *fleet.Time, lifetime, age time.Duration) (*localL
 	l.group.store.SaveData(2, 0, make([]byte, 10))
 	l.RunFor(time.Second)
 	*now = now.Add(age)
-	l.SendCommand(custody.Command{Stream: id, Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, rpc.Options{}, func(protocol.StreamReply, error) {})
+	l.SendCommand(custody.Command{Stream: id, Operation: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, rpc.Options{}, func(protocol.StreamReply, error) {})
 	l.RunFor(time.Second)
 	*now, l.nodeSide = 0, newNodeSide(&l.config)
 	l.restartLeadership()

@@ -84,7 +84,7 @@ func TestP3RefusedOpenIsNeverListedAndEndsWithoutItsGateway(t *testing.T) {
 	l := startGroundLeader(t)
 	spec := custody.Spec{DeviceAddress: l.request.DeviceAddress, PayloadAddress: l.request.PayloadAddress, Customer: 1, Lifetime: time.Hour}
 	open := &custody.Open{Spec: spec, Device: 1, Engineer: 1, Key: "key", IsTentative: true, CallID: 1}
-	l.commitCommand(0, custody.Command{Open: open})
+	l.commitCommand(0, custody.Command{Operation: open})
 	if infos := callLocalLeader(l, protocol.MethodListStreams, shard.StreamFilter{}); len(infos) != 0 {
 		t.Errorf("the listed streams are %+v, expected none", infos)
 	}

@@ -87,7 +87,7 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 		queue.observeResult(command, result)
 	}
 	r.scheduleRepeats()
-	if command.Archive != nil || command.RecordOverride != 0 {
+	if custody.IsOperation[custody.Archive](command) || custody.IsOperation[custody.RecordOverride](command) {
 		r.indexer.scheduleUpdate()
 	}
 	r.host.usage.scheduleUpdate()
@@ -241,13 +241,15 @@ func (r *replica) updateQueues() {
 
 // proposeCommand logs a command. done runs only if the command is applied under this leadership.
 func (r *replica) proposeCommand(command custody.Command, payload []byte, done func(*custody.Result)) {
-	if command.Release != nil && r.queues[command.Stream.Spacecraft] != nil {
-		r.queues[command.Stream.Spacecraft].isolation.cutBeforeRelease(command.Stream.Number)
-	}
 	var sliced *custody.Command
-	if command.Expire || command.Release != nil {
-		command.SliceLength = loop.SliceLength
-		sliced = new(command)
+	switch operation := command.Operation.(type) {
+	case *custody.Release:
+		if q := r.queues[command.Stream.Spacecraft]; q != nil {
+			q.isolation.cutBeforeRelease(command.Stream.Number)
+		}
+		operation.SliceLength, sliced = loop.SliceLength, new(command)
+	case *custody.Expire:
+		operation.SliceLength, sliced = loop.SliceLength, new(command)
 	}
 	r.submitProposal(command, payload, func(result *custody.Result) {
 		switch {

@@ -82,7 +82,7 @@ func (t *reservationTable) reserveForOpen(open *custody.Open, isRepeat bool) (fr
 
 // reserveForChange is reserveForOpen for a user's change of stream. Only a retry needs anything: volume, but no space.
 func (t *reservationTable) reserveForChange(stream *custody.Stream, command *custody.Command) (free func()) {
-	if !command.Retry || !stream.IsRetryable() || stream.RetriedAs != 0 {
+	if !custody.IsOperation[custody.Retry](command) || !stream.IsRetryable() || stream.RetriedAs != 0 {
 		return func() {}
 	}
 	return t.reserveForProposal(&stream.Spec, &reservation{unsavedBytes: int64(stream.Out.Saved)})

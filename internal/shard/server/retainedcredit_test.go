@@ -28,7 +28,7 @@ func TestCreditOfALostAttachmentIsNotGrantedAgain(t *testing.T) {
 			if g.RunFor(reservationTimeout); busy.PeekStatus().Credit > earlierCredit != (connection == nil) {
 				t.Errorf("after reservationTimeout the credit went from %d to %d, expected a rise only without a connection", earlierCredit, busy.PeekStatus().Credit)
 			}
-			callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: lost.GetInfo().ID, Detach: &custody.Detach{Stop: custody.StopReset}})
+			callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: lost.GetInfo().ID, Operation: &custody.Detach{Stop: custody.StopReset}})
 			g.RunFor(time.Second)
 			if g.writeUpTo(busy, quotaBytes); lost.PeekStatus().Saved+busy.PeekStatus().Credit != quotaBytes {
 				t.Errorf("the streams use %d and %d bytes, expected %d in all", lost.PeekStatus().Saved, busy.PeekStatus().Credit, quotaBytes)

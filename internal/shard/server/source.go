@@ -37,7 +37,7 @@ func (r *replica) handleFill(call *rpc.Incoming[protocol.FillCall, protocol.Stre
 			free = q.writers.reservations.reserveForProposal(&open.Spec, &reservation{unsavedBytes: int64(open.ExpectedBytes), sourceBytes: int64(open.ExpectedBytes)})
 		}
 	}
-	q.proposeCommand(stream.ID.Number, custody.Command{Fill: &fill}, nil, func(*custody.Result) {
+	q.proposeCommand(stream.ID.Number, custody.Command{Operation: &fill}, nil, func(*custody.Result) {
 		free()
 		switch reason, isRefused := stream.GetFillRefusal(); {
 		case !isRefused:

@@ -31,7 +31,7 @@ func TestLateRepeatOfATransientKeyFindsItsArchivedStream(t *testing.T) {
 			first := g.requireOpen(key)
 			firstID := first.GetInfo().ID
 			first.Close()
-			g.commitCommand(firstID.Number, custody.Command{Cancel: true})
+			g.commitCommand(firstID.Number, custody.Command{Operation: &custody.Cancel{}})
 			if g.RunFor(time.Minute); g.replicas[1].machine.GetStream(firstID) != nil {
 				t.Fatalf("stream %s is not archived", firstID)
 			}

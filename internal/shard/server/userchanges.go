@@ -9,6 +9,7 @@ import (
 
 func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, protocol.StreamReply]) {
 	command := call.Request.Command
+	retry := custody.GetOperation[custody.Retry](&command)
 	q, stream := r.findStream(command.Stream)
 	if stream == nil {
 		lookUpStream(r, call, command.Stream, func(archived *custody.Stream) {
@@ -24,11 +25,11 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, 
 		call.Reply(protocol.ReplyNotFound, nil)
 		return
 	}
-	if command.Retry && stream.RetriedAs == 0 && r.host.HasCompromisedDevice(stream) { // The retry would take the bytes, and be cancelled.
+	if retry != nil && stream.RetriedAs == 0 && r.host.HasCompromisedDevice(stream) { // The retry would take the bytes, and be cancelled.
 		call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureConflict)}, nil)
 		return
 	}
-	if number := findArchivedAttempt(q.queue, stream); command.Retry && number != 0 {
+	if number := findArchivedAttempt(q.queue, stream); retry != nil && number != 0 {
 		restoreStream(r, call, q.buildID(number), func() { r.handleChangeStream(call) }, func() {
 			call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureDependency)}, nil)
 		})
@@ -39,10 +40,10 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, 
 		reason = shard.ReasonContactVolume
 	}
 	if reason != "" {
-		r.proposeCommand(custody.Command{Stream: command.Stream, RefuseChange: true}, nil, nil)
+		r.proposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.RefuseChange{}}, nil, nil)
 		_ = q.admission.logRefusal(protocol.BuildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *shard.RefusalError) {
-			if command.Retry && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
-				call.Request.Command.RequestedAt = 0
+			if retry != nil && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
+				call.Request.Command.Operation = &custody.Retry{IgnoresDependency: retry.IgnoresDependency, WriterDevice: retry.WriterDevice}
 				r.handleChangeStream(call)
 				return
 			}
@@ -72,10 +73,11 @@ func findArchivedAttempt(queue *custody.Queue, failed *custody.Stream) uint64 {
 // findChangeRefusalReason admits a retry or a lower priority like an open, except that the bytes already have their space.
 func (a *admitter) findChangeRefusalReason(stream *custody.Stream, command *custody.Command) string {
 	spec := &stream.Spec
-	if priority := command.SetPriority; priority != nil && *priority < spec.Priority && !a.fitsVolume(stream, *priority, stream.Out.CountPendingBytes()) {
+	if change := custody.GetOperation[custody.SetPriority](command); change != nil && change.Priority < spec.Priority &&
+		!a.fitsVolume(stream, change.Priority, stream.Out.CountPendingBytes()) {
 		return shard.ReasonContactVolume
 	}
-	if !command.Retry || !stream.IsRetryable() || stream.RetriedAs != 0 {
+	if !custody.IsOperation[custody.Retry](command) || !stream.IsRetryable() || stream.RetriedAs != 0 {
 		return ""
 	}
 	switch customer := a.host.config.GetRegistry().GetCustomer(spec.Customer); {

@@ -35,13 +35,13 @@ func TestRetryFollowsTheRetryOfItsArchivedDependency(t *testing.T) {
 		ids, g.request.After = append(ids, handle.GetInfo().ID), handle.GetInfo().ID.Number
 	}
 	retryStream := func(id fleet.StreamID) *custody.Stream {
-		reply := callLocalLeader(g, protocol.MethodChangeStream, protocol.ChangeRequest{Command: custody.Command{Stream: id, Retry: true}})
+		reply := callLocalLeader(g, protocol.MethodChangeStream, protocol.ChangeRequest{Command: custody.Command{Stream: id, Operation: &custody.Retry{}}})
 		if reply.Info == nil {
 			t.Fatalf("the retry of %s gave %v", id, reply.GetError(nil))
 		}
 		return g.replicas[1].machine.GetStream(reply.Info.ID)
 	}
-	callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: ids[0], Forbid: true})
+	callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: ids[0], Operation: &custody.Forbid{}})
 	upload := retryStream(ids[0])
 	g.requireArchived(ids[0])
 	if command := retryStream(ids[1]); command.Dependency != upload.ID.Number {
@@ -52,7 +52,7 @@ func TestRetryFollowsTheRetryOfItsArchivedDependency(t *testing.T) {
 func TestDependencyOfAnotherCustomerUsesNoEventQuota(t *testing.T) {
 	g := startArchivingLeader(t)
 	foreign := callLocalLeader(g, protocol.MethodCommand, custody.Command{
-		Stream: fleet.StreamID{Spacecraft: 1}, Open: &custody.Open{Spec: custody.Spec{Customer: 2, Lifetime: time.Second}, Engineer: 9},
+		Stream: fleet.StreamID{Spacecraft: 1}, Operation: &custody.Open{Spec: custody.Spec{Customer: 2, Lifetime: time.Second}, Engineer: 9},
 	}).Info.ID
 	g.requireArchived(foreign)
 	countBefore, _ := g.replicas[1].machine.CountEvents(1, 2, g.config.Clock.Now())

@@ -49,9 +49,9 @@ func TestOnlyBytesThatStillNeedTheLinkCauseARefusal(t *testing.T) {
 		if l.ObserveRoutes(1); test.isSavedAfterPass {
 			l.RunFor(time.Minute)
 		}
-		q.proposeCommand(0, custody.Command{Open: &custody.Open{Spec: custody.Spec{Lifetime: test.lifetime}, RegistryVersion: 1 << 20}}, nil, func(result *custody.Result) {
-			q.proposeCommand(result.Stream.ID.Number, custody.Command{Append: &custody.Append{}}, make([]byte, savedBytes), nil)
-			q.proposeCommand(result.Stream.ID.Number, custody.Command{Release: &custody.Release{Limit: savedBytes}}, nil, nil)
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: custody.Spec{Lifetime: test.lifetime}, RegistryVersion: 1 << 20}}, nil, func(result *custody.Result) {
+			q.proposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, savedBytes), nil)
+			q.proposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: savedBytes}}, nil, nil)
 		})
 		if l.RunFor(time.Minute); test.hasNewLeader {
 			l.restartLeadership()

@@ -45,15 +45,11 @@ func ReadValue[T any](r *Reader) (value T) {
 	return value
 }
 
-// ReadOneField returns a struct with only one field set. All its fields must be exported.
-func ReadOneField[T any](r *Reader) (value T) {
-	fields := reflect.ValueOf(&value).Elem()
-	field := fields.Field(r.ReadIndex(fields.NumField()))
-	if field.Kind() == reflect.Pointer {
-		field.Set(reflect.New(field.Type().Elem()))
-	}
-	r.fillValue(reflect.Indirect(field))
-	return value
+// ReadOneOf returns a new value of the type of one of samples, which are pointers.
+func (r *Reader) ReadOneOf(samples []any) any {
+	value := reflect.New(reflect.TypeOf(samples[r.ReadIndex(len(samples))]).Elem())
+	r.fillValue(value.Elem())
+	return value.Interface()
 }
 
 func (r *Reader) readNumber() uint64 {

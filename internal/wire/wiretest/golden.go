@@ -26,7 +26,7 @@ var addsFields = flag.Bool("add-fields", false, "add the new fields of stored ty
 // which has one line for each scalar. The flag -add-fields adds lines, and never removes one.
 func RequireGoldenEncoding[T any](t *testing.T, name string, value *T) {
 	t.Helper()
-	fillValue(reflect.ValueOf(value).Elem(), "")
+	FillValue(value)
 	actual, path := listScalars(t, name, wire.Encode(value)[1:]), filepath.Join("testdata", name+".golden")
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -55,12 +55,15 @@ func subtractLines(lines, excluded []string) []string {
 // opaqueValues has a sample of each type without exported fields.
 var opaqueValues = []any{netip.MustParseAddr("10.1.2.3"), netip.MustParseAddrPort("10.1.2.3:4"), netip.MustParsePrefix("10.1.2.0/24")}
 
+// FillValue sets every zero field of *pointer, except for interfaces.
+func FillValue(pointer any) { fillValue(reflect.ValueOf(pointer).Elem(), "") }
+
 // fillValue derives each scalar from fieldName, so that swapping two fields changes the encoding.
 func fillValue(value reflect.Value, fieldName string) {
 	number := crc32.ChecksumIEEE([]byte(fieldName))%127 + 1
 	opaqueIndex := slices.IndexFunc(opaqueValues, func(sample any) bool { return reflect.TypeOf(sample) == value.Type() })
 	switch kind := value.Kind(); {
-	case !value.CanSet():
+	case !value.CanSet(), kind == reflect.Interface:
 	case opaqueIndex >= 0:
 		value.Set(reflect.ValueOf(opaqueValues[opaqueIndex]))
 	case kind == reflect.Struct:

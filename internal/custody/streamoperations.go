@@ -1,0 +1,269 @@
+package custody
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file has the operations on Command.Stream.
+
+type streamOperation interface {
+	applyToStream(t *transaction, stream *Stream)
+}
+
+// admitEdge reports whether the command's OwnerEpoch is current, and otherwise fails the command.
+func (t *transaction) admitEdge(stream *Stream) bool {
+	if stream.IsFenced(t.ownerEpoch) {
+		t.result.Failure = FailureFenced
+	}
+	return t.result.Failure == FailureNone
+}
+
+// admitRequest is admitEdge for the time of a user's request.
+func (t *transaction) admitRequest(stream *Stream, requestedAt fleet.Time) bool {
+	if t.precedesRefusal(stream, requestedAt) {
+		t.result.Failure = FailureSuperseded
+	}
+	return t.result.Failure == FailureNone
+}
+
+// Append saves the entry's payload at Offset of the outbound direction, then the FIN if IsFIN.
+type Append struct {
+	Offset uint64
+	IsFIN  bool `cbor:",omitempty"`
+	// IsRefused instead ends the direction with a RST after the bytes that are already saved.
+	IsRefused bool `cbor:",omitempty"`
+	// For a stream with Out.IsHashed, these are the hashes of the sender's bytes up to Offset and up to the payload's end.
+	// A difference gives FailureMismatch, and the payload is saved only if it starts at Out.Saved.
+	StartHash, EndHash uint64 `cbor:",omitempty"`
+	// WriterDevice, unless 0, is the device that makes the request. It need not have opened the stream.
+	WriterDevice fleet.DeviceID `cbor:",omitempty"`
+}
+
+func (o *Append) applyToStream(t *transaction, stream *Stream) {
+	if t.admitEdge(stream) {
+		t.updateStream(stream, func() {
+			if t.appendBytes(stream, o); t.result.HasAppended {
+				stream.recordDevices(o.WriterDevice)
+			}
+		})
+	}
+}
+
+// Release raises the send limit. BootID and Process are those of the current PeerBoot.
+type Release struct {
+	Limit, BootID uint64
+	Process       uint64 `cbor:",omitempty"`
+	// GroundEpoch is that of PeerBoot.
+	GroundEpoch uint64 `cbor:",omitempty"`
+	// StagedUntil, unless 0, is the end of the contact in whose spool the bytes will wait.
+	StagedUntil fleet.Time `cbor:",omitempty"`
+	// SliceLength is as in Expire.
+	SliceLength int `cbor:",omitempty"`
+}
+
+func (o *Release) applyToStream(t *transaction, stream *Stream) {
+	t.releaseStream(stream, o, getSliceLimit(o.SliceLength))
+}
+
+// Receive saves the entry's payload at Offset of the inbound direction.
+type Receive struct{ Offset uint64 }
+
+func (o *Receive) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.receiveBytes(stream, o) })
+}
+
+func (o *Merge) applyToStream(t *transaction, stream *Stream) {
+	merged := Extent{Index: t.index, Offset: o.Offset, End: o.Offset + t.payloadBytes}
+	t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(o.IsInbound).mergeExtents(merged, t.result) })
+}
+
+// MarkDelivered records what the local receiver has acknowledged.
+type MarkDelivered struct {
+	Offset     uint64
+	IsComplete bool `cbor:",omitempty"`
+	// OverdueAt, unless 0, says that Offset answers Machine.GetProgressRequest, which returned this value.
+	OverdueAt fleet.Time `cbor:",omitempty"`
+}
+
+func (o *MarkDelivered) applyToStream(t *transaction, stream *Stream) {
+	if t.admitEdge(stream) {
+		t.updateStream(stream, func() { t.markDelivered(stream, *o) })
+	}
+}
+
+// RaiseReadLimit sets a new Inbound.ReadLimit.
+type RaiseReadLimit struct{ Limit uint64 }
+
+func (o *RaiseReadLimit) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { stream.raiseReadLimit(o.Limit) })
+}
+
+// Confirm says that the client of a tentative stream was not refused.
+type Confirm struct{}
+
+func (*Confirm) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, stream.confirmOpen)
+}
+
+// Attach raises the stream's owner epoch, and saves Connection unless it is nil.
+type Attach struct {
+	Connection    []byte `cbor:",omitempty"`
+	IsEstablished bool   `cbor:",omitempty"`
+	// AwaitsAcceptance says that the receiver gets no byte and no FIN before an Attach with IsEstablished and without this flag.
+	AwaitsAcceptance bool `cbor:",omitempty"`
+	// BootID, on board, is the boot of an edge that takes the stream over.
+	BootID uint64 `cbor:",omitempty"`
+	// After, if not 0, is the number of a stream that must be established. Otherwise the result is FailureConflict.
+	After uint64 `cbor:",omitempty"`
+	// IsPortClosed says that the local receiver refused a SYN, which the edge repeats.
+	IsPortClosed bool `cbor:",omitempty"`
+	// IsRetracted says that no edge has sent a byte or a FIN on Connection, or ever will.
+	IsRetracted bool `cbor:",omitempty"`
+	// AlsoRetracted has the numbers of further streams of which that is true, on board.
+	AlsoRetracted []uint64 `cbor:",omitempty"`
+}
+
+func (o *Attach) applyToStream(t *transaction, stream *Stream) {
+	if t.admitEdge(stream) {
+		t.updateStream(stream, func() { t.attachEdge(stream, o, t.ownerEpoch) })
+		t.retractConnections(o.AlsoRetracted)
+	}
+}
+
+// Detach records the end of the local connection.
+type Detach struct {
+	Stop            Stop
+	Delivered, Sent uint64
+	StopDetail      StopDetail `cbor:",omitzero"`
+	// IsRefusal makes the command do nothing if an edge has attached to the stream since it was opened.
+	// Otherwise a connection becomes IsRefused instead of IsDetached.
+	IsRefusal bool `cbor:",omitempty"`
+	// IsInContact is set by the leader if the spacecraft has a route.
+	IsInContact bool `cbor:",omitempty"`
+}
+
+func (o *Detach) applyToStream(t *transaction, stream *Stream) {
+	if t.isInContact = o.IsInContact; t.admitEdge(stream) {
+		t.updateStream(stream, func() { t.detachEdge(stream, *o) })
+	}
+}
+
+// SaveDeadlines adds the peer's marks to Inbound.PeerDeadlines.
+type SaveDeadlines struct{ Marks []DeadlineMark }
+
+func (o *SaveDeadlines) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.addPeerDeadlines(stream, o.Marks...) })
+}
+
+// SetPriority changes the priority of a stream's remaining bytes.
+type SetPriority struct {
+	Priority fleet.Priority
+	// RequestID, unless 0, identifies the client's request. Its repeats have no effect.
+	RequestID uint64 `cbor:",omitempty"`
+	// RequestedAt is as in Retry.
+	RequestedAt fleet.Time `cbor:",omitempty"`
+}
+
+func (o *SetPriority) applyToStream(t *transaction, stream *Stream) {
+	if t.admitRequest(stream, o.RequestedAt) {
+		t.updateStream(stream, func() { t.setPriority(stream, o.Priority, o.RequestID) })
+	}
+}
+
+// Retry moves the bytes of a failed stream to a new one.
+type Retry struct {
+	// RequestedAt, unless 0, is when a gateway got the request. Before the stream's ChangeRefusedAt, it gives FailureSuperseded.
+	RequestedAt fleet.Time `cbor:",omitempty"`
+	// IgnoresDependency is set if a job has sent the bytes of the stream's Dependency in later streams.
+	IgnoresDependency bool `cbor:",omitempty"`
+	// WriterDevice is as in Append.
+	WriterDevice fleet.DeviceID `cbor:",omitempty"`
+}
+
+func (o *Retry) applyToStream(t *transaction, stream *Stream) {
+	if t.admitRequest(stream, o.RequestedAt) {
+		t.retryStream(stream, o)
+	}
+}
+
+// RefuseChange records that a Retry or SetPriority was refused.
+type RefuseChange struct{}
+
+func (*RefuseChange) applyToStream(t *transaction, stream *Stream) { t.recordChangeRefusal(stream) }
+
+// Cancel cuts a stream in both directions.
+type Cancel struct {
+	// Reason is that of the event.
+	Reason string `cbor:",omitempty"`
+	// Condition, unless nil, gives FailureConflict if it does not hold.
+	Condition *CancelCondition `cbor:",omitempty"`
+}
+
+func (o *Cancel) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.cancelStream(stream, o) })
+}
+
+// Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
+type Abandon struct {
+	// RequestID identifies the sender's attachment for the leader.
+	RequestID uint64 `cbor:",omitempty"`
+	// WriterEnd, unless nil, is the end of the bytes that the sender has written.
+	WriterEnd *uint64 `cbor:",omitempty"`
+}
+
+func (o *Abandon) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.abandonUpload(stream, o.WriterEnd) })
+}
+
+// Resume undoes Abandon, for a client that is back but has no byte to append yet.
+type Resume struct{}
+
+func (*Resume) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
+}
+
+// Lose fails a stream whose bytes a spacecraft cannot read from its disk.
+type Lose struct{}
+
+func (*Lose) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.failLostStream(stream) })
+}
+
+// LosePayload names, by Extent.Index, bytes that no gateway can read.
+type LosePayload struct{ Index uint64 }
+
+func (o *LosePayload) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.losePayload(stream, o.Index) })
+}
+
+// Forbid fails a stream that its customer may not have.
+type Forbid struct{}
+
+func (*Forbid) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.forbidStream(stream) })
+}
+
+// ForbidDevice fails a payload's stream, but continues to collect its bytes.
+type ForbidDevice struct{}
+
+func (*ForbidDevice) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.forbidDevice(stream) })
+}
+
+// EndLink gives a stream of a removed spacecraft its outcome, since no report can arrive.
+type EndLink struct{}
+
+func (*EndLink) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.endLink(stream) })
+}
+
+// ScheduleInbox sets the schedule of a stream to the inbox.
+type ScheduleInbox struct{ Schedule InboxSchedule }
+
+func (o *ScheduleInbox) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.scheduleInbox(stream, o.Schedule) })
+}
+
+func (o *Fill) applyToStream(t *transaction, stream *Stream) {
+	t.updateStream(stream, func() { t.fillStream(stream, o) })
+}
