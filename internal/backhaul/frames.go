@@ -37,6 +37,11 @@ func (b *Backhaul) SendSpoolUpdate(station string, update *segmentcache.Update) 
 	return b.config.Network.Send(station, transport.ProtocolBackhaul, transport.ClassUplink, radio.EncodeValue(KindSpoolUpdate, update))
 }
 
+// SendReserve reports false if it dropped the update.
+func (b *Backhaul) SendReserve(station string, update *segmentcache.Update) bool {
+	return b.config.Network.Send(station, transport.ProtocolBackhaul, transport.ClassBulk, radio.EncodeValue(KindReserve, update))
+}
+
 // findSpacecraft returns the spacecraft of a station's contact, or 0 unless that ends after MaxTransitTime ago and starts within lead.
 func (b *Backhaul) findSpacecraft(now fleet.Time, lead time.Duration, station string, id fleet.ContactID) fleet.SpacecraftID {
 	for _, contact := range b.config.Control.GetPlan().ListStationContacts(station, now.Add(-MaxTransitTime), now.Add(lead)) {

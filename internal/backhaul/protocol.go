@@ -19,6 +19,7 @@ const (
 	KindDownlink                                 // station to gateway: Downlink
 	KindSpoolUpdate                              // gateway to station: spool.Update
 	KindStreamSubscription                       // gateway to station: StreamSubscription
+	KindReserve                                  // gateway to station: a spool.Update with only the grant of a later contact
 )
 
 // Update is a station's announcements, and its session's keepalive.

@@ -22,6 +22,8 @@ type session struct {
 	station                     string
 	holdExpiry                  time.Duration
 	expiryTimer, subscribeTimer loop.Timer
+	// generation rises when the station's incarnation changes, or its connection ends.
+	generation, incarnation uint64
 }
 
 // ListSessions returns one entry for each station of the registry, in its order.
@@ -43,6 +45,16 @@ func (b *Backhaul) IsStationReachable(station string) bool {
 	return b.sessions[station] != nil && b.config.Loop.Now() < b.sessions[station].holdExpiry
 }
 
+// GetSessionGeneration returns a number that changes whenever the station may have lost what it was sent.
+func (b *Backhaul) GetSessionGeneration(station string) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if current := b.sessions[station]; current != nil {
+		return current.generation
+	}
+	return 0
+}
+
 func (b *Backhaul) applyUpdate(station string, update Update) {
 	current, now := b.sessions[station], b.config.Loop.Now()
 	if current == nil {
@@ -58,7 +70,9 @@ func (b *Backhaul) applyUpdate(station string, update Update) {
 		return
 	}
 	b.changeRoutes(func() {
-		b.sessions[station], current.holdExpiry = current, now+route.HoldTime
+		if b.sessions[station], current.holdExpiry = current, now+route.HoldTime; update.Incarnation != current.incarnation {
+			current.generation, current.incarnation = current.generation+1, update.Incarnation
+		}
 		b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
 	})
 	b.sendSubscriptions(station)
@@ -79,7 +93,7 @@ func (b *Backhaul) revalidateSession(current *session) {
 func (b *Backhaul) closeSession(station string) {
 	if current := b.sessions[station]; current != nil {
 		b.changeRoutes(func() {
-			current.holdExpiry = 0
+			current.holdExpiry, current.generation = 0, current.generation+1
 			b.table.CloseSession(station)
 		})
 		b.publishChanges()

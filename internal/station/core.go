@@ -93,6 +93,7 @@ type Core struct {
 	// lastRunAt is when the loop last ran detectStall.
 	lastRunAt time.Duration
 	planned   plannedReplicas
+	reserves  reserves
 	store     *store.Store
 	holder    *holder.Holder
 	recorder  *recording.Client
@@ -110,6 +111,7 @@ func NewCore(config CoreConfig) *Core {
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
 	})
+	core.reserves.byContact = map[fleet.ContactID]reserve{}
 	core.startHolder()
 	core.timer = config.Loop.NewTimer(core.applyPlan)
 	core.timer.Reset(0)

@@ -23,6 +23,11 @@ func (c *Core) handleMessage(gateway string, message []byte) (isValid bool) {
 			c.applySpoolUpdate(gateway, &update)
 			return true
 		}
+	case backhaul.KindReserve:
+		if update, err := radio.DecodeValue[segmentcache.Update](message); err == nil {
+			c.storeReserve(gateway, &update)
+			return true
+		}
 	case backhaul.KindUplink:
 		if uplink, err := backhaul.DecodeUplink(message); err == nil {
 			c.forwardUplink(gateway, uplink)
@@ -34,7 +39,9 @@ func (c *Core) handleMessage(gateway string, message []byte) (isValid bool) {
 
 func (c *Core) applySubscriptions(gateway string, subscriptions backhaul.Subscriptions) {
 	now := c.config.Loop.Now()
-	delete(c.unansweredSince, gateway)
+	if delete(c.unansweredSince, gateway); !c.detectStall() {
+		c.reserves.heardAt = now
+	}
 	for _, current := range c.passes {
 		if fence, isSubscribed := subscriptions.Fences[current.contact.ID]; isSubscribed {
 			current.renewSubscription(now, gateway, fence)

@@ -84,6 +84,7 @@ func (p *pass) updateConditions(now time.Duration) {
 
 // Advance has no deadline of its own, because each status of the modem runs it.
 func (p *pass) Advance(now time.Duration) (rate airtime.Rate, deadline time.Duration) {
+	p.applyReserve(now)
 	p.updateConditions(now)
 	p.forwardSegments(now, p.findSubscription(now))
 	p.core.sendSpoolStatus(p.cache)

@@ -57,6 +57,7 @@ type groundLink struct {
 	store      link.Store
 	timer      loop.Timer
 	isStopped  bool
+	reserves   reserves
 	// preloaded is the last contact whose station was given an initiation before AOS.
 	preloaded fleet.ContactID
 }
@@ -180,7 +181,7 @@ func (l *groundLink) receiveDownlink(downlink *backhaul.Downlink) {
 func (l *groundLink) runLink() {
 	now := l.config.Loop.Now()
 	contacts, idleTime := l.listContacts()
-	deadline := min(l.Advance(now, contacts), l.sendInitiations(now, contacts))
+	deadline := min(l.Advance(now, contacts), l.sendInitiations(now, contacts), l.sendReserves(now))
 	l.timer.Reset(max(min(deadline-now, idleTime), time.Millisecond))
 }
 
