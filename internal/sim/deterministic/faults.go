@@ -74,6 +74,9 @@ func (s *simulation) scheduleFaults() {
 		kinds, firstTime = clockFaultKinds, firstClockFaultTime
 		s.scheduleFirstCorrection()
 	}
+	if len(s.recorders) > 0 {
+		kinds = slices.Concat(kinds, recorderFaultKinds, recorderFaultKinds)
+	}
 	indexes := s.random.Perm(len(kinds))
 	if !s.usesAllFaultKinds {
 		indexes = indexes[:s.random.drawInt(2, len(indexes))]
@@ -118,11 +121,14 @@ func (f fault) drawNode() *node {
 	if f.targetsSpacecraft {
 		return drawElement(f.random, f.spacecraft...)
 	}
+	if len(f.recorders) > 0 && f.random.drawBool(0.5) {
+		return drawElement(f.random, f.recorders...)
+	}
 	return drawElement(f.random, drawElement(f.random, f.gateways, f.gateways, f.stations, f.spacecraft)...)
 }
 
 func (f fault) drawGroundNode() *node {
-	return drawElement(f.random, drawElement(f.random, f.gateways, f.gateways, f.stations)...)
+	return drawElement(f.random, drawElement(f.random, f.gateways, f.gateways, slices.Concat(f.stations, f.recorders))...)
 }
 
 func (f fault) restartNode(target *node, isPowerLoss bool) {

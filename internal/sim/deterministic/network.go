@@ -32,7 +32,9 @@ type network struct {
 	recordedFrames [][]byte
 	// recordedEntries is a sample of the staged segments, each in an update with its grant.
 	recordedEntries []segmentcache.Update
-	traceBuffer     []byte
+	// recordedSegments is a sample of the data segments.
+	recordedSegments [][]byte
+	traceBuffer      []byte
 }
 
 // impairment applies to the messages from one node to another. Nil matches every node.
@@ -62,6 +64,8 @@ func (n *network) routeMessage(from, to transport.Peer, protocol transport.Proto
 			s.checkForwarding(sender, contact)
 		} else if downlink, isDownlink := decodeDownlink(protocol, message); isDownlink {
 			s.checkForwarding(sender, downlink.Contact)
+		} else if contact := findHandedContact(protocol, message); contact != "" {
+			s.checkForwarding(sender, contact)
 		}
 	}
 	if protocol == transport.ProtocolModem {
@@ -69,7 +73,7 @@ func (n *network) routeMessage(from, to transport.Peer, protocol transport.Proto
 	}
 	delay := n.random.drawDuration(100*time.Microsecond, time.Millisecond)
 	for _, end := range []*node{sender, receiver} {
-		if end.Role == fleet.RoleStation {
+		if end.Role.IsAtSite() && !protocol.IsLocal() {
 			delay += n.backhaulDelay / time.Duration(1+end.index%3)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
+	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -56,6 +57,7 @@ type node struct {
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
+	dishonesty  dishonesty
 	// storedTime is that of a gateway's last process that had cluster time.
 	storedTime fleet.Time
 	// bootClockOffset, unless 0, is cluster time less the scheduler's. Only setAllClocks sets it; any other start counts as a reboot.
@@ -77,6 +79,7 @@ type outage struct {
 // process is one run of a node's program.
 type process struct {
 	station     *station.Core
+	recorder    *recorder.Core
 	node        *node
 	loop        *loop.Virtual
 	dataLoops   []*loop.Virtual // nil except on a gateway
@@ -110,6 +113,7 @@ func (s *simulation) createNodes() {
 	s.gateways = createGroup(fleet.RoleGateway, len(records.Gateways))
 	s.stations = createGroup(fleet.RoleStation, len(records.Stations))
 	s.spacecraft = createGroup(fleet.RoleSpacecraft, len(records.Spacecraft))
+	s.recorders = createGroup(fleet.RoleRecorder, len(records.Recorders))
 	for _, target := range s.spacecraft {
 		target.counterDisk = vfs.NewMemory()
 	}
@@ -126,7 +130,9 @@ func (s *simulation) createNodes() {
 	}
 }
 
-func (s *simulation) listNodes() []*node { return slices.Concat(s.gateways, s.stations, s.spacecraft) }
+func (s *simulation) listNodes() []*node {
+	return slices.Concat(s.gateways, s.stations, s.recorders, s.spacecraft)
+}
 
 func (s *simulation) startNodes() {
 	radioLoop := s.scheduler.NewLoop()
@@ -161,8 +167,13 @@ func (s *simulation) startNode(target *node) {
 	if target.Role != fleet.RoleSpacecraft {
 		endpoint = relay.New(started.loop, endpoint, target.Peer, uint64(s.scheduler.Now()))
 	}
+	if target.Role.IsAtSite() {
+		endpoint = &holderNetwork{Network: endpoint, simulation: s, node: target, sentBytes: map[subscriptionKey]uint64{}}
+	}
 	var err error
 	switch target.Role {
+	case fleet.RoleRecorder:
+		err = s.startRecorder(started, endpoint)
 	case fleet.RoleGateway:
 		err = s.startGateway(started, endpoint)
 	case fleet.RoleSpacecraft:
@@ -249,20 +260,25 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 	return err
 }
 
-func (s *simulation) startStation(started *process, endpoint transport.Network) {
+func (s *simulation) startSiteServices(started *process, endpoint transport.Network) (*controlplane.Follower, *clock.Clock) {
 	target := started.node
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
 		Store: vfs.AtomicFile{FS: target.disk, Name: "view"}, Gateways: listNames(s.gateways),
 	})
-	clusterClock := clock.New(clock.Config{
+	started.getPlan = follower.GetPlan
+	return follower, clock.New(clock.Config{
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListSources, GetUTCOffset: follower.GetUTCOffset,
 	})
+}
+
+func (s *simulation) startStation(started *process, endpoint transport.Network) {
+	target := started.node
+	follower, clusterClock := s.startSiteServices(started, endpoint)
 	started.station = station.NewCore(station.CoreConfig{
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
 		Clock: clusterClock, Control: follower, Radios: []string{radioName}, Incarnation: target.random.Uint64(), Entropy: target.random,
 	})
-	started.getPlan = follower.GetPlan
 }
 
 func listNames(nodes []*node) (names []string) {
@@ -299,6 +315,10 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 func (s *simulation) countDownlinkBytes(ended *process) {
 	if ended != nil && ended.station != nil {
 		s.result.Counts["bytes transmitted without a gateway"] += int(ended.station.RelayCounters.Spool.AutonomousBytes)
+	}
+	if ended != nil && ended.recorder != nil {
+		s.result.Counts["bytes written by recorders"] += int(ended.recorder.Store.Counters.WrittenBytes)
+		s.result.Counts["bytes sent by recorders"] += int(ended.recorder.Holder.Counters.SentBytes)
 	}
 	if ended != nil && ended.gateway != nil {
 		s.result.Counts["downlink bytes direct"] += int(ended.shards.Counters.DirectBytes.Load())

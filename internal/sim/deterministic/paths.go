@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -16,13 +17,17 @@ func (f fault) degradePaths() {
 	})
 }
 
-// cutConnection makes a station need a relay to one gateway.
+// cutConnection makes a station or recorder need a relay to one gateway.
 func (f fault) cutConnection() {
-	f.applyConditions(drawElement(f.random, f.stations...), drawElement(f.random, f.gateways...), transport.Conditions{IsDown: true})
+	f.applyConditions(drawElement(f.random, slices.Concat(f.stations, f.recorders)...), drawElement(f.random, f.gateways...), transport.Conditions{IsDown: true})
 }
 
 // applyConditions affects both directions between target and other, or all ground nodes if other is nil.
 func (f fault) applyConditions(target, other *node, conditions transport.Conditions) {
+	f.applyConditionsFor(target, other, conditions, f.random.drawDuration(0, time.Minute))
+}
+
+func (f fault) applyConditionsFor(target, other *node, conditions transport.Conditions, duration time.Duration) {
 	getOtherConditions, isActive := f.network.GetConditions, true
 	isAffected := func(from, to transport.Peer) bool {
 		return from == target.Peer && to.Role != fleet.RoleRadio && (other == nil || to == other.Peer)
@@ -34,5 +39,5 @@ func (f fault) applyConditions(target, other *node, conditions transport.Conditi
 		}
 		return getOtherConditions(from, to)
 	}
-	f.scheduleWithinPhase(f.random.drawDuration(0, time.Minute), func() { isActive = false })
+	f.scheduleWithinPhase(duration, func() { isActive = false })
 }

@@ -37,6 +37,7 @@ func (s *simulation) checkRecovery() {
 		openSegments[gateway] = slices.Max(append(gateway.listSegments(), ""))
 	}
 	s.requireProgress(PropertyConvergence, storageTimeout, func() string { return s.findRetainedStorage(openSegments) })
+	s.requireProgress(PropertyConvergence, storageTimeout, s.findRetainedSegments)
 	s.requireDeletionOfFullSegments()
 	s.requireProgress(PropertyConvergence, convergenceTimeout, s.findDivergentReplica)
 	if s.result.Violation == nil {

@@ -61,6 +61,8 @@ type scenario struct {
 	targetsSpacecraft bool
 	// hasLargeDownloads makes every download long enough for direct segments.
 	hasLargeDownloads bool
+	// recorderLimitBytes is the setting of every recorder.
+	recorderLimitBytes uint64
 	// usesAllFaultKinds is false if a run draws a subset, which makes rare combinations likelier.
 	usesAllFaultKinds bool
 	// All traffic must have settled settleTimeout after faultDuration.

@@ -1,4 +1,4 @@
-// Package deterministic runs the production cores of gateways, stations and
+// Package deterministic runs the production cores of gateways, stations, recorders and
 // spacecraft, with the simulated radio, on a virtual clock, network and disk.
 //
 // A seed draws the cluster, the plan, the workload and the faults, and replays
@@ -16,6 +16,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -71,8 +72,11 @@ const FirstOverrideSeed = 125_000_000_000
 // FirstClockSeed starts the seeds, up to FirstDownloadSeed, in which all wall clocks are wrong and are corrected, with restarts or reboots of all gateways.
 const FirstClockSeed = 250_000_000_000
 
-// FirstDownloadSeed starts the seeds, up to FirstRestartSeed, that have a few large downloads instead of many small streams.
+// FirstDownloadSeed starts the seeds, up to FirstRecorderSeed, that have a few large downloads instead of many small streams.
 const FirstDownloadSeed = 500_000_000_000
+
+// FirstRecorderSeed starts the seeds, up to FirstRestartSeed, whose sites have recorders.
+const FirstRecorderSeed = 750_000_000_000
 
 // FirstRestartSeed starts the seeds whose node faults all hit a spacecraft, while most payloads are switched off.
 const FirstRestartSeed = 1_000_000_000_000
@@ -98,6 +102,7 @@ type simulation struct {
 	result    Result
 
 	gateways, stations, spacecraft []*node
+	recorders                      []*node
 	devices, payloadHosts          []*host
 	workload                       workloadState
 	faults                         faultState
@@ -135,6 +140,8 @@ func Run(options Options) (result Result) {
 	}
 	if options.Seed >= FirstRestartSeed {
 		s.targetsSpacecraft, s.offProbability = true, 0.7
+	} else if options.Seed >= FirstRecorderSeed {
+		s.addRecorders(s.random)
 	} else if options.Seed >= FirstDownloadSeed {
 		s.hasLargeDownloads, s.maxDownlinkBytes, s.streamCount = true, 24<<20, 5+s.streamCount/4
 	} else if options.Seed >= FirstClockSeed {
@@ -153,8 +160,8 @@ func Run(options Options) (result Result) {
 	s.runMonitor()
 	s.runUntil(s.faultDuration, func() bool { return false })
 	s.checkRecovery()
-	for _, gateway := range s.gateways {
-		s.countDownlinkBytes(gateway.process)
+	for _, member := range slices.Concat(s.gateways, s.recorders) {
+		s.countDownlinkBytes(member.process)
 	}
 	return s.result
 }
