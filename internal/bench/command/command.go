@@ -83,7 +83,7 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` under which the nodes keep their data during the run (default: the output directory)")
 	flags.StringVar(&options.SpacecraftDataDirectory, "spacecraft-data-dir", "", "`directory` for the data of the spacecraft (default: --data-dir)")
 	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
-	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
+	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s, and a CPU profile of the runner")
 	flags.BoolVar(&options.HasBucket, "bucket", false, "send files on to a verifying S3 server in the runner")
 	cpuLists := flags.StringArray(gatewayCPUsFlag, nil, "`LIST...` of CPUs, such as 0-3,8, for each gateway; the rest of the run uses the others")
 	// It is off because it costs that memory, and needed from about ten saturated passes on 8 cores. See journal/scaling.md.

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/pprof"
 	"sync"
 	"time"
 
@@ -100,6 +102,11 @@ func (r *runner) collectProfiles(ctx context.Context) {
 		return
 	}
 	var collectors sync.WaitGroup
+	collectors.Go(func() {
+		if err := r.saveOwnProfile(ctx); err != nil {
+			r.Logger.Warn("cannot save the runner's profile", "error", err)
+		}
+	})
 	for _, name := range r.Workload.ListGateways() {
 		collectors.Go(func() {
 			for ctx.Err() == nil {
@@ -111,6 +118,17 @@ func (r *runner) collectProfiles(ctx context.Context) {
 		})
 	}
 	collectors.Wait()
+}
+
+// saveOwnProfile saves a CPU profile of this process until the drain.
+func (r *runner) saveOwnProfile(ctx context.Context) error {
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return err
+	}
+	r.sleepUntil(ctx, r.Workload.Duration)
+	pprof.StopCPUProfile()
+	return saveFile(filepath.Join(r.OutputDirectory, ProfileDirectoryName, "runner.pprof"), &profile)
 }
 
 var pprofAddressPattern = regexp.MustCompile(`serving pprof.*?(127\.0\.0\.1:\d+)`)
