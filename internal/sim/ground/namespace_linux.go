@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/tun"
 )
 
 const (
@@ -38,7 +38,7 @@ func RunIsolated(command *exec.Cmd) error {
 // namespace is a network namespace whose default route is a TUN device.
 type namespace struct {
 	file   *os.File
-	device tun.Device
+	device *os.File
 }
 
 // runAfterSwitch calls action after switchNamespace on one thread, and then restores the thread's namespace.
@@ -116,22 +116,23 @@ func addRoute(linkName string, route netlink.Route) error {
 	return nil
 }
 
-// openDevice avoids tun.CreateTUN, whose goroutines would query the interface from another namespace.
-func openDevice() (tun.Device, error) {
+// openDevice returns a device of frames, with the offloads of a network card.
+func openDevice() (*os.File, error) {
 	request, err := unix.NewIfreq(deviceName)
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+	const tcpOffloads, udpOffloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4, unix.TUN_F_USO4 | unix.TUN_F_USO6
+	if err := cmp.Or(unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request), unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads)); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
-	return device, err
+	_ = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads|udpOffloads) // Before Linux 6.2, the kernel segments UDP itself.
+	return os.NewFile(uintptr(descriptor), deviceName), nil
 }
 
 // connectRadio joins a station to radioAddress in own by a veth pair, which the relay does not see.

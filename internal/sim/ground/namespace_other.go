@@ -6,9 +6,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
-
-	"golang.zx2c4.com/wireguard/tun"
 )
 
 var errUnsupported = errors.New("a ground network needs Linux")
@@ -16,7 +15,7 @@ var errUnsupported = errors.New("a ground network needs Linux")
 // RunIsolated fails, because only Linux has network namespaces.
 func RunIsolated(*exec.Cmd) error { return errUnsupported }
 
-type namespace struct{ device tun.Device }
+type namespace struct{ device *os.File }
 
 func createNamespace(netip.Addr) (*namespace, error)      { return nil, errUnsupported }
 func configureOwnNamespace(partIndex) (*namespace, error) { return nil, errUnsupported }

@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"container/heap"
 	"iter"
+	"math/bits"
 	"sync"
 	"time"
 )
 
+// timerResolution limits a queue's wake-ups: a packet that is not due at once leaves at the next multiple of it.
+const timerResolution = 500 * time.Microsecond
+
+// packet is one frame in a queue.
 type packet struct {
 	data     []byte
 	arrival  time.Time
@@ -16,7 +21,18 @@ type packet struct {
 	lead time.Duration
 }
 
-var packetPool = sync.Pool{New: func() any { return &packet{data: make([]byte, 0, mtu)} }}
+// packetPools has, at each index, the packets whose data has a capacity of 2 to that power.
+var packetPools [18]sync.Pool
+
+func allocatePacket(byteCount int) *packet {
+	exponent := bits.Len(uint(byteCount - 1))
+	allocated, isReused := packetPools[exponent].Get().(*packet)
+	if !isReused {
+		allocated = &packet{data: make([]byte, 1<<exponent)}
+	}
+	allocated.data = allocated.data[:byteCount]
+	return allocated
+}
 
 // packetHeap implements heap.Interface. Packets with one arrival time keep their order.
 type packetHeap []*packet
@@ -24,7 +40,10 @@ type packetHeap []*packet
 func (h packetHeap) Len() int      { return len(h) }
 func (h packetHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h packetHeap) Less(i, j int) bool {
-	return cmp.Or(h[i].arrival.Compare(h[j].arrival), cmp.Compare(h[i].lead, h[j].lead), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
+	if order := h[i].arrival.Compare(h[j].arrival); order != 0 {
+		return order < 0
+	}
+	return cmp.Or(cmp.Compare(h[i].lead, h[j].lead), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
 }
 func (h *packetHeap) Push(value any) { *h = append(*h, value.(*packet)) }
 func (h *packetHeap) Pop() (last any) {
@@ -61,23 +80,30 @@ func (q *delayQueue) computeLead(arrival, now time.Time) time.Duration {
 
 func (q *delayQueue) close() { close(q.closed) }
 
-// addPackets copies each packet for which schedule returns an arrival time.
-func (q *delayQueue) addPackets(packets [][]byte, schedule func(byteCount int) (arrival time.Time, isDelivered bool)) {
+// addSegments copies the segments of source from first to end, if there are any, into one packet.
+func (q *delayQueue) addSegments(source frame, first, end int, arrival time.Time) {
+	if first >= end {
+		return
+	}
+	added := allocatePacket(source.countBytes(first, end))
+	source.copySegments(added.data, first, end)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.sequence++
 	now := time.Now()
-	for _, data := range packets {
-		arrival, isDelivered := schedule(len(data))
-		if !isDelivered {
-			continue
-		}
-		q.sequence++
-		added, lead := packetPool.Get().(*packet), q.computeLead(arrival, now)
-		*added = packet{append(added.data[:0], data...), arrival.Add(-lead), q.sequence, lead}
-		if heap.Push(&q.packets, added); q.packets[0] == added {
-			q.timer.Reset(time.Until(arrival))
-		}
+	added.lead = q.computeLead(arrival, now)
+	added.arrival, added.sequence = arrival.Add(-added.lead), q.sequence
+	if heap.Push(&q.packets, added); q.packets[0] == added {
+		q.startTimer(now)
 	}
+}
+
+func (q *delayQueue) startTimer(now time.Time) {
+	arrival := q.packets[0].arrival
+	if arrival.After(now) {
+		arrival = arrival.Add(timerResolution - 1 - (time.Duration(arrival.UnixNano())-1)%timerResolution)
+	}
+	q.timer.Reset(arrival.Sub(now))
 }
 
 // iterateBatches yields the packets that are due, until the queue is closed. A batch is valid for one iteration.
@@ -94,7 +120,7 @@ func (q *delayQueue) iterateBatches(maxCount int) iter.Seq[[]*packet] {
 				return
 			}
 			for _, delivered := range batch {
-				packetPool.Put(delivered)
+				packetPools[bits.Len(uint(cap(delivered.data)-1))].Put(delivered)
 			}
 		}
 	}
@@ -105,8 +131,8 @@ func (q *delayQueue) takeDuePackets(batch []*packet) []*packet {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for now := time.Now(); len(q.packets) > 0; batch = append(batch, heap.Pop(&q.packets).(*packet)) {
-		if wait := q.packets[0].arrival.Sub(now); wait > 0 || len(batch) == cap(batch) {
-			q.timer.Reset(wait)
+		if q.packets[0].arrival.After(now) || len(batch) == cap(batch) {
+			q.startTimer(now)
 			break
 		}
 	}

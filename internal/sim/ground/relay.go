@@ -9,21 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.zx2c4.com/wireguard/tun"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
-
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
-// A device segments and coalesces packets as a network card does, so each packet of mtu bytes is impaired alone.
-const (
-	// maxSegmentCount exceeds the kernel's limit on the segments of one UDP write.
-	maxSegmentCount = 256
-	writeBatchSize  = 64
-	// writeOffset leaves room for the device's virtio header.
-	writeOffset       = 16
-	maxCoalescedBytes = 1<<16 - 1
-)
+// coalescingInterval is how close the arrivals of consecutive segments must be to stay in one frame, as with a network card's receive offload.
+const coalescingInterval = 500 * time.Microsecond
 
 // router selects the shaper and the destination of packets. It belongs to one goroutine.
 type router struct {
@@ -32,44 +22,36 @@ type router struct {
 	candidates map[[2]string][]*shaper
 }
 
-func (n *Network) relayPackets(device tun.Device) {
+func (n *Network) relayPackets(device io.Reader) {
 	r := router{n, map[[2]string][]*shaper{}}
-	buffers, sizes := allocateBuffers(maxSegmentCount, mtu), make([]int, maxSegmentCount)
-	var segments [][]byte
-	for {
-		count, err := device.Read(buffers, sizes, 0)
+	for buffer := make([]byte, maxFrameBytes); ; {
+		count, err := device.Read(buffer)
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
-		segments = segments[:0]
-		for index := range count {
-			segments = append(segments, buffers[index][:sizes[index]])
-		}
-		if count > 0 {
-			r.routePackets(segments, time.Now())
-		}
+		r.routeFrame(buffer[:count], time.Now())
 	}
 }
 
 func (n *Network) relayFromTrunk(input io.Reader) {
 	r := router{n, map[[2]string][]*shaper{}}
 	var sentAt time.Time
-	readTrunk(input, func(packet []byte, lead time.Duration) {
+	readTrunk(input, func(data []byte, lead time.Duration) {
 		// Batches that the real network has joined must not overtake each other.
 		if restored := time.Now().Add(lead); restored.After(sentAt) {
 			sentAt = restored
 		}
-		r.routePackets([][]byte{packet}, sentAt)
+		r.routeFrame(data, sentAt)
 	})
 }
 
-// routePackets relays packets that have the same source and destination, as if they were sent at now.
-func (r router) routePackets(packets [][]byte, now time.Time) {
-	first := header.IPv4(packets[0])
-	if !first.IsValid(len(first)) {
+// routeFrame relays a frame as if it were sent at now.
+func (r router) routeFrame(data []byte, now time.Time) {
+	sent, isValid := parseFrame(data)
+	if !isValid {
 		return
 	}
-	source, destination := netip.AddrFrom4(first.SourceAddress().As4()), netip.AddrFrom4(first.DestinationAddress().As4())
+	source, destination := netip.AddrFrom4(sent.getPacket().SourceAddress().As4()), netip.AddrFrom4(sent.getPacket().DestinationAddress().As4())
 	queue := r.findQueue(destination)
 	if queue == nil {
 		return
@@ -77,26 +59,40 @@ func (r router) routePackets(packets [][]byte, now time.Time) {
 	// A slice impairs both directions of its paths. Between gateways, the sender does.
 	sourceName, destinationName := r.findName(source), r.findName(destination)
 	if r.isUnimpaired.Load() || sourceName == "" || destinationName == "" || findPart(source) != r.part && workload.IsGateway(destinationName) {
-		queue.addPackets(packets, func(int) (time.Time, bool) { return now, true })
+		queue.addSegments(sent, 0, sent.countSegments(), now)
 		return
 	}
-	path := r.selectShaper(sourceName, destinationName)
-	r.packetCount.Add(int64(len(packets)))
-	sentBytes := 0
-	queue.addPackets(packets, func(byteCount int) (time.Time, bool) {
-		arrival, result := path.schedulePacket(now, byteCount)
-		switch sentBytes += byteCount; result {
-		case packetLost:
-			r.lostCount.Add(1)
-		case packetOverflowed:
-			r.overflowedCount.Add(1)
-			sentBytes -= byteCount
-		}
-		return arrival, result == packetDelivered
-	})
+	sentBytes := r.impairFrame(sent, r.selectShaper(sourceName, destinationName), queue, now)
 	if sender := r.hostByName[sourceName]; sender != nil {
 		sender.sentBytes.Add(int64(sentBytes))
 	}
+}
+
+// impairFrame schedules each segment alone, and queues each run of them that arrives together. It returns the bytes that met no full queue.
+func (n *Network) impairFrame(sent frame, path *shaper, queue *delayQueue, now time.Time) (sentBytes int) {
+	var firstArrival, lastArrival time.Time
+	first, count := 0, sent.countSegments()
+	n.packetCount.Add(int64(count))
+	for index := range count {
+		packetBytes := sent.countBytes(index, index+1) - virtioBytes
+		arrival, result := path.schedulePacket(now, packetBytes)
+		if result != packetDelivered || index == first || arrival.Sub(firstArrival) > coalescingInterval {
+			queue.addSegments(sent, first, index, lastArrival)
+			first, firstArrival = index, arrival
+		}
+		switch lastArrival = arrival; result {
+		case packetLost:
+			n.lostCount.Add(1)
+			first++
+		case packetOverflowed:
+			n.overflowedCount.Add(1)
+			first++
+			continue
+		}
+		sentBytes += packetBytes
+	}
+	queue.addSegments(sent, first, count, lastArrival)
+	return sentBytes
 }
 
 func (n *Network) findQueue(destination netip.Addr) *delayQueue {
@@ -139,17 +135,11 @@ func (n *Network) listShapers(source, destination string) (matching []*shaper) {
 	return append(matching, newShaper(workload.Network{}.FindPath(source, destination, 0, n.config.BackhaulDelayMS), 0))
 }
 
-func writePackets(queue *delayQueue, device tun.Device) {
-	// The device coalesces packets within their buffers' capacity.
-	buffers := allocateBuffers(writeBatchSize, writeOffset+maxCoalescedBytes)
-	for batch := range queue.iterateBatches(writeBatchSize) {
-		for index, due := range batch {
-			buffers[index] = append(buffers[index][:writeOffset], due.data...)
+func writePackets(queue *delayQueue, device io.Writer) {
+	const batchSize = 64
+	for batch := range queue.iterateBatches(batchSize) {
+		for _, due := range batch {
+			_, _ = device.Write(due.data) // It fails only after Close, or for a malformed frame.
 		}
-		_, _ = device.Write(buffers[:len(batch)], writeOffset) // It fails only after Close, or for a malformed packet.
 	}
-}
-
-func allocateBuffers(count, byteCount int) [][]byte {
-	return slices.Collect(slices.Chunk(make([]byte, count*byteCount), byteCount))
 }

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
@@ -66,26 +68,27 @@ func TestLastMatchingRowIsSharedForEachDirection(t *testing.T) {
 func TestQueueDeliversByArrivalTimeAndThenInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, start := newDelayQueue(0), time.Now()
-		queue.addPackets([][]byte{{3, 0}, {4, 0}, {5, 0}, {9, 0, 0}, {1}, {2}}, func(byteCount int) (time.Time, bool) {
-			return start.Add(time.Duration(byteCount) * time.Second), byteCount < 3
-		})
+		for _, text := range []string{"3 ", "4 ", "5 ", "1", "2"} {
+			queue.addSegments(buildFrame(t, header.UDPProtocolNumber, text, 0), 0, 1, start.Add(time.Duration(len(text))*time.Second))
+		}
 		time.AfterFunc(time.Minute, queue.close)
 		var order []byte
 		for batch := range queue.iterateBatches(2) {
 			for _, due := range batch {
-				if order = append(order, due.data[0]); time.Since(start) != time.Duration(len(due.data))*time.Second {
+				text := header.UDP(header.IPv4(due.data[virtioBytes:]).Payload()).Payload()
+				if order = append(order, text[0]); time.Since(start) != time.Duration(len(text))*time.Second {
 					t.Errorf("packet %v arrived after %s", due.data, time.Since(start))
 				}
 			}
 		}
-		if !slices.Equal(order, []byte{1, 2, 3, 4, 5}) {
+		if string(order) != "12345" {
 			t.Errorf("order is %v, expected 1 to 5", order)
 		}
 	})
 }
 
 func FuzzTrunkYieldsAPrefixOfItsInput(f *testing.F) {
-	packet := append([]byte{0, 9, 0x45, 0, 0, 24}, make([]byte, 20)...)
+	packet := slices.Concat([]byte{0, 9}, make([]byte, virtioBytes), []byte{0x45, 0, 0, 24}, make([]byte, 20))
 	f.Add(slices.Concat(packet, packet, packet[:21]))
 	f.Add(make([]byte, 40))
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -136,7 +136,8 @@ func (t trunk) sendPackets(droppedCount *atomic.Int64) {
 		earliest := time.Now().Add(-maxQueueDelay)
 		for _, due := range batch {
 			if due.arrival.Before(earliest) {
-				droppedCount.Add(1)
+				dropped, _ := parseFrame(due.data)
+				droppedCount.Add(int64(dropped.countSegments()))
 			} else {
 				buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(due.lead.Microseconds())), due.data...)
 			}
@@ -145,14 +146,15 @@ func (t trunk) sendPackets(droppedCount *atomic.Int64) {
 	}
 }
 
-// readTrunk passes each IP packet of input to handle, until input ends or is malformed.
-func readTrunk(input io.Reader, handle func(packet []byte, lead time.Duration)) {
+// readTrunk passes each frame of input to handle, until input ends or is malformed.
+func readTrunk(input io.Reader, handle func(data []byte, lead time.Duration)) {
+	const prefixBytes = leadBytes + virtioBytes
 	for reader := bufio.NewReaderSize(input, trunkBufferBytes); ; {
-		data, err := reader.Peek(leadBytes + header.IPv4MinimumSize)
+		data, err := reader.Peek(prefixBytes + header.IPv4MinimumSize)
 		if err == nil {
-			data, err = reader.Peek(leadBytes + int(header.IPv4(data[leadBytes:]).TotalLength()))
+			data, err = reader.Peek(prefixBytes + int(header.IPv4(data[prefixBytes:]).TotalLength()))
 		}
-		if err != nil || len(data) < leadBytes+header.IPv4MinimumSize {
+		if err != nil || len(data) < prefixBytes+header.IPv4MinimumSize {
 			return
 		}
 		handle(data[leadBytes:], time.Duration(int16(binary.BigEndian.Uint16(data)))*time.Microsecond)

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -20,11 +21,11 @@ func TestSlowTrunkDropsLatePackets(t *testing.T) {
 		go slow.sendPackets(&droppedCount)
 		for _, text := range []string{"blocked", "late", "timely"} {
 			time.Sleep(2 * maxQueueDelay)
-			slow.departures.addPackets([][]byte{[]byte(text)}, func(int) (time.Time, bool) { return time.Now(), true })
+			slow.departures.addSegments(buildFrame(t, header.UDPProtocolNumber, text, 0), 0, 1, time.Now())
 		}
 		for _, expected := range []string{"blocked", "timely"} {
 			buffer := make([]byte, mtu)
-			if count, err := remote.Read(buffer); err != nil || string(buffer[leadBytes:count]) != expected {
+			if count, err := remote.Read(buffer); err != nil || !bytes.HasSuffix(buffer[:count], []byte(expected)) {
 				t.Fatalf("read %q with error %v, expected %q", buffer[leadBytes:count], err, expected)
 			}
 		}
@@ -40,12 +41,10 @@ func TestBatchesKeepTheSpacingOfPackets(t *testing.T) {
 		batched, start := trunk{local, newDelayQueue(trunkBatchInterval)}, time.Now()
 		defer batched.departures.close()
 		go batched.sendPackets(new(atomic.Int64))
-		empty := header.IPv4(make([]byte, header.IPv4MinimumSize))
-		empty.SetTotalLength(header.IPv4MinimumSize)
 		expected := []time.Duration{time.Millisecond, 3 * time.Millisecond, 21 * time.Millisecond, 24 * time.Millisecond}
 		time.Sleep(expected[0])
 		for _, offset := range expected {
-			batched.departures.addPackets([][]byte{empty}, func(int) (time.Time, bool) { return start.Add(offset), true })
+			batched.departures.addSegments(buildFrame(t, header.UDPProtocolNumber, "", 0), 0, 1, start.Add(offset))
 		}
 		time.AfterFunc(time.Second, func() { local.Close() })
 		var restored, received []time.Duration
