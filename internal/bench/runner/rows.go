@@ -18,6 +18,7 @@ import (
 const (
 	firstPort    = 1024
 	maxPortCount = math.MaxUint16 + 1 - firstPort
+	maxRuleCount = fleet.DefaultInboxPort - firstPort
 )
 
 // row is one row of traffic, and what the runner must know of it in order to end the drain.
@@ -89,21 +90,14 @@ func newRowTable(traffic []workload.Traffic, customers []fleet.Customer) (*rowTa
 		if err := rule.Priority.UnmarshalText([]byte(entry.Priority)); err != nil {
 			return nil, fmt.Errorf("traffic row %d: %w", index+1, err)
 		}
-		ruleIndex := slices.IndexFunc(rules[entry.Customer], func(other fleet.PortRule) bool {
-			return other.Priority == rule.Priority && other.Lifetime == rule.Lifetime
-		})
-		if ruleIndex < 0 {
-			ruleIndex = len(rules[entry.Customer])
-			rule.Port = uint16(firstPort + ruleIndex)
-			rules[entry.Customer] = append(rules[entry.Customer], rule)
-		}
-		if max(rowCounts[entry.Engineer], ruleIndex) >= maxPortCount {
-			return nil, fmt.Errorf("traffic row %d has no free port: the limit is %d rows for each engineer, and as many lifetimes for each customer", index+1, maxPortCount)
+		var port uint16
+		if rules[entry.Customer], port = selectPort(rules[entry.Customer], rule, entry.Kind == workload.KindFile); port == 0 || rowCounts[entry.Engineer] >= maxPortCount {
+			return nil, fmt.Errorf("traffic row %d has no free port: the limit is %d rows for each engineer, and %d port rules for each customer", index+1, maxPortCount, maxRuleCount)
 		}
 		added := &row{
 			Traffic: entry, number: index + 1, settled: make(chan struct{}),
 			source:      netip.AddrPortFrom(netip.Addr{}, uint16(firstPort+rowCounts[entry.Engineer])),
-			destination: netip.AddrPortFrom(netip.Addr{}, uint16(firstPort+ruleIndex)),
+			destination: netip.AddrPortFrom(netip.Addr{}, port),
 		}
 		added.markSettled = sync.OnceFunc(func() { close(added.settled) })
 		if rowCounts[entry.Engineer]++; entry.Kind == workload.KindPull {
@@ -119,6 +113,29 @@ func newRowTable(traffic []workload.Traffic, customers []fleet.Customer) (*rowTa
 	}
 	slices.SortStableFunc(table.byStart, func(a, b *row) int { return cmp.Compare(a.Start, b.Start) })
 	return table, nil
+}
+
+// selectPort returns the port with the priority and lifetime of expected, or 0 if none is free, and rules with any that it needs.
+// Files use the agent's ports. Those share one lifetime, which is that of the customer's first file.
+func selectPort(rules []fleet.PortRule, expected fleet.PortRule, isFile bool) ([]fleet.PortRule, uint16) {
+	isAgentPort := func(rule fleet.PortRule) bool { return rule.Port >= fleet.DefaultInboxPort }
+	if isFile && !slices.ContainsFunc(rules, isAgentPort) {
+		for _, priority := range []fleet.Priority{fleet.PriorityNormal, fleet.PriorityExpedited, fleet.PriorityBulk} {
+			rules = append(rules, fleet.PortRule{Port: fleet.InboxPort{Priority: priority}.Encode(), Priority: priority, Lifetime: expected.Lifetime})
+		}
+	}
+	for _, mustBeAgentPort := range []bool{isFile, false} {
+		for _, rule := range rules {
+			if rule.Priority == expected.Priority && rule.Lifetime == expected.Lifetime && isAgentPort(rule) == mustBeAgentPort {
+				return rules, rule.Port
+			}
+		}
+	}
+	if len(rules) >= maxRuleCount {
+		return rules, 0
+	}
+	expected.Port = uint16(firstPort + len(rules))
+	return append(rules, expected), expected.Port
 }
 
 // resolveAddresses adds to the rows' ports the addresses that the cluster allocated.

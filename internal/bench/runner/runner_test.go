@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/bits"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -261,4 +262,27 @@ func FuzzParseFlow(f *testing.F) {
 			t.Errorf("packet %x gave a segment of %d bytes, with isValid %v", packet, len(parsed.segment), isValid)
 		}
 	})
+}
+
+func TestFilesUseTheAgentsPortsForOneLifetime(t *testing.T) {
+	var traffic []workload.Traffic
+	for _, row := range []workload.Traffic{
+		{Kind: workload.KindFile, Priority: "bulk", Lifetime: 60}, {Kind: workload.KindFile, Priority: "expedited", Lifetime: 60},
+		{Kind: workload.KindFile, Priority: "bulk", Lifetime: 5}, {Kind: workload.KindPush, Priority: "bulk", Lifetime: 60},
+	} {
+		row.Customer = "customer"
+		traffic = append(traffic, row)
+	}
+	customers := []fleet.Customer{{Name: "customer"}}
+	table, err := newRowTable(traffic, customers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, row := range table.byStart {
+		port := row.destination.Port()
+		rule := customers[0].GetTrafficRule(netip.AddrPortFrom(fleet.InboxAddress, port), port)
+		if rule.Priority.String() != row.Priority || rule.Lifetime.Seconds() != row.Lifetime || (port >= fleet.DefaultInboxPort) != (index < 2) {
+			t.Errorf("%+v has port %d with the rule %+v", row.Traffic, port, rule)
+		}
+	}
 }
