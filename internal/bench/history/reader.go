@@ -45,6 +45,9 @@ func (r *Reader) Read() (Record, error) {
 		}
 		return Record{}, io.EOF
 	}
+	if record, isParsed := parseSample(r.scanner.Bytes()); isParsed {
+		return record, nil
+	}
 	var record Record
 	err := json.Unmarshal(r.scanner.Bytes(), &record)
 	if err == nil {

@@ -35,7 +35,11 @@ func NewWriter(output io.Writer, header Header) *Writer {
 // Write appends record, with its Time rounded to a microsecond.
 func (w *Writer) Write(record Record) {
 	record.Time = math.Round(record.Time*1e6) / 1e6
-	line, err := json.Marshal(&record)
+	var err error
+	line, isWritten := appendSample(make([]byte, 0, maxSampleBytes), &record)
+	if !isWritten {
+		line, err = json.Marshal(new(record))
+	}
 
 	w.mutex.Lock()
 	if err == nil {

@@ -15,6 +15,8 @@ import (
 
 const (
 	maxChunkBytes = 64 << 10
+	// pacingResolution lets the writes of many rows share one wake-up of the runner's threads.
+	pacingResolution = time.Millisecond
 	// maxReadDeficit limits the burst with which a paced reader follows a stall.
 	maxReadDeficit = 100 * time.Millisecond
 	// The IP stack keeps hundreds of bytes for each unacknowledged write. Beyond maxUnacknowledgedWriteCount,
@@ -48,10 +50,17 @@ func (t transfer) writeOnSchedule(ctx context.Context, writer *contentWriter) er
 	ctx, cancel := context.WithCancel(ctx) // All rows would otherwise contend for the lock of one channel.
 	defer cancel()
 	start, writeBytes := time.Now(), history.GetWriteBytes(&t.row.Traffic)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
 	var writeEnds [maxUnacknowledgedWriteCount]int64
 	for dueBytes, oldestIndex := int64(0), 0; dueBytes < t.totalBytes; {
-		if sleep.For(ctx, workload.ToDuration(history.GetWriteDelay(&t.row.Traffic, dueBytes))-time.Since(start)) != nil {
-			break
+		if dueBytes > 0 {
+			timer.Reset(time.Until(roundUpTime(start.Add(workload.ToDuration(history.GetWriteDelay(&t.row.Traffic, dueBytes))))))
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+				return nil
+			}
 		}
 		dueBytes = min(dueBytes+writeBytes, t.totalBytes)
 		if dueBytes < min(t.totalBytes, writer.offset+mergedWriteBytes) && t.row.acknowledgedBytes.Load() < writeEnds[oldestIndex] {
@@ -63,6 +72,11 @@ func (t transfer) writeOnSchedule(ctx context.Context, writer *contentWriter) er
 		writeEnds[oldestIndex], oldestIndex = dueBytes, (oldestIndex+1)%len(writeEnds)
 	}
 	return nil
+}
+
+// roundUpTime returns the next multiple of pacingResolution.
+func roundUpTime(at time.Time) time.Time {
+	return at.Add(pacingResolution - 1 - (time.Duration(at.UnixNano())-1)%pacingResolution)
 }
 
 // contentWriter writes consecutive ranges of content.
