@@ -36,6 +36,8 @@ type PassReport struct {
 	// UplinkBytes and DownlinkBytes count only the caller's customer, unless the caller is an operator.
 	UplinkBytes   uint64 `json:"uplink_bytes"`
 	DownlinkBytes uint64 `json:"downlink_bytes"`
+	// Recordings is what the pass carried and a recorder still holds. It is added to DownlinkBytes when the gateways save it.
+	Recordings []Recording `json:"recordings,omitempty"`
 	// StagedBytes, for operators, is the most that waited in the station's spool, usually at AOS.
 	StagedBytes uint64 `json:"staged_bytes,omitempty"`
 	// AutonomousPeriods holds the backhaul's outages, if the spacecraft has confirmed that the station transmitted in them.

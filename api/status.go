@@ -51,19 +51,20 @@ type Problem struct {
 	Remedy string `json:"remedy,omitempty"`
 }
 
-// Status is the cluster as one gateway sees it. Only operators get Gateways, Groups, Stations and Paths.
+// Status is the cluster as one gateway sees it. Only operators get Gateways, Groups, Stations, Recorders and Paths.
 type Status struct {
 	Gateway string    `json:"gateway"`
 	Time    time.Time `json:"time"`
 	// IsHealthy says that no problem has SeverityError.
-	IsHealthy       bool          `json:"is_healthy"`
-	Problems        []Problem     `json:"problems"`
-	PlanVersion     uint64        `json:"plan_version"`
-	PlanHorizon     time.Time     `json:"plan_horizon,omitzero"`
-	RegistryVersion uint64        `json:"registry_version"`
-	Gateways        []NodeStatus  `json:"gateways,omitempty"`
-	Groups          []GroupStatus `json:"groups,omitempty"`
-	Stations        []NodeStatus  `json:"stations,omitempty"`
+	IsHealthy       bool             `json:"is_healthy"`
+	Problems        []Problem        `json:"problems"`
+	PlanVersion     uint64           `json:"plan_version"`
+	PlanHorizon     time.Time        `json:"plan_horizon,omitzero"`
+	RegistryVersion uint64           `json:"registry_version"`
+	Gateways        []NodeStatus     `json:"gateways,omitempty"`
+	Groups          []GroupStatus    `json:"groups,omitempty"`
+	Stations        []NodeStatus     `json:"stations,omitempty"`
+	Recorders       []RecorderStatus `json:"recorders,omitempty"`
 	// Paths holds the connections of every live gateway.
 	Paths []NodePath `json:"paths,omitempty"`
 	// SpacecraftVersions has the software version that each spacecraft reported in its latest handshake.
@@ -77,6 +78,11 @@ func (s *Status) ListVersions() map[string]string {
 	for _, node := range slices.Concat(s.Gateways, s.Stations) {
 		if node.Version != "" {
 			versions[node.Name] = node.Version
+		}
+	}
+	for _, recorder := range s.Recorders {
+		if recorder.Version != "" {
+			versions[recorder.Name] = recorder.Version
 		}
 	}
 	return versions

@@ -113,6 +113,8 @@ type Stream struct {
 	EstimatedDelivery *time.Time `json:"estimated_delivery"`
 	// Spools has the stations that hold some of the stream. A listing omits it.
 	Spools []Spool `json:"spools,omitempty"`
+	// Recordings has the reachable recorders that hold some of the payload's bytes. Only a request for one stream has it.
+	Recordings []Recording `json:"recordings,omitempty"`
 }
 
 // The values of Spool.Recall. Bytes that were transmitted before a confirmed recall may still be delivered.
@@ -208,6 +210,8 @@ type Queue struct {
 	Customers      []QueueUsage `json:"customers"`
 	// Spools, for operators, has the stations that hold some of the uplink bytes.
 	Spools []Spool `json:"spools,omitempty"`
+	// Recordings sums those of the customers.
+	Recordings []Recording `json:"recordings,omitempty"`
 }
 
 // QueueUsage is one customer's part of a queue.
@@ -218,7 +222,8 @@ type QueueUsage struct {
 	StreamCount   int    `json:"stream_count"`
 	DatagramCount int    `json:"datagram_count"`
 	// Outboxes has the files that wait on board, for each payload and priority.
-	Outboxes []OutboxUsage `json:"outboxes,omitempty"`
+	Outboxes   []OutboxUsage `json:"outboxes,omitempty"`
+	Recordings []Recording   `json:"recordings,omitempty"`
 }
 
 // OutboxUsage describes the files of one priority that the gateways had not confirmed when a payload's agent last reported.

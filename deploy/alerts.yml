@@ -27,6 +27,21 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The gateways that need {{ $labels.station }} have no session with it, so they cannot use its passes."}
+      - alert: PassvpnRecorderUnreachable
+        expr: max by (recorder) (passvpn_recorder_reachable) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No gateway hears {{ $labels.recorder }}. What it holds waits, or is sent again."}
+      - alert: PassvpnRecorderNearlyFull
+        expr: max by (recorder) (passvpn_recorder_used_bytes / passvpn_recorder_limit_bytes) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.recorder }} is {{ $value | humanizePercentage }} full. When it is full, its passes carry only what the backhaul does."}
+      - alert: PassvpnRecorderBehind
+        expr: min by (recorder) (passvpn_recorder_handover_seconds) > 6 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.recorder }} needs {{ $value | humanizeDuration }} to hand over what it holds."}
       - alert: PassvpnPlanEndsSoon
         expr: max(passvpn_plan_remaining_seconds) < 6 * 3600
         labels: {severity: warning}
@@ -66,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Files of {{ $labels.customer }} do not reach its bucket. See its store_failed events."}
       - alert: PassvpnGatewayProblem
-        expr: passvpn_problems{code=~"clock_.*|certificate_expired|recovery_blocked"} > 0
+        expr: passvpn_problems{code=~"clock_.*|certificate_expired|recovery_blocked|recorder_disk_failed|recorder_not_connected"} > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run passvpn status."}

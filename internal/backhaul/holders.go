@@ -3,7 +3,6 @@ package backhaul
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -17,9 +16,12 @@ import (
 
 // holders is what this gateway knows of the stations and recorders that hold downlink segments.
 type holders struct {
-	// Backhaul.mutex guards offers and bySpacecraft. A slice of bySpacecraft is never modified.
+	// Backhaul.mutex guards the first five fields. A slice of bySpacecraft is never modified.
 	offers       map[string]*holderOffer
 	bySpacecraft map[fleet.SpacecraftID][]string
+	recorders    map[string]RecorderState
+	queries      map[uint64]*streamQuery
+	lastQueryID  uint64
 
 	changeCallbacks []func(fleet.SpacecraftID)
 	handleDelivery  func(holder string, delivery *segment.Delivery)
@@ -30,13 +32,12 @@ type holders struct {
 type holderOffer struct {
 	segment.Offer
 	tag         uint32
-	receivedAt  time.Duration
 	expiryTimer loop.Timer
 }
 
 func (b *Backhaul) startHolders() {
 	b.holders = holders{
-		offers: map[string]*holderOffer{}, bySpacecraft: map[fleet.SpacecraftID][]string{},
+		offers: map[string]*holderOffer{}, bySpacecraft: map[fleet.SpacecraftID][]string{}, recorders: map[string]RecorderState{}, queries: map[uint64]*streamQuery{},
 		handleDelivery: func(string, *segment.Delivery) {}, handleInventory: func(string, *segment.Inventory) {},
 	}
 	b.config.Network.SetHandler(transport.ProtocolHolder, func(from transport.Peer, message []byte) {
@@ -101,7 +102,11 @@ func (b *Backhaul) handleHolderMessage(from transport.Peer, message []byte) (isV
 		}
 	case segment.KindInventory:
 		if inventory, err := radio.DecodeValue[segment.Inventory](message); err == nil && len(inventory.Ranges) <= 4*segment.MaxRangeCount {
-			b.holders.handleInventory(from.Name, &inventory)
+			if inventory.HasLeaderKey {
+				b.answerQuery(from.Name, &inventory)
+			} else {
+				b.holders.handleInventory(from.Name, &inventory)
+			}
 			return true
 		}
 	}
@@ -118,7 +123,7 @@ func (b *Backhaul) applyOffer(holder string, offer *segment.Offer) {
 	}
 	previous, registry := current.Spacecraft, b.config.Control.GetRegistry()
 	b.mutex.Lock()
-	if offer == nil {
+	if b.recordReport(holder, offer); offer == nil {
 		current.Offer = segment.Offer{}
 		current.expiryTimer.Stop()
 		delete(b.holders.offers, holder)
@@ -126,7 +131,7 @@ func (b *Backhaul) applyOffer(holder string, offer *segment.Offer) {
 		offer.Spacecraft = slices.DeleteFunc(offer.Spacecraft, func(id fleet.SpacecraftID) bool { return registry.GetSpacecraft(id) == nil })
 		slices.Sort(offer.Spacecraft)
 		offer.Spacecraft = slices.Compact(offer.Spacecraft)
-		current.Offer, current.receivedAt, b.holders.offers[holder] = *offer, b.config.Loop.Now(), current
+		current.Offer, b.holders.offers[holder] = *offer, current
 		current.expiryTimer.Reset(segment.OfferTimeout)
 	}
 	var changed []fleet.SpacecraftID

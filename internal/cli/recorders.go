@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/connect/display"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 )
 
@@ -59,4 +61,27 @@ func newFleetRecorderCommand() *cobra.Command {
 	command := recorders.newCommand(setStations, recorders.newRemoveCommand("remove NAME", "Remove a recorder; the spacecraft send what it holds again"))
 	command.Hidden = true
 	return command
+}
+
+// addRecorderRows lists the recorders that hold something, or are unreachable. The JSON output has all.
+func addRecorderRows(output *table, recorders []api.RecorderStatus) {
+	recorders = slices.DeleteFunc(slices.Clone(recorders), func(recorder api.RecorderStatus) bool { return recorder.IsReachable && recorder.HeldBytes == 0 })
+	if len(recorders) > 0 {
+		output.addRow()
+		output.addRow("RECORDER", "HOLDS", "DISK", "RATE", "HANDED OVER BY", "REPORTED")
+	}
+	for _, recorder := range recorders {
+		output.addRow(recorder.Name, humanize.IBytes(recorder.HeldBytes), humanize.IBytes(recorder.UsedBytes)+" of "+humanize.IBytes(recorder.LimitBytes),
+			formatRate(recorder.RateBPS), recorder.EstimatedHandover, recorder.ReportedAt)
+	}
+}
+
+// formatRecordings returns "-" if there are none.
+func formatRecordings(recordings []api.Recording) string {
+	var texts []string
+	for _, recording := range recordings {
+		texts = append(texts, humanize.IBytes(recording.Bytes)+" at "+recording.Recorder+selectText(recording.IsCutOff, " (cut off)", "")+
+			selectText(recording.EstimatedHandover.IsZero(), "", " until "+display.FormatTime(recording.EstimatedHandover)))
+	}
+	return cmp.Or(strings.Join(texts, ", "), "-")
 }

@@ -35,7 +35,7 @@ func newPassReportCommand() *cobra.Command {
 			s.printNotice("showing the latest %d passes; raise --limit for more", len(list.Reports))
 		}
 		return s.printResult(list, func(output *table) {
-			output.addRow("SPACECRAFT", "STATION", "START", "STATE", "PLANNED", "LOCKED", "UPLINK", "DOWNLINK", "YIELD", "SHORTFALL", "BACKHAUL", "STAGED", "WITHOUT BACKHAUL")
+			output.addRow("SPACECRAFT", "STATION", "START", "STATE", "PLANNED", "LOCKED", "UPLINK", "DOWNLINK", "YIELD", "SHORTFALL", "BACKHAUL", "STAGED", "WITHOUT BACKHAUL", "RECORDED")
 			for index := range list.Reports {
 				addPassReportRow(output, &list.Reports[index])
 			}
@@ -66,7 +66,8 @@ func addPassReportRow(output *table, report *api.PassReport) {
 	}
 	output.addRow(report.Spacecraft, report.Station, report.Start, report.State, report.End.Sub(report.Start).Round(time.Second),
 		sumDurations(report.Locks), humanize.IBytes(report.UplinkBytes), humanize.IBytes(report.DownlinkBytes), yield, strings.Join(causes, ", "),
-		formatBackhaul(report.Backhaul), selectText(report.StagedBytes > 0, humanize.IBytes(report.StagedBytes), "-"), sumDurations(report.AutonomousPeriods))
+		formatBackhaul(report.Backhaul), selectText(report.StagedBytes > 0, humanize.IBytes(report.StagedBytes), "-"), sumDurations(report.AutonomousPeriods),
+		formatRecordings(report.Recordings))
 }
 
 func newUsageCommand() *cobra.Command {

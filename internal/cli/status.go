@@ -29,6 +29,11 @@ func newStatusCommand() *cobra.Command {
 			output.addRow("plan", fmt.Sprintf("version %d, until %s", status.PlanVersion, display.FormatTime(status.PlanHorizon)))
 			addNodeRow(output, "gateways", status.Gateways)
 			addNodeRow(output, "stations", status.Stations)
+			var recorders []api.NodeStatus
+			for _, recorder := range status.Recorders {
+				recorders = append(recorders, api.NodeStatus{Name: recorder.Name, IsReachable: recorder.IsReachable})
+			}
+			addNodeRow(output, "recorders", recorders)
 			addVersionRows(output, status.ListVersions())
 			for _, problem := range status.Problems {
 				output.addRow(problem.Severity, problem.Code+": "+problem.Message)
@@ -36,6 +41,7 @@ func newStatusCommand() *cobra.Command {
 					output.addRow("  remedy", problem.Remedy)
 				}
 			}
+			addRecorderRows(output, status.Recorders)
 			addPathRows(output, status.Paths)
 			if len(status.Groups) > 0 {
 				output.addRow()
@@ -117,11 +123,11 @@ func newQueueCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(list, func(output *table) {
-			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN", "FILES ON BOARD")
+			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN", "FILES ON BOARD", "RECORDED")
 			for _, queue := range list.Queues {
 				for _, usage := range queue.Customers {
 					output.addRow(queue.Spacecraft, usage.Customer, humanize.IBytes(usage.UplinkBytes), humanize.IBytes(usage.DownlinkBytes),
-						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain, formatOutboxes(usage.Outboxes))
+						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain, formatOutboxes(usage.Outboxes), formatRecordings(usage.Recordings))
 				}
 			}
 		})

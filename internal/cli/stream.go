@@ -138,6 +138,9 @@ func (s *session) printStream(stream api.Stream, err error) error {
 			output.addRow("staged at "+spool.Station, describeSpool(spool))
 		}
 		output.addRow("reply bytes", humanize.Comma(int64(stream.ReplySavedBytes))+selectText(stream.IsReplyComplete, " (complete)", ""))
+		if len(stream.Recordings) > 0 {
+			output.addRow("recorded", formatRecordings(stream.Recordings))
+		}
 		output.addRow("opened", stream.OpenedAt)
 		if !stream.EndedAt.IsZero() {
 			output.addRow("ended", stream.EndedAt)

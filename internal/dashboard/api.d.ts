@@ -3,9 +3,11 @@ declare namespace API {
   interface NodeStatus { name: string; is_reachable: boolean }
   interface Problem { code: string; severity: "warning" | "error"; message: string; remedy?: string }
   interface GroupStatus { group: number; leader: string; replicas: string[]; local_state?: string }
+  interface RecorderStatus extends NodeStatus { held_bytes: number; used_bytes: number; limit_bytes: number; rate_bps: number; estimated_handover?: string }
+  interface Recording { recorder: string; bytes: number; is_cut_off: boolean; estimated_handover?: string }
   interface Status {
     gateway: string; time: string; is_healthy: boolean; problems: Problem[]; plan_version: number; plan_horizon?: string;
-    gateways?: NodeStatus[]; stations?: NodeStatus[]; groups?: GroupStatus[];
+    gateways?: NodeStatus[]; stations?: NodeStatus[]; recorders?: RecorderStatus[]; groups?: GroupStatus[];
   }
   interface Route {
     spacecraft: string; station: string; contact_id: string; is_selected: boolean; expires_at: string;
@@ -16,8 +18,9 @@ declare namespace API {
   interface Spool { station: string; staged_bytes: number; is_cut_off: boolean }
   interface QueueUsage { customer: string; stream_count: number }
   interface Queue {
-    spacecraft: string; limit_bytes: number; uplink_bytes: number; downlink_bytes: number; estimated_drain?: string; customers: QueueUsage[];
-    spools?: Spool[];
+    spacecraft: string; limit_bytes: number; uplink_bytes: number; downlink_bytes: number; outbox_bytes: number;
+    estimated_drain?: string; customers: QueueUsage[];
+    spools?: Spool[]; recordings?: Recording[];
   }
   interface QueueList { queues: Queue[] }
   interface Interval { start: string; end: string }
@@ -25,7 +28,7 @@ declare namespace API {
   interface PassReport {
     contact_id: string; spacecraft: string; station: string; state: string; start: string; end: string; locks: Interval[];
     planned_uplink_bytes: number; uplink_bytes: number; downlink_bytes: number; uplink_yield?: number;
-    shortfalls: Shortfall[]; leader_change_count: number; staged_bytes?: number; autonomous_periods?: Interval[];
+    shortfalls: Shortfall[]; leader_change_count: number; staged_bytes?: number; autonomous_periods?: Interval[]; recordings?: Recording[];
   }
   interface PassReportList { reports: PassReport[]; is_truncated: boolean }
   interface Pass { spacecraft: string; stations: string[]; start: string; end: string; free_uplink_bytes: number; silent_stations?: string[] }

@@ -159,7 +159,7 @@ func (c *Core) describeIncompatiblePeers(status *api.Status) (gateways []string)
 	}
 	for _, name := range c.config.ListIncompatiblePeers() {
 		code := "station_version_refused"
-		if c.Control.GetRegistry().GetStation(name) == nil {
+		if registry := c.Control.GetRegistry(); registry.GetStation(name) == nil && registry.GetRecorder(name) == nil {
 			code, gateways = "gateway_version_refused", append(gateways, name)
 		}
 		addProblem(status, api.SeverityError, code, transport.UpgradeRemedy, "%s refuses %s, which runs an incompatible release", c.config.Name, name)

@@ -13,7 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
-// listPaths returns this gateway's paths to the connected gateways and stations, by name.
+// listPaths returns this gateway's paths to the connected gateways, stations and recorders, by name.
 func (c *Core) listPaths() map[string]transport.Path {
 	paths, registry := map[string]transport.Path{}, c.Control.GetRegistry()
 	for _, gateway := range registry.Gateways {
@@ -21,6 +21,9 @@ func (c *Core) listPaths() map[string]transport.Path {
 	}
 	for _, station := range registry.Stations {
 		paths[station.Name] = c.config.Network.GetPath(station.Name)
+	}
+	for _, recorder := range registry.Recorders {
+		paths[recorder.Name] = c.config.Network.GetPath(recorder.Name)
 	}
 	maps.DeleteFunc(paths, func(name string, path transport.Path) bool { return name == c.config.Name || !path.IsConnected })
 	return paths

@@ -52,6 +52,7 @@ func addStatusMetrics(set *metrics.Set, status *api.Status) {
 	for _, station := range status.Stations {
 		set.AddBool("station_reachable", "Whether the gateways that need a station hear it.", station.IsReachable, metrics.Labels{"station": station.Name})
 	}
+	addRecorderMetrics(set, status.Recorders)
 	for name, version := range status.ListVersions() {
 		set.AddGauge("node_info", "Software version that a node last reported.", 1, metrics.Labels{"node": name, "version": version})
 	}

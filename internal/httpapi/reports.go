@@ -71,6 +71,7 @@ func (r *request) listPassReports() (any, error) {
 	reports := convertAll(records[max(0, len(records)-filter.Limit):], func(record custody.PassRecord) api.PassReport {
 		return r.buildPassReport(&record, r.account.Customer, now)
 	})
+	r.addPassRecordings(reports)
 	return api.PassReportList{Reports: reports, IsTruncated: len(records) > filter.Limit}, nil
 }
 

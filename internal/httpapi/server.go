@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
@@ -61,6 +62,9 @@ type Monitor interface {
 	// GetStatus fills in Problems, Gateways, Groups and Stations. It needs no quorum.
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListRoutes(ctx context.Context) ([]api.Route, error)
+	// ListRecorders and FetchRecordedBytes are as in backhaul.Backhaul.
+	ListRecorders() map[string]backhaul.RecorderState
+	FetchRecordedBytes(ctx context.Context, stream fleet.StreamID) map[string]uint64
 	// ListMembers omits the groups whose leader does not answer.
 	ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers
 	// OverrideRecovery returns the number of replicas that stopped waiting for lost gateways. It needs no quorum.

@@ -35,7 +35,7 @@ func (r *request) newNotCurrentError() error {
 	return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started%s", r.Gateway, remedy)
 }
 
-// fetchStatus adds the nodes' software versions to the monitor's status.
+// fetchStatus adds the nodes' software versions and the recorders to the monitor's status.
 func (r *request) fetchStatus() (api.Status, error) {
 	status, err := r.Monitor.GetStatus(r.ctx)
 	for _, nodes := range [][]api.NodeStatus{status.Gateways, status.Stations} {
@@ -45,6 +45,7 @@ func (r *request) fetchStatus() (api.Status, error) {
 			}
 		}
 	}
+	r.describeRecorders(&status)
 	return status, err
 }
 
@@ -165,7 +166,7 @@ func (r *request) listRoutes() (any, error) {
 func (r *request) listQueues() (any, error) {
 	infos, err := r.Shards.ListQueues(r.ctx, r.account.Customer)
 	queues := slices.DeleteFunc(convertAll(infos, r.convertQueue), func(queue api.Queue) bool { return len(queue.Customers) == 0 })
-	return api.QueueList{Queues: queues}, err
+	return api.QueueList{Queues: r.addQueueRecordings(queues)}, err
 }
 
 func (r *request) convertOutbox(usage shard.OutboxUsage) api.OutboxUsage {

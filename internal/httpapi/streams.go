@@ -184,7 +184,11 @@ func (r *request) getStream() (any, error) {
 	if err = cmp.Or(r.parameterErr, err); err == nil && awaitsOutcome {
 		info, err = r.Shards.WaitForOutcome(r.ctx, info.ID)
 	}
-	return r.buildStreamResponse(info, err)
+	stream := r.convertStream(info)
+	if err == nil && !stream.IsReplyComplete {
+		stream.Recordings = r.fetchStreamRecordings(info.ID, info.Spec.Customer)
+	}
+	return stream, err
 }
 
 func (r *request) updateStream() (any, error) {

@@ -33,6 +33,8 @@ const (
 	behindTime     = 2 * time.Second
 	minBehindBytes = 1 << 20
 	expiryInterval = 10 * time.Second
+	// maxReportedCount keeps an offer below the size limit of a message.
+	maxReportedCount = 3000
 )
 
 // Control gives the recorder's part of the registry. controlplane.Follower implements it.
@@ -49,6 +51,8 @@ type CoreConfig struct {
 	Clock   fleet.Clock
 	Control Control
 	FS      vfs.FS
+	// ListConnectedPeers, unless nil, lets the report name the stations that are not connected.
+	ListConnectedPeers func() []string
 	// LimitBytes is as in Config.
 	LimitBytes uint64
 	// Logger defaults to slog.Default.
@@ -172,6 +176,7 @@ func (c *Core) measureBacklog() {
 	}
 	// The rate from before an outage predicts the one after it.
 	if hadBacklog && c.backlogBytes > 0 && hasLeader {
+		c.rateBytesPerSecond = cmp.Or(c.rateBytesPerSecond, rate)
 		c.rateBytesPerSecond += (rate - c.rateBytesPerSecond) * float64(measureInterval) / float64(rateAverageTime)
 	}
 }
@@ -187,9 +192,19 @@ func (c *Core) BuildReport() *segment.Report {
 	}
 	for _, id := range c.Store.ListSpacecraft() {
 		heldBytes := c.Store.GetSpacecraft(id).HeldBytes
-		for _, customer := range slices.Sorted(maps.Keys(heldBytes)) {
-			report.Held = append(report.Held, segment.Held{Spacecraft: id, Customer: customer, ByteCount: heldBytes[customer]})
+		for _, origin := range slices.SortedFunc(maps.Keys(heldBytes), func(a, b store.Origin) int {
+			return cmp.Or(cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Contact, b.Contact))
+		}) {
+			report.Held = append(report.Held, segment.Held{Spacecraft: id, Customer: origin.Customer, Contact: origin.Contact, ByteCount: heldBytes[origin]})
 		}
+	}
+	if len(report.Held) > maxReportedCount {
+		slices.SortStableFunc(report.Held, func(a, b segment.Held) int { return cmp.Compare(b.ByteCount, a.ByteCount) })
+		report.Held = report.Held[:maxReportedCount]
+	}
+	if record := c.config.Control.GetRegistry().GetRecorder(c.config.Name); record != nil && c.config.ListConnectedPeers != nil {
+		connected := c.config.ListConnectedPeers()
+		report.MissingStations = slices.DeleteFunc(slices.Clone(record.Stations), func(name string) bool { return slices.Contains(connected, name) })
 	}
 	return report
 }

@@ -52,6 +52,7 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.Close()
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Clock: clusterClock, Control: follower, FS: directory, LimitBytes: config.LimitBytes, Logger: runtime.Logger,
+		ListConnectedPeers: runtime.Transport.ListConnectedPeers,
 	})
 	if err != nil {
 		return fmt.Errorf("data_dir: %w", err)

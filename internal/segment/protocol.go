@@ -40,14 +40,17 @@ type Report struct {
 	RateBytesPerSecond uint64
 	// IsFull says that it refuses its largest customers, and IsFailing that it refuses all.
 	IsFull, IsFailing bool
-	Held              []Held
+	// MissingStations are registered for it, and not connected.
+	MissingStations []string `cbor:",omitempty"`
+	Held            []Held
 }
 
-// Held is what a recorder has of one customer on one spacecraft.
+// Held is what a recorder has of one customer from one pass.
 type Held struct {
 	_          struct{} `cbor:",toarray"`
 	Spacecraft fleet.SpacecraftID
 	Customer   fleet.CustomerID
+	Contact    fleet.ContactID
 	ByteCount  uint64
 }
 
@@ -113,14 +116,17 @@ type Delivery struct {
 type Query struct {
 	Spacecraft fleet.SpacecraftID
 	ID         uint64
-	KeyID      uint32
-	Ranges     []Range
+	// KeyID 0 stands for that of the leader's subscription.
+	KeyID  uint32
+	Ranges []Range
 }
 
 // Inventory answers a Query. What it omits is lost, or was committed.
 type Inventory struct {
 	Spacecraft fleet.SpacecraftID
 	QueryID    uint64
+	// HasLeaderKey says that the KeyID of the query was 0.
+	HasLeaderKey bool `cbor:",omitempty"`
 	// Ranges joins adjacent segments, and has at most 4 * MaxRangeCount elements.
 	Ranges []Range
 }

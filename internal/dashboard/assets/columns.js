@@ -1,6 +1,6 @@
 // Columns and cells that several tables share.
 import { createBadge, createElement, createSpacecraftLink } from "./dom.js";
-import { formatArrival, formatBytes } from "./format.js";
+import { formatArrival, formatBytes, formatRemainingTime } from "./format.js";
 
 /** @typedef {{spacecraft: string}} SpacecraftRow */
 
@@ -30,3 +30,11 @@ export const createWrappedColumn = (getText) => ({
 /** @param {API.Spool[]} [spools] */
 export const createSpoolBadges = (spools = []) => createElement("span", {}, ...spools.map((spool) =>
   createBadge(`${formatBytes(spool.staged_bytes)} at ${spool.station}${spool.is_cut_off ? ", no backhaul" : ""}`, spool.is_cut_off ? "warning" : "info")));
+
+/** @param {API.Recording} recording */
+export const formatRecorder = (recording) => `at ${recording.recorder}, ` +
+  (recording.is_cut_off ? "no backhaul" : recording.estimated_handover ? `handed over in ${formatRemainingTime(recording.estimated_handover)}` : "being handed over");
+
+/** @param {API.Recording[]} [recordings] */
+export const createRecordingBadges = (recordings = []) => createElement("span", {}, ...recordings.map((recording) =>
+  createBadge(`${formatBytes(recording.bytes)} ${formatRecorder(recording)}`, recording.is_cut_off ? "warning" : "info")));

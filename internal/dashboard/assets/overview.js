@@ -69,6 +69,7 @@ function createNodeTiles(label, nodes) {
 export const createStatusTiles = (status) => (status ? [
   ...createNodeTiles("Gateways", status.gateways),
   ...createNodeTiles("Stations", status.stations),
+  ...createNodeTiles("Recorders", status.recorders),
   createTile("Plan ends in", status.plan_horizon ? formatRemainingTime(status.plan_horizon) : "–", `version ${status.plan_version}`),
 ] : [createTile("Gateways", "unknown", "none answers")]);
 

@@ -1,5 +1,6 @@
 // Pass reports: the list, and the page of one pass.
 import { getClusterTime, pollAPI } from "./api.js";
+import { formatRecorder } from "./columns.js";
 import { createBadge, createElement, createNote, createPanel, createSpacecraftLink, createTile, createUnknownNote, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatIdentifier, formatPercent, formatTime } from "./format.js";
 import { Table } from "./table.js";
@@ -41,6 +42,7 @@ const createPassTiles = (report) => [
   createTile("Uplink", formatBytes(report.uplink_bytes), `of ${formatBytes(report.planned_uplink_bytes)} planned`),
   ...(report.staged_bytes ? [createTile("Staged", formatBytes(report.staged_bytes), "at the station, at most")] : []),
   createTile("Downlink", formatBytes(report.downlink_bytes), "saved on the ground"),
+  ...(report.recordings ?? []).map((recording) => createTile("Recorded", formatBytes(recording.bytes), formatRecorder(recording))),
   createTile("Uplink yield", formatPercent(report.uplink_yield), "of the planned volume so far"),
   createTile("Leader changes", String(report.leader_change_count), "of the spacecraft's shard"),
 ];

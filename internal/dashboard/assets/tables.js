@@ -1,5 +1,5 @@
 // The tables that several pages share.
-import { SPACECRAFT_COLUMN, createArrivalColumn, createBytesColumn, createSpoolBadges, createWrappedColumn } from "./columns.js";
+import { SPACECRAFT_COLUMN, createArrivalColumn, createBytesColumn, createRecordingBadges, createSpoolBadges, createWrappedColumn } from "./columns.js";
 import { createBadge, createElement, createPassLink, createSpacecraftLink } from "./dom.js";
 import { formatBytes, formatDuration, formatIdentifier, formatPercent, formatRate, formatRemainingTime, formatTime } from "./format.js";
 import { Table } from "./table.js";
@@ -57,6 +57,7 @@ const QUEUE_COLUMNS = {
   Streams: { getKey: (queue) => queue.customers.reduce((total, usage) => total + usage.stream_count, 0) },
   "Last byte arrives": createArrivalColumn((queue) => queue.estimated_drain),
   Staged: (queue) => createSpoolBadges(queue.spools),
+  Recorded: (queue) => createRecordingBadges(queue.recordings),
 };
 export const createQueueTable = () => new Table(QUEUE_COLUMNS, "Nothing is waiting.");
 

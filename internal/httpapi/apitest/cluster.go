@@ -4,6 +4,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"encoding/pem"
 	"errors"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -172,7 +174,9 @@ type Gateway struct {
 	// HasNoQuorum makes the health endpoint fail.
 	HasNoQuorum atomic.Bool
 	// Routes, if set, replaces the default result of ListRoutes.
-	Routes    atomic.Pointer[[]api.Route]
+	Routes atomic.Pointer[[]api.Route]
+	// Recorders, unless nil, is the result of ListRecorders.
+	Recorders atomic.Pointer[map[string]backhaul.RecorderState]
 	pauseLock sync.RWMutex
 }
 
@@ -220,6 +224,22 @@ func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {
 		return *routes, nil
 	}
 	return []api.Route{{Spacecraft: "sat-001", Station: "gs-01", IsSelected: true, UplinkBPS: fleet.DefaultUplinkBPS}, {Spacecraft: "sat-002", Station: "gs-02"}}, nil
+}
+
+// ListRecorders implements httpapi.Monitor.
+func (g *Gateway) ListRecorders() map[string]backhaul.RecorderState {
+	return *cmp.Or(g.Recorders.Load(), new(map[string]backhaul.RecorderState))
+}
+
+// FetchRecordedBytes implements httpapi.Monitor as if each recorder's first Held were all of the stream.
+func (g *Gateway) FetchRecordedBytes(context.Context, fleet.StreamID) map[string]uint64 {
+	heldBytes := map[string]uint64{}
+	for name, state := range g.ListRecorders() {
+		if len(state.Held) > 0 {
+			heldBytes[name] = state.Held[0].ByteCount
+		}
+	}
+	return heldBytes
 }
 
 type pausableListener struct {

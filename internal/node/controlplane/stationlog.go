@@ -64,7 +64,7 @@ func (d *distributor) submitStationLog(target *subscriber, encoded []byte) {
 	d.submitChange(control.RegistryChange{Recovery: step}, func() { target.isSubmitting = false })
 }
 
-// FilterStations returns network without the messages of blocked stations, so that no route of theirs carries traffic.
+// FilterStations returns network without the messages of blocked stations, and of recorders during a suspension, so that they carry no traffic.
 func (s *Service) FilterStations(network transport.Network) transport.Network {
 	return stationFilter{network, s}
 }
@@ -76,7 +76,9 @@ type stationFilter struct {
 
 func (f stationFilter) SetHandler(protocol transport.Protocol, handler transport.Handler) {
 	f.Network.SetHandler(protocol, func(from transport.Peer, data []byte) {
-		if !isStationBlocked(f.source.GetRegistry(), from) && !f.source.needsStationReports() {
+		registry := f.source.GetRegistry()
+		isBlocked := isStationBlocked(registry, from) || from.Role == fleet.RoleRecorder && registry.Recovery.IsSuspended()
+		if !isBlocked && !f.source.needsStationReports() {
 			handler(from, data)
 		}
 	})

@@ -121,7 +121,10 @@ func (h *Holder) handleMessage(gateway string, message []byte) (isValid bool) {
 }
 
 func (h *Holder) buildInventory(query *segment.Query) *segment.Inventory {
-	inventory := &segment.Inventory{Spacecraft: query.Spacecraft, QueryID: query.ID}
+	inventory := &segment.Inventory{Spacecraft: query.Spacecraft, QueryID: query.ID, HasLeaderKey: query.KeyID == 0}
+	if target := h.spacecraft[query.Spacecraft]; target != nil {
+		query.KeyID = cmp.Or(query.KeyID, target.keyID)
+	}
 	for _, asked := range query.Ranges {
 		if held := h.store.GetStream(query.Spacecraft, store.StreamKey{KeyID: query.KeyID, Number: asked.Stream}); held != nil {
 			inventory.Ranges = held.AppendRanges(inventory.Ranges, asked.Start, asked.End)

@@ -73,8 +73,14 @@ type Store struct {
 // Spacecraft is the part of a store that came from one spacecraft. It is never empty.
 type Spacecraft struct {
 	Streams map[StreamKey]*Stream
-	// HeldBytes counts positions, by customer.
-	HeldBytes map[fleet.CustomerID]uint64
+	// HeldBytes counts positions.
+	HeldBytes map[Origin]uint64
+}
+
+// Origin is one customer's part of a pass.
+type Origin struct {
+	Customer fleet.CustomerID
+	Contact  fleet.ContactID
 }
 
 // Open loads the index of the files in config.FS, and deletes those that are unusable.
@@ -128,7 +134,7 @@ func (s *Store) AddSegment(now fleet.Time, id fleet.SpacecraftID, carrier *Carri
 
 func (s *Store) ensureStream(id fleet.SpacecraftID, key StreamKey, customer fleet.CustomerID) *Stream {
 	if s.spacecraft[id] == nil {
-		s.spacecraft[id] = &Spacecraft{Streams: map[StreamKey]*Stream{}, HeldBytes: map[fleet.CustomerID]uint64{}}
+		s.spacecraft[id] = &Spacecraft{Streams: map[StreamKey]*Stream{}, HeldBytes: map[Origin]uint64{}}
 	}
 	streams := s.spacecraft[id].Streams
 	if streams[key] == nil {

@@ -114,7 +114,6 @@ func (s *Store) replaceRange(stream *Stream, next extent) {
 
 // replaceExtents is the only function that modifies extents, and so keeps all totals.
 func (s *Store) replaceExtents(stream *Stream, first, last int, replacements ...extent) {
-	previousBytes := stream.heldBytes
 	for index := range replacements {
 		s.countExtent(stream, &replacements[index], 1)
 	}
@@ -129,20 +128,19 @@ func (s *Store) replaceExtents(stream *Stream, first, last int, replacements ...
 	} else {
 		stream.extents = slices.Replace(stream.extents, first, last, replacements...)
 	}
-	heldBytes := s.spacecraft[stream.Spacecraft].HeldBytes
-	if heldBytes[stream.Customer] += stream.heldBytes - previousBytes; heldBytes[stream.Customer] == 0 {
-		delete(heldBytes, stream.Customer)
-	}
 }
 
 // countExtent adds an extent to the totals if sign is 1, and removes it if sign is -1.
 func (s *Store) countExtent(stream *Stream, counted *extent, sign int) {
-	s.extentCount += sign
-	stream.heldBytes += uint64(sign) * (counted.end - counted.start)
-	if counted.buffered != nil {
-		s.memoryBytes += sign * len(counted.buffered.sealed)
+	change, origin, heldBytes := uint64(sign)*(counted.end-counted.start), Origin{Customer: stream.Customer}, s.spacecraft[stream.Spacecraft].HeldBytes
+	if s.extentCount, stream.heldBytes = s.extentCount+sign, stream.heldBytes+change; counted.buffered != nil {
+		s.memoryBytes, origin.Contact = s.memoryBytes+sign*len(counted.buffered.sealed), counted.buffered.carrier.Contact
 	} else {
+		origin.Contact = counted.file.header.Carrier.Contact
 		s.disk.countReference(counted.file, stream, sign)
+	}
+	if heldBytes[origin] += change; heldBytes[origin] == 0 {
+		delete(heldBytes, origin)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	unreachableProblemCodes = []string{"gateway_unreachable", "station_unreachable"}
+	unreachableProblemCodes = []string{"gateway_unreachable", "station_unreachable", "recorder_unreachable", "recorder_not_connected"}
 	startupProblemCodes     = []string{"no_leader", "rebuilding", "recovery_blocked", "clock_unset"}
 )
 
