@@ -36,8 +36,8 @@ const appendKind = 1
 
 // compactOperation is implemented by the operations that every write and every delivery cause.
 type compactOperation interface {
-	appendFields(buffer []byte) []byte
-	readFields(reader *wire.Reader)
+	AppendFields(buffer []byte) []byte
+	ReadFields(reader *wire.Reader)
 }
 
 func readNumber(reader *wire.Reader) uint64 { return wire.ReadUnsigned[uint64](reader) }
@@ -60,7 +60,7 @@ func (c *Command) AppendBinary(buffer []byte) ([]byte, error) {
 	case nil:
 		return buffer, nil
 	case compactOperation:
-		return operation.appendFields(buffer), nil
+		return operation.AppendFields(buffer), nil
 	default:
 		return wire.AppendEncoded(buffer, operation), nil
 	}
@@ -96,7 +96,7 @@ func (c *Command) Decode(encoded []byte, storage *Append) (rest []byte, err erro
 		return rest, err
 	case kind == appendKind:
 		reader, c.Operation = wire.NewUnversionedReader(rest), storage
-		storage.readFields(&reader)
+		storage.ReadFields(&reader)
 		return reader.GetRemainder()
 	default:
 		c.Operation = reflect.New(reflect.TypeOf(OperationKinds[kind]).Elem()).Interface()
@@ -110,52 +110,52 @@ func decodeOperation(encoded []byte, operation Operation) (rest []byte, err erro
 		return wire.DecodeStored(encoded, operation)
 	}
 	reader := wire.NewUnversionedReader(encoded)
-	compact.readFields(&reader)
+	compact.ReadFields(&reader)
 	return reader.GetRemainder()
 }
 
-func (o *Append) appendFields(buffer []byte) []byte {
+func (o *Append) AppendFields(buffer []byte) []byte {
 	return wire.AppendVarints(buffer, o.Offset, o.StartHash, o.EndHash, uint64(o.WriterDevice), wire.PackFlags(&o.IsFIN, &o.IsRefused))
 }
 
-func (o *Append) readFields(reader *wire.Reader) {
+func (o *Append) ReadFields(reader *wire.Reader) {
 	o.Offset, o.StartHash, o.EndHash, o.WriterDevice = readNumber(reader), readNumber(reader), readNumber(reader), wire.ReadUnsigned[fleet.DeviceID](reader)
 	reader.ReadFlags(&o.IsFIN, &o.IsRefused)
 }
 
-func (o *Release) appendFields(buffer []byte) []byte {
+func (o *Release) AppendFields(buffer []byte) []byte {
 	return wire.AppendVarints(buffer, o.Limit, o.BootID, o.Process, o.GroundEpoch, uint64(o.StagedUntil), uint64(o.SliceLength))
 }
 
-func (o *Release) readFields(reader *wire.Reader) {
+func (o *Release) ReadFields(reader *wire.Reader) {
 	o.Limit, o.BootID, o.Process, o.GroundEpoch = readNumber(reader), readNumber(reader), readNumber(reader), readNumber(reader)
 	o.StagedUntil, o.SliceLength = fleet.Time(readNumber(reader)), int(readNumber(reader))
 }
 
-func (o *Receive) appendFields(buffer []byte) []byte { return wire.AppendVarints(buffer, o.Offset) }
+func (o *Receive) AppendFields(buffer []byte) []byte { return wire.AppendVarints(buffer, o.Offset) }
 
-func (o *Receive) readFields(reader *wire.Reader) { o.Offset = readNumber(reader) }
+func (o *Receive) ReadFields(reader *wire.Reader) { o.Offset = readNumber(reader) }
 
-func (o *Merge) appendFields(buffer []byte) []byte {
+func (o *Merge) AppendFields(buffer []byte) []byte {
 	return wire.AppendVarints(buffer, o.Offset, wire.PackFlags(&o.IsInbound))
 }
 
-func (o *Merge) readFields(reader *wire.Reader) {
+func (o *Merge) ReadFields(reader *wire.Reader) {
 	o.Offset = readNumber(reader)
 	reader.ReadFlags(&o.IsInbound)
 }
 
-func (o *MarkDelivered) appendFields(buffer []byte) []byte {
+func (o *MarkDelivered) AppendFields(buffer []byte) []byte {
 	return wire.AppendVarints(buffer, o.Offset, uint64(o.OverdueAt), wire.PackFlags(&o.IsComplete))
 }
 
-func (o *MarkDelivered) readFields(reader *wire.Reader) {
+func (o *MarkDelivered) ReadFields(reader *wire.Reader) {
 	o.Offset, o.OverdueAt = readNumber(reader), fleet.Time(readNumber(reader))
 	reader.ReadFlags(&o.IsComplete)
 }
 
-func (o *RaiseReadLimit) appendFields(buffer []byte) []byte {
+func (o *RaiseReadLimit) AppendFields(buffer []byte) []byte {
 	return wire.AppendVarints(buffer, o.Limit)
 }
 
-func (o *RaiseReadLimit) readFields(reader *wire.Reader) { o.Limit = readNumber(reader) }
+func (o *RaiseReadLimit) ReadFields(reader *wire.Reader) { o.Limit = readNumber(reader) }

@@ -44,9 +44,10 @@ type CoreConfig struct {
 	LinkCertificate []byte
 	// StagingLead is as in linkdriver.GroundConfig.
 	StagingLead time.Duration
-	// StreamLimit, OpenHistoryTable and MinHistoryBatchLength are as in server.Config.
+	// StreamLimit, BusyWriterCount, OpenHistoryTable and MinHistoryBatchLength are as in server.Config.
 	StreamLimit           int
 	OpenHistoryTable      func(fleet.GroupID) history.Table
+	BusyWriterCount       int
 	MinHistoryBatchLength int
 	// RestoredKeys has the idempotency keys of Seed's backup.
 	RestoredKeys map[fleet.GroupID][]custody.KeyRecord

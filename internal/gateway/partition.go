@@ -68,8 +68,8 @@ func (c *Core) buildHostConfig(p *partition, random *rand.Rand) server.Config {
 		GetShardFreeBytes: func(id fleet.GroupID) uint64 { return c.Replication.GetGroupFreeBytes(id) },
 		IsReplicaStale:    func(id fleet.GroupID) bool { return c.Replication.IsReplicaStale(id) },
 		IsPlanCurrent:     c.Control.IsCurrent, RefusalFile: getRefusalFile(config.FS), StreamLimit: config.StreamLimit,
-		IsOverrideReplayed: c.Control.IsOverrideReplayed,
-		GetRestoredKeys:    c.getRestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
+		IsOverrideReplayed: c.Control.IsOverrideReplayed, BusyWriterCount: config.BusyWriterCount,
+		GetRestoredKeys: c.getRestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
 		SubscribeStreams: func(id fleet.SpacecraftID, fence fleet.Fence, streams map[uint64]uint64, receive func([][]byte)) {
 			c.Backhaul.SubscribeStreams(id, fence, streams, p.forwardSegments(receive))
 		},

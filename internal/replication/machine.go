@@ -47,7 +47,7 @@ type SnapshotDecoder interface {
 // Group is a state machine's handle on its Raft group. It is used on the machine's loop,
 // also from within Apply and from callbacks. Callbacks never run before the call returns.
 type Group interface {
-	// Propose appends an entry, and takes ownership of command and payload.
+	// Propose appends an entry, and takes ownership of payload. The caller may reuse command after the entry's Apply.
 	// Within one leadership, proposals apply in order and none is skipped. done,
 	// if not nil, runs right after the entry's Apply, or with ErrNotLeader.
 	Propose(command, payload []byte, done func(result any, err error))

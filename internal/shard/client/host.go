@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
@@ -33,6 +34,8 @@ type Config struct {
 	RefusalFile vfs.AtomicFile
 	// StreamLimit is as in GetStreamLimit. 0 means the default.
 	StreamLimit int
+	// BusyWriterCount is the number of streams that write in one tick from which a gateway holds small writes. 0 means the default.
+	BusyWriterCount int
 	// BootID is 0 on the ground.
 	BootID uint64
 }
@@ -46,10 +49,11 @@ type Host struct {
 	Incarnation uint64
 	LastCounter uint64
 
-	Notices     *noticeRouter
-	writes      *writeScheduler
-	readWindows map[string]*credit.Window
-	Datagrams   *datagramClient
+	Notices      *noticeRouter
+	writes       *writeScheduler
+	quorumTimers *quorumTimers
+	readWindows  map[string]*credit.Window
+	Datagrams    *datagramClient
 
 	directReceivers map[fleet.SpacecraftID]*directReceiver
 	handoffWindow   *credit.Window
@@ -62,9 +66,10 @@ func (n *Node) addHost(config Config) {
 	}
 	if n.Hosts = append(n.Hosts, host); n.config == nil {
 		n.config, n.clientSide = &host.config, newClientSide(&host.config)
+		n.writeLoad.busyCount = cmp.Or(config.BusyWriterCount, defaultBusyWriterCount)
 	}
 	host.Notices, host.Datagrams = &noticeRouter{host: host, pending: map[fleet.DeviceID]*pendingNotices{}}, newDatagramClient(host)
-	host.writes = newWriteScheduler(config.Loop)
+	host.writes, host.quorumTimers = newWriteScheduler(host), newQuorumTimers(config.Loop)
 	host.directReceivers, host.handoffWindow = map[fleet.SpacecraftID]*directReceiver{}, credit.NewWindow(config.Loop, n.budgets.handoffNetwork)
 	protocol.NoticeNotification.Handle(host.router, host.Notices.deliverNotice)
 	protocol.ShutdownNotification.Handle(host.router, n.recordShutdown)

@@ -39,6 +39,7 @@ type Node struct {
 	Counters Counters
 
 	budgets       *clientBudgets
+	writeLoad     writeLoad
 	handleCount   atomic.Int64
 	noticeHandler atomic.Pointer[func(shard.Notice)]
 	// IsDraining keeps the links from taking datagrams during a shutdown. datagramsInFlightUntil is a time of the first host's loop.

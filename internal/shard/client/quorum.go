@@ -19,47 +19,79 @@ const (
 // commit is no reason: it is likely to succeed, which would make the refusal untrue.
 // That includes a new leader's first commit, which waits for a lagging follower.
 type quorumTimer struct {
-	host  *Host
-	timer loop.Timer
+	host       *Host
+	spacecraft fleet.SpacecraftID
+	onLoss     func()
 	// ledAt is the latest poll that found a leader, or the time of the first poll.
 	startedAt, ledAt time.Duration
-	// isRunning can be false while timer is armed, which saves two timer operations for each write.
-	isRunning bool
+	// Until its first poll, a running timer is in its host's quorumTimers. pollTimer is nil before.
+	previous, next *quorumTimer
+	pollTimer      loop.Timer
+}
+
+// firstPollDelay is the time from the start of a quorumTimer until it first looks for a leader.
+const firstPollDelay = callTimeout - leaderlessTimeout
+
+// quorumTimers is a circular list in the order of start. Most timers stop within milliseconds, and so cost no timer of the loop.
+type quorumTimers struct {
+	sentinel quorumTimer
+	timer    loop.Timer
+}
+
+func newQuorumTimers(target loop.Loop) *quorumTimers {
+	l := &quorumTimers{}
+	l.sentinel.previous, l.sentinel.next = &l.sentinel, &l.sentinel
+	l.timer = target.NewTimer(func() {
+		for count := 0; l.sentinel.next != &l.sentinel; count++ {
+			first := l.sentinel.next
+			if delay := first.ledAt - target.Now(); delay > 0 || count == loop.SliceLength {
+				l.timer.Reset(delay)
+				return
+			}
+			first.stop()
+			first.pollTimer = target.NewTimer(first.pollLeader)
+			first.pollLeader()
+		}
+	})
+	return l
 }
 
 func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, onLoss func()) *quorumTimer {
-	t := &quorumTimer{host: h}
-	t.timer = h.config.Loop.NewTimer(func() {
-		switch now := h.config.Loop.Now(); {
-		case !t.isRunning:
-		case now < t.ledAt:
-			t.timer.Reset(t.ledAt - now)
-		case h.router.HasLeader(h.FindShard(spacecraft)) && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout:
-			t.ledAt = now
-			t.timer.Reset(quorumPollInterval)
-		case now-t.ledAt < leaderlessTimeout:
-			t.timer.Reset(quorumPollInterval)
-		default:
-			t.isRunning = false
-			onLoss()
-		}
-	})
-	return t
+	return &quorumTimer{host: h, spacecraft: spacecraft, onLoss: onLoss}
+}
+
+func (t *quorumTimer) pollLeader() {
+	now := t.host.config.Loop.Now()
+	if t.host.router.HasLeader(t.host.FindShard(t.spacecraft)) && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout {
+		t.ledAt = now
+	}
+	if now-t.ledAt < leaderlessTimeout {
+		t.pollTimer.Reset(quorumPollInterval)
+	} else {
+		t.stop()
+		t.onLoss()
+	}
 }
 
 // start does nothing if the timer is running, or if calls have no timeout.
 func (t *quorumTimer) start() {
-	if !t.isRunning && t.host.getCallOptions().Timeout > 0 {
-		t.startedAt, t.isRunning = t.host.config.Loop.Now(), true
-		t.ledAt = t.startedAt + callTimeout - leaderlessTimeout
-		loop.ArmTimer(t.timer, callTimeout-leaderlessTimeout)
+	if t.next != nil || t.pollTimer != nil || t.host.getCallOptions().Timeout == 0 {
+		return
 	}
+	list := t.host.quorumTimers
+	t.startedAt = t.host.config.Loop.Now()
+	t.ledAt, t.previous, t.next = t.startedAt+firstPollDelay, list.sentinel.previous, &list.sentinel
+	t.previous.next, t.next.previous = t, t
+	loop.ArmTimer(list.timer, firstPollDelay)
 }
 
-// pause is stop for a timer that is likely to start again.
-func (t *quorumTimer) pause() { t.isRunning = false }
-
 func (t *quorumTimer) stop() {
-	t.pause()
-	t.timer.Stop()
+	if t.next != nil {
+		t.previous.next, t.next.previous = t.next, t.previous
+		t.previous, t.next = nil, nil
+	}
+	if t.pollTimer != nil {
+		t.pollTimer.Stop()
+		t.pollTimer = nil
+	}
 }

@@ -14,6 +14,8 @@ import (
 // clientSide is the part of a client that differs between a gateway (groundClient) and a spacecraft (onboardClient).
 type clientSide interface {
 	getCallOptions() rpc.Options
+	// mayHoldWrites reports whether small writes wait for a tick under load.
+	mayHoldWrites() bool
 	// authorizeTraffic returns the flow of new traffic, and the port whose rule applies.
 	authorizeTraffic(registry *fleet.Registry, deviceAddress, payloadAddress netip.AddrPort) (flow fleet.Flow, port uint16, isAllowed bool)
 	// prepareOpen completes the description of new traffic.
@@ -39,6 +41,8 @@ func (groundClient) getCallOptions() rpc.Options {
 	return rpc.Options{Timeout: callTimeout, SlowLeaderTimeout: SlowLeaderTimeout}
 }
 
+func (groundClient) mayHoldWrites() bool { return true }
+
 func (groundClient) authorizeTraffic(registry *fleet.Registry, deviceAddress, payloadAddress netip.AddrPort) (fleet.Flow, uint16, bool) {
 	flow, isAllowed := registry.AuthorizeFlow(deviceAddress.Addr(), payloadAddress.Addr())
 	return flow, payloadAddress.Port(), isAllowed
@@ -59,6 +63,8 @@ type onboardClient struct{}
 
 // getCallOptions sets no timeout, because only a slow disk can delay a call.
 func (onboardClient) getCallOptions() rpc.Options { return rpc.Options{} }
+
+func (onboardClient) mayHoldWrites() bool { return false }
 
 // authorizeTraffic checks only the payload. The ground knows the devices, and authorizes the traffic on arrival.
 func (onboardClient) authorizeTraffic(registry *fleet.Registry, deviceAddress, payloadAddress netip.AddrPort) (fleet.Flow, uint16, bool) {

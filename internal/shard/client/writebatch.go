@@ -3,148 +3,192 @@ package client
 import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// writeBatcher turns the writes of one customer to one shard into calls, each of which carries the appends of many streams.
-// The leader's replies are its credit: while they are outstanding, a stream's writes join into one append, and
-// the appends into one call. So a customer's cost falls as its load rises, and only its own latency grows.
-type writeBatcher struct {
-	host *Host
-	batcherKey
-	// waiting has the handles whose small append waits for a call. Their queues hold about waitingBytes.
-	waiting      []*Handle
-	waitingBytes int
-	// callCount counts the unanswered shared calls, and appendCount their appends.
-	callCount, appendCount int
-	isScheduled            bool
-}
+// maxSharedCallCount limits the unanswered shared calls to one shard.
+const maxSharedCallCount = 4
 
-type batcherKey struct {
-	customer fleet.CustomerID
-	shard    fleet.GroupID
-}
-
-// writeScheduler has a node's batchers, and shares the loop between their customers.
+// writeScheduler turns the writes of a host's handles into calls.
 type writeScheduler struct {
-	sends    *loop.FairQueue[fleet.CustomerID]
-	batchers map[batcherKey]*writeBatcher
+	host     *Host
 	inputs   *inputList
+	batchers map[fleet.GroupID]*writeBatcher
+	// due has the batchers that sendTimer will serve.
+	due       []*writeBatcher
+	sendTimer loop.Timer
+	scratch   []byte
+	// separateSends shares the loop between the customers whose appends need calls of their own.
+	separateSends *loop.FairQueue[fleet.CustomerID]
 }
 
-func newWriteScheduler(target loop.Loop) *writeScheduler {
-	return &writeScheduler{loop.NewFairQueue[fleet.CustomerID](target), map[batcherKey]*writeBatcher{}, newInputList(target)}
+// writeBatcher joins the small appends of all customers to one shard into shared calls. While it may make no call, the
+// writes of a stream join into one append, and customers take turns. So an overloading customer delays mostly itself.
+type writeBatcher struct {
+	*writeScheduler
+	shard     fleet.GroupID
+	customers map[fleet.CustomerID]*customerWrites
+	// turns has, from nextTurn on, the customers with waiting handles.
+	turns                   []*customerWrites
+	nextTurn                int
+	waitingCount, callCount int
+	isDue                   bool
+	// hasPromptAppend says that a waiting append was not held for the tick.
+	hasPromptAppend bool
 }
 
-func (s *writeScheduler) getBatcher(handle *Handle) *writeBatcher {
-	key := batcherKey{handle.info.Spec.Customer, handle.host.FindShard(handle.info.ID.Spacecraft)}
-	if s.batchers[key] == nil {
-		s.batchers[key] = &writeBatcher{host: handle.host, batcherKey: key}
+// customerWrites has, from nextHandle on, one customer's handles that wait for a shared call.
+type customerWrites struct {
+	*writeBatcher
+	handles    []*Handle
+	nextHandle int
+}
+
+func newWriteScheduler(host *Host) *writeScheduler {
+	s := &writeScheduler{host: host, batchers: map[fleet.GroupID]*writeBatcher{}, separateSends: loop.NewFairQueue[fleet.CustomerID](host.config.Loop)}
+	s.inputs, s.sendTimer = newInputList(host), host.config.Loop.NewTimer(s.sendSharedCalls)
+	return s
+}
+
+func (s *writeScheduler) getCustomerWrites(handle *Handle) *customerWrites {
+	group, customer := s.host.FindShard(handle.info.ID.Spacecraft), handle.info.Spec.Customer
+	if s.batchers[group] == nil {
+		s.batchers[group] = &writeBatcher{writeScheduler: s, shard: group, customers: map[fleet.CustomerID]*customerWrites{}}
 	}
-	return s.batchers[key]
+	batcher := s.batchers[group]
+	if batcher.customers[customer] == nil {
+		batcher.customers[customer] = &customerWrites{writeBatcher: batcher}
+	}
+	return batcher.customers[customer]
 }
 
 // scheduleHandle follows each change of a handle that has bytes or a FIN to send.
-func (b *writeBatcher) scheduleHandle(handle *Handle) {
-	queue := &handle.writes
-	if queue.isWaiting {
-		return
-	}
-	switch {
+func (c *customerWrites) scheduleHandle(handle *Handle) {
+	switch queue := &handle.writes; {
+	case queue.isWaiting:
 	case handle.mayShareCall():
-		queue.isWaiting, b.waiting, b.waitingBytes = true, append(b.waiting, handle), b.waitingBytes+queue.queuedBytes
-		b.scheduleCall()
-	case queue.isBulk() || queue.pendingCount == 0 || b.appendCount <= 1:
+		if len(c.handles) == 0 {
+			c.turns = append(c.turns, c)
+		}
+		queue.isWaiting, c.handles, c.waitingCount = true, append(c.handles, handle), c.waitingCount+1
+		c.hasPromptAppend = c.hasPromptAppend || !c.inputs.isReadingTick
+		c.scheduleCalls()
+	case queue.isBulk() || queue.pendingCount == 0 || !c.host.writeLoad.isBusy.Load():
 		queue.isWaiting = true
-		b.host.writes.sends.Add(b.customer, 1, func() { b.sendSeparately(handle) })
+		c.separateSends.Add(handle.info.Spec.Customer, 1, handle.sendSeparately)
 	}
 }
 
-// mayShareCall reports whether the next append is small, and cannot wait at the leader for earlier bytes.
+// mayShareCall reports whether the next append is small, and follows no unanswered one.
 func (h *Handle) mayShareCall() bool {
 	queue := &h.writes
 	return !queue.isBulk() && queue.pendingCount == 0 && queue.getStartOffset() <= h.status.Saved
 }
 
-func (b *writeBatcher) scheduleCall() {
-	isFull := len(b.waiting) >= protocol.MaxBatchLength || b.waitingBytes >= protocol.MaxSmallPayloadBytes
-	if !b.isScheduled && (isFull || len(b.waiting) > 0 && b.callCount < maxPartialCallCount) {
-		b.isScheduled = true
-		b.host.writes.sends.Add(b.customer, min(len(b.waiting), protocol.MaxBatchLength), b.sendSharedCall)
+func (b *writeBatcher) scheduleCalls() {
+	if !b.isDue && b.waitingCount > 0 {
+		b.isDue, b.due = true, append(b.due, b)
+		loop.ArmTimer(b.sendTimer, 0)
 	}
+}
+
+func (s *writeScheduler) sendSharedCalls() {
+	for _, b := range s.due {
+		for b.isDue = false; b.waitingCount > 0 && b.callCount < maxSharedCallCount; {
+			b.sendSharedCall()
+		}
+		b.hasPromptAppend = b.hasPromptAppend && b.waitingCount > 0
+	}
+	s.due = s.due[:0]
+}
+
+// takeHandle removes the first waiting handle of the customer whose turn it is.
+func (b *writeBatcher) takeHandle() {
+	customer := popFirst(&b.turns, &b.nextTurn)
+	if popFirst(&customer.handles, &customer.nextHandle); len(customer.handles) > 0 {
+		b.turns = append(b.turns, customer)
+	}
+	b.waitingCount--
+}
+
+// popFirst removes the first element of the queue (*items)[*next:]. It reuses the array, and leaves an empty queue with length 0.
+func popFirst[Item any](items *[]*Item, next *int) *Item {
+	first := (*items)[*next]
+	if *next++; 2**next >= len(*items) {
+		count := copy(*items, (*items)[*next:])
+		clear((*items)[count:])
+		*items, *next = (*items)[:count], 0
+	}
+	return first
 }
 
 // sendSharedCall makes a call that is never cancelled. The replies to closed handles are ignored.
 func (b *writeBatcher) sendSharedCall() {
-	length := min(len(b.waiting), protocol.MaxBatchLength)
-	call := &outgoingAppends{handles: make([]*Handle, 0, length), request: make(protocol.AppendBatch, 0, length)}
+	length := min(b.waitingCount, protocol.MaxBatchLength)
+	handles, payload := make([]*Handle, 0, length), b.scratch[:0]
+	batch := protocol.AppendBatch{Appends: make([]protocol.AppendRequest, 0, length), IsShared: true, IsOnTick: !b.hasPromptAppend}
 	for range length {
-		handle := b.waiting[0]
-		if handle.mayShareCall() && len(call.payload)+handle.writes.queuedBytes > protocol.MaxSmallPayloadBytes {
+		customer := b.turns[b.nextTurn]
+		handle := customer.handles[customer.nextHandle]
+		isSmall := handle.mayShareCall()
+		if isSmall && len(payload)+handle.writes.queuedBytes > protocol.MaxSmallPayloadBytes {
 			break
 		}
-		b.waiting[0], b.waiting, b.waitingBytes = nil, b.waiting[1:], max(b.waitingBytes-handle.writes.queuedBytes, 0)
-		if handle.writes.canSend() && handle.mayShareCall() {
-			handle.writes.isWaiting = false
-			call.addAppend(handle)
-		} else {
-			b.sendSeparately(handle)
+		if b.takeHandle(); !isSmall || !handle.writes.canSend() {
+			handle.sendSeparately()
+			continue
 		}
+		start := len(payload)
+		payload = handle.copyInput(payload, handle.writes.queuedBytes)
+		handle.writes.isWaiting, handles, batch.Appends = false, append(handles, handle), append(batch.Appends, handle.buildAppend(payload[start:]))
 	}
-	if count := len(call.handles); count > 0 {
-		b.callCount, b.appendCount = b.callCount+1, b.appendCount+count
-		b.sendCall(call, func() {
-			b.callCount, b.appendCount = b.callCount-1, b.appendCount-count
-			b.scheduleCall()
-		})
+	if b.scratch = payload; len(handles) == 0 {
+		return
 	}
-	if b.isScheduled = false; len(b.waiting) == 0 {
-		b.waitingBytes = 0
-	}
-	b.scheduleCall()
-}
-
-// sendSeparately gives each of a handle's appends its own call, which ends when the handle closes.
-func (b *writeBatcher) sendSeparately(handle *Handle) {
-	for handle.writes.isWaiting = false; handle.writes.canSend(); {
-		handle.lastCallID++
-		call, callID := &outgoingAppends{}, handle.lastCallID
-		call.addAppend(handle)
-		handle.Calls[callID] = b.sendCall(call, func() { delete(handle.Calls, callID) })
-	}
-}
-
-func (b *writeBatcher) sendCall(call *outgoingAppends, onReply func()) (cancel func()) {
-	options := buildOptions(b.customer)
-	options.Payload, options.Cost, options.IsUplink = call.payload, uint32(len(call.request)), true
-	done := func(replies protocol.AppendReplies, _ []byte, err error) {
-		if onReply(); err == nil && len(replies) != len(call.handles) {
-			err = shard.ErrNotFound
-		}
-		for index, handle := range call.handles {
-			var reply protocol.StreamReply
-			if err == nil {
-				reply = protocol.StreamReply{Failure: replies[index].Failure, Status: &replies[index].Status, Version: replies[index].Version}
+	b.callCount++
+	options := rpc.Options{Payload: append([]byte(nil), payload...)}
+	protocol.MethodAppend.Call(b.host.router, b.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
+		b.callCount--
+		b.scheduleCalls()
+		rest := options.Payload
+		for index, handle := range handles {
+			request := &batch.Appends[index]
+			if reply := getAppendReply(replies, index); err == nil && reply.Failure == protocol.FailureMustWait {
+				handle.sendAppend(*request, rest[:request.ByteCount])
+			} else {
+				handle.finishAppend(reply, err)
 			}
-			handle.finishAppend(reply, reply.GetError(err))
+			rest = rest[request.ByteCount:]
 		}
-	}
-	return protocol.MethodAppend.Call(b.host.router, b.shard, call.request, options, done)
+	})
 }
 
-// outgoingAppends is one call. request has an element for each of handles.
-type outgoingAppends struct {
-	handles []*Handle
-	request protocol.AppendBatch
-	payload []byte
+func getAppendReply(replies protocol.AppendReplies, index int) *protocol.AppendReply {
+	if index >= len(replies) {
+		return &protocol.AppendReply{Failure: protocol.ReplyNotFound.Failure}
+	}
+	return &replies[index]
 }
 
-func (c *outgoingAppends) addAppend(handle *Handle) {
-	request, payload := handle.takeAppend()
-	if c.handles, c.request = append(c.handles, handle), append(c.request, request); len(c.payload) == 0 {
-		c.payload = payload[:len(payload):len(payload)]
-	} else {
-		c.payload = append(c.payload, payload...)
+// sendSeparately gives each of the handle's appends its own call.
+func (h *Handle) sendSeparately() {
+	for h.writes.isWaiting = false; h.writes.canSend(); {
+		payload := h.takeInput(min(h.writes.queuedBytes, protocol.MaxAppendBytes))
+		h.sendAppend(h.buildAppend(payload), payload)
 	}
+}
+
+// sendAppend makes a call that may wait at the leader, and ends when the handle closes.
+func (h *Handle) sendAppend(request protocol.AppendRequest, payload []byte) {
+	if h.isClosed {
+		return
+	}
+	h.lastCallID++
+	callID, options, batch := h.lastCallID, buildOptions(h.info.Spec.Customer), protocol.AppendBatch{Appends: []protocol.AppendRequest{request}}
+	options.Payload, options.Cost, options.IsUplink = payload, 1, true
+	h.Calls[callID] = protocol.MethodAppend.Call(h.host.router, h.writes.customer.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
+		delete(h.Calls, callID)
+		h.finishAppend(getAppendReply(replies, 0), err)
+	})
 }

@@ -2,13 +2,14 @@ package client
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
 // This file passes writes from any goroutine to the loop.
+
+const maxKeptInputBytes = 256
 
 // writeInput has what a handle was given to write. The handle's mutex guards it.
 type writeInput struct {
@@ -18,8 +19,11 @@ type writeInput struct {
 	// lastTakenBytes predicts the size of the next append.
 	lastTakenBytes int
 	writerDevice   fleet.DeviceID
-	// hasNewFIN and isListed are reset when the loop reads the input.
-	hasNewFIN, isListed, isClosed bool
+	// readableAtWrite is Status.Readable at the latest write.
+	readableAtWrite uint64
+	// These three are reset when the loop reads the input. The last two say which of the lists of inputList have the handle.
+	hasNewFIN, isPrompt, isHeld bool
+	isClosed                    bool
 }
 
 // Write implements shard.Attachment.
@@ -34,7 +38,8 @@ func (h *Handle) Write(offset uint64, data []byte) {
 		input.unsent = make([]byte, 0, max(len(data), input.lastTakenBytes))
 	}
 	input.unsent, input.end = append(input.unsent, data[max(input.end, offset)-offset:]...), end
-	h.announceInput()
+	h.announceInput(h.mayHoldWrite())
+	input.readableAtWrite = h.status.Readable
 }
 
 // CloseWrite implements shard.Attachment.
@@ -43,7 +48,7 @@ func (h *Handle) CloseWrite(length uint64) {
 	defer h.mutex.Unlock()
 	if !h.input.isClosed {
 		h.input.end, h.input.hasNewFIN = max(h.input.end, length), true
-		h.announceInput()
+		h.announceInput(false)
 	}
 }
 
@@ -56,11 +61,19 @@ func (h *Handle) SetWriterDevice(device fleet.DeviceID) {
 	}
 }
 
+// mayHoldWrite reports whether the unsent bytes may wait for the tick. A stream's first bytes do not, since they are
+// usually a command, nor does an answer to bytes from the far side. It requires the handle's mutex.
+func (h *Handle) mayHoldWrite() bool {
+	input := &h.input
+	return h.host.writeLoad.isBusy.Load() && len(input.unsent) < protocol.MinBulkPieceBytes && input.end > uint64(len(input.unsent)) &&
+		input.readableAtWrite == h.status.Readable && h.info.Spec.Priority != fleet.PriorityExpedited
+}
+
 // announceInput requires the handle's mutex.
-func (h *Handle) announceInput() {
-	if !h.input.isListed {
-		h.input.isListed = true
-		h.host.writes.inputs.addHandle(h)
+func (h *Handle) announceInput(mayHold bool) {
+	if input := &h.input; !input.isPrompt && (!mayHold || !input.isHeld) {
+		input.isPrompt, input.isHeld = !mayHold, mayHold
+		h.host.writes.inputs.addHandle(h, mayHold)
 	}
 }
 
@@ -69,7 +82,7 @@ func (h *Handle) readInput() {
 	h.mutex.Lock()
 	if queue, input := &h.writes, &h.input; !input.isClosed {
 		queue.end, queue.queuedBytes, queue.writerDevice = input.end, len(input.unsent), input.writerDevice
-		queue.isFINQueued, input.hasNewFIN, input.isListed = queue.isFINQueued || input.hasNewFIN, false, false
+		queue.isFINQueued, input.hasNewFIN, input.isPrompt, input.isHeld = queue.isFINQueued || input.hasNewFIN, false, false, false
 	}
 	h.mutex.Unlock()
 	h.flushWrites()
@@ -87,45 +100,20 @@ func (h *Handle) takeInput(byteCount int) []byte {
 	return taken
 }
 
+// copyInput is takeInput that appends the bytes to buffer, and keeps a small array for the next write.
+func (h *Handle) copyInput(buffer []byte, byteCount int) []byte {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	input := &h.input
+	buffer, input.lastTakenBytes = append(buffer, input.unsent[:byteCount]...), byteCount
+	if input.unsent = slices.Delete(input.unsent, 0, byteCount); len(input.unsent) == 0 && cap(input.unsent) > maxKeptInputBytes {
+		input.unsent = nil
+	}
+	return buffer
+}
+
 func (h *Handle) closeInput() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.input = writeInput{isClosed: true}
-}
-
-// inputList has the handles whose input the loop has yet to read. One callback reads them all.
-type inputList struct {
-	loop    loop.Loop
-	readAll func()
-	// spare belongs to the loop.
-	spare []*Handle
-
-	mutex   sync.Mutex
-	handles []*Handle
-}
-
-func newInputList(target loop.Loop) *inputList {
-	l := &inputList{loop: target}
-	l.readAll = l.readInputs
-	return l
-}
-
-func (l *inputList) addHandle(handle *Handle) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.handles = append(l.handles, handle); len(l.handles) == 1 {
-		l.loop.Post(l.readAll)
-	}
-}
-
-func (l *inputList) readInputs() {
-	l.mutex.Lock()
-	handles := l.handles
-	l.handles = l.spare
-	l.mutex.Unlock()
-	for _, handle := range handles {
-		handle.readInput()
-	}
-	clear(handles)
-	l.spare = handles[:0]
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// Beyond this many unanswered calls of a stream or a writeBatcher, bytes wait until they fill a call.
+// Beyond this many unanswered calls of a stream, bytes wait until they fill a call.
 const maxPartialCallCount = 2
 
 // writeQueue turns a handle's writes into pipelined appends.
@@ -20,11 +20,13 @@ type writeQueue struct {
 	isFINQueued  bool
 	writerDevice fleet.DeviceID
 	pendingCount int
-	batcher      *writeBatcher
-	// isWaiting says that batcher will send the queued bytes.
+	customer     *customerWrites
+	// lastTick is the latest tick in which the handle was counted as a writer.
+	lastTick int64
+	// isWaiting says that the writeScheduler will send the queued bytes.
 	isWaiting  bool
 	onFlushed  []func()
-	stallTimer *quorumTimer
+	stallTimer quorumTimer
 }
 
 func (q *writeQueue) canSend() bool {
@@ -35,10 +37,10 @@ func (q *writeQueue) getStartOffset() uint64 { return q.end - uint64(q.queuedByt
 
 func (q *writeQueue) isBulk() bool { return protocol.IsBulkPayload(q.getStartOffset(), q.queuedBytes) }
 
-func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
+// buildAppend takes the first bytes of the queue, which the caller has removed from the input.
+func (h *Handle) buildAppend(payload []byte) protocol.AppendRequest {
 	queue := &h.writes
 	command := custody.Append{Offset: queue.getStartOffset(), WriterDevice: queue.writerDevice}
-	payload = h.takeInput(min(queue.queuedBytes, protocol.MaxAppendBytes))
 	if queue.queuedBytes -= len(payload); queue.queuedBytes == 0 {
 		command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
 	}
@@ -48,13 +50,14 @@ func (h *Handle) takeAppend() (request protocol.AppendRequest, payload []byte) {
 		command.EndHash = uint64(queue.hash)
 	}
 	queue.pendingCount++
-	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, ByteCount: uint32(len(payload))}, payload
+	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, ByteCount: uint32(len(payload))}
 }
 
-func (h *Handle) finishAppend(reply protocol.StreamReply, err error) {
-	if h.acceptReply(reply, err); !h.isClosed {
+func (h *Handle) finishAppend(appended *protocol.AppendReply, err error) {
+	reply := protocol.StreamReply{Failure: appended.Failure, Status: &appended.Status, Version: appended.Version}
+	if h.acceptReply(reply, reply.GetError(err)); !h.isClosed {
 		h.writes.pendingCount--
-		h.writes.stallTimer.pause()
+		h.writes.stallTimer.stop()
 		h.flushWrites()
 	}
 }
@@ -63,7 +66,7 @@ func (h *Handle) finishAppend(reply protocol.StreamReply, err error) {
 func (h *Handle) flushWrites() {
 	queue := &h.writes
 	if queue.canSend() {
-		queue.batcher.scheduleHandle(h)
+		queue.customer.scheduleHandle(h)
 	}
 	if queue.pendingCount > 0 || queue.canSend() {
 		queue.stallTimer.start()
@@ -85,7 +88,7 @@ func (h *Handle) runAfterWrites(callback func()) {
 func (h *Handle) discardWrites() {
 	h.closeInput()
 	h.writes.stallTimer.stop()
-	h.writes = writeQueue{onFlushed: h.writes.onFlushed, stallTimer: h.writes.stallTimer}
+	h.writes = writeQueue{onFlushed: h.writes.onFlushed}
 	h.flushWrites()
 }
 

@@ -1,8 +1,10 @@
 package commandlog
 
 import (
+	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
@@ -10,26 +12,30 @@ import (
 const (
 	maxWaitingBytes        = 1 << 20
 	commitDelaySampleCount = 64
-	// An entry costs each replica as much as 50 small writes. So a node earns credit for one flush in each
+	// An entry costs each replica as much as 50 small writes. So a node earns credit for one prompt flush in each
 	// flushInterval, and saves it for up to flushBurstTime. Without credit, commands join until there is some.
 	flushInterval  = 5 * time.Millisecond
 	flushBurstTime = 100 * time.Millisecond
+	// tickJoinDelay is how long the first writes of a tick wait for those of the other gateways.
+	tickJoinDelay = 2 * time.Millisecond
 )
 
-// Flusher proposes the batches of all of a node's logs together, so that they share messages and an fsync.
-// It does so as soon as it has credit, or after a delay if all of their commands may wait.
+// Flusher proposes the batches of a node's logs together, so that they share messages and an fsync.
+// A log with a prompt command is flushed as soon as there is credit, and every log at the next tick.
 type Flusher struct {
 	// Counter is required for Options.IsCounted.
 	Counter *replication.Counter
 
-	loop     loop.Loop
-	maxDelay time.Duration
-	timer    loop.Timer
+	loop                   loop.Loop
+	clock                  fleet.Clock
+	tick                   time.Duration
+	promptTimer, tickTimer loop.Timer
 	// logs lists those with unsent batches.
 	logs         []*Log
 	waitingBytes int
-	isDue        bool
-	commitDelay  time.Duration
+	// isTickDue says that tickTimer fires within tickJoinDelay.
+	isTickDue   bool
+	commitDelay time.Duration
 	// unappliedCount counts the proposed commands of all logs. The flush credit is spent up to spentUntil.
 	unappliedCount int
 	spentUntil     time.Duration
@@ -38,51 +44,73 @@ type Flusher struct {
 	decoder decoder
 }
 
-// NewFlusher returns a flusher that delays commands with Options.MayWait by up to maxDelay.
-func NewFlusher(target loop.Loop, maxDelay time.Duration) *Flusher {
-	flusher := &Flusher{loop: target, maxDelay: maxDelay}
-	flusher.timer = target.NewTimer(flusher.Flush)
+// NewFlusher returns a flusher whose ticks follow the multiples of tick in the time of clock.
+func NewFlusher(target loop.Loop, clock fleet.Clock, tick time.Duration) *Flusher {
+	flusher := &Flusher{loop: target, clock: clock, tick: tick}
+	flusher.promptTimer, flusher.tickTimer = target.NewTimer(flusher.flushPromptLogs), target.NewTimer(flusher.Flush)
 	return flusher
 }
 
-func (f *Flusher) scheduleFlush(payloadBytes int, mayWait bool) {
+func (f *Flusher) scheduleFlush(log *Log, payloadBytes int, urgency Urgency) {
+	log.waitingBytes += payloadBytes
 	switch f.waitingBytes += payloadBytes; {
 	case f.waitingBytes >= maxWaitingBytes:
-		f.timer.Reset(0)
-	case f.isDue, mayWait && f.timer.IsArmed():
-	case mayWait:
-		f.armAtMultiple(f.maxDelay)
-	case f.spentUntil > f.loop.Now()+flushBurstTime:
-		f.armAtMultiple(flushInterval)
-	default:
-		f.timer.Reset(0)
+		f.isTickDue = true
+		f.tickTimer.Reset(0)
+	case urgency == UrgencyPrompt:
+		log.isPrompt = true
+		f.schedulePromptFlush()
+	case urgency == UrgencyOnTick && !f.isTickDue:
+		f.isTickDue = true
+		f.tickTimer.Reset(tickJoinDelay)
+	case !f.tickTimer.IsArmed():
+		f.tickTimer.Reset(f.tick - (time.Duration(f.clock.Now())+f.tick-tickJoinDelay)%f.tick)
 	}
-	f.isDue = f.isDue || !mayWait || f.waitingBytes >= maxWaitingBytes
 }
 
-// armAtMultiple aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.
-func (f *Flusher) armAtMultiple(interval time.Duration) {
-	f.timer.Reset(interval - f.loop.Now()%interval)
+// schedulePromptFlush aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.
+func (f *Flusher) schedulePromptFlush() {
+	if f.promptTimer.IsArmed() {
+		return
+	}
+	if now := f.loop.Now(); f.spentUntil > now+flushBurstTime {
+		f.promptTimer.Reset(flushInterval - now%flushInterval)
+	} else {
+		f.promptTimer.Reset(0)
+	}
 }
 
-// EndDeferral has the commands with Options.MayWait flushed as soon as any other would be.
+// EndDeferral makes all waiting commands prompt.
 func (f *Flusher) EndDeferral() {
-	if len(f.logs) > 0 {
-		f.scheduleFlush(0, false)
+	for _, log := range f.logs {
+		f.scheduleFlush(log, 0, UrgencyPrompt)
 	}
 }
 
-// Flush proposes all waiting commands now.
-func (f *Flusher) Flush() {
+func (f *Flusher) flushPromptLogs() {
 	// A single command is free, because a client that waits for each commit gains nothing from a delay.
 	if now := f.loop.Now(); f.unappliedCount > 1 {
 		f.spentUntil = min(max(f.spentUntil, now), now+flushBurstTime) + flushInterval
 	}
-	for _, log := range f.logs {
+	f.flushLogs(func(log *Log) bool { return log.isPrompt })
+}
+
+// Flush proposes all waiting commands now.
+func (f *Flusher) Flush() { f.flushLogs(func(*Log) bool { return true }) }
+
+func (f *Flusher) flushLogs(isSelected func(*Log) bool) {
+	f.logs = slices.DeleteFunc(f.logs, func(log *Log) bool {
+		if !isSelected(log) {
+			return false
+		}
 		log.proposeUnsent()
+		f.waitingBytes, log.waitingBytes, log.isPrompt = f.waitingBytes-log.waitingBytes, 0, false
+		return true
+	})
+	if f.promptTimer.Stop(); len(f.logs) == 0 {
+		f.tickTimer.Stop()
+		f.isTickDue = false
 	}
-	f.logs, f.waitingBytes, f.isDue = f.logs[:0], 0, false
-	f.timer.Stop()
 }
 
 // GetCommitDelay returns how much longer than their log's shortest commit recent commands took, on average.

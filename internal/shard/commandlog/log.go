@@ -7,6 +7,7 @@
 package commandlog
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -18,8 +19,19 @@ import (
 // maxBatchBytes keeps an entry of small commands in the urgent class of the network and of the segment log.
 const maxBatchBytes = 15 << 10
 
-// ApplyFunc executes a committed command, whose payload has the given reference and length. It passes the result to done.
-type ApplyFunc func(reference uint64, command *custody.Command, payloadBytes int, done func(*custody.Result))
+// ApplyFunc executes a committed command, whose payload has the given reference and length. It passes the result to observer.
+type ApplyFunc func(reference uint64, command *custody.Command, payloadBytes int, observer Observer)
+
+// Observer gets the result of a proposed command, or nil if the leadership ends first.
+type Observer interface{ ObserveResult(result *custody.Result) }
+
+// ObserverFunc is a function as an Observer.
+type ObserverFunc func(*custody.Result)
+
+// ObserveResult implements Observer.
+func (f ObserverFunc) ObserveResult(result *custody.Result) { f(result) }
+
+var noObserver Observer = ObserverFunc(func(*custody.Result) {})
 
 // Log is one replica's log of commands.
 type Log struct {
@@ -32,24 +44,40 @@ type Log struct {
 	isLeading                     bool
 	unsent, inFlight              []*batch
 	minCommitTime, lastCommitTime time.Duration
-	// lastEncodedBytes predicts the size of the next batch.
-	lastEncodedBytes int
+	// waitingBytes counts the payloads of unsent, and isPrompt says that it has a command with UrgencyPrompt.
+	waitingBytes int
+	isPrompt     bool
+	// spare, unless nil, is an applied batch whose arrays the next one reuses.
+	spare *batch
 }
 
 // batch is an entry that this replica proposes.
 type batch struct {
-	encoded, payload []byte
-	callbacks        []func(*custody.Result)
-	isCounted        bool
+	// payload has the small payloads. largePayload, unless nil, replaces it.
+	encoded, payload, largePayload []byte
+	observers                      []Observer
+	isCounted                      bool
 	// isExclusive says that no further command may join.
 	isExclusive bool
 	proposedAt  time.Duration
 }
 
+// Urgency says when a command is flushed.
+type Urgency uint8
+
+// The urgencies.
+const (
+	// UrgencyPrompt is for a command that a client or a radio waits for.
+	UrgencyPrompt Urgency = iota
+	// UrgencyOnTick is for a write that its gateway has held for the current tick.
+	UrgencyOnTick
+	// UrgencyNextTick is for any other command.
+	UrgencyNextTick
+)
+
 // Options are the optional parts of a proposal.
 type Options struct {
-	// MayWait says that no client or radio waits for the command.
-	MayWait bool
+	Urgency Urgency
 	// IsCounted makes the command's entry go through Flusher.Counter.
 	IsCounted bool
 }
@@ -60,21 +88,21 @@ func (f *Flusher) NewLog(group replication.Group, apply ApplyFunc) *Log {
 }
 
 // Propose appends a command, and takes ownership of payload. Within one leadership, commands apply in order and
-// none is skipped. done runs right after the command is applied, or with nil if the leadership ends first.
-func (l *Log) Propose(command *custody.Command, payload []byte, options Options, done func(*custody.Result)) {
+// none is skipped. observer runs right after the command is applied.
+func (l *Log) Propose(command *custody.Command, payload []byte, options Options, observer Observer) {
 	if !l.isLeading {
-		l.flusher.loop.Post(func() { done(nil) })
+		l.flusher.loop.Post(func() { observer.ObserveResult(nil) })
 		return
 	}
 	last := l.addCommand(command, len(payload))
 	if len(payload) > maxBatchBytes {
-		last.payload = payload
+		last.largePayload, last.isExclusive = payload, true
 	} else { // A small payload is copied, so that the cache does not retain the message around it.
 		last.payload = append(last.payload, payload...)
 	}
-	last.callbacks, last.isCounted = append(last.callbacks, done), last.isCounted || options.IsCounted
+	last.observers, last.isCounted = append(last.observers, observer), last.isCounted || options.IsCounted
 	l.flusher.unappliedCount++
-	l.flusher.scheduleFlush(len(payload), options.MayWait)
+	l.flusher.scheduleFlush(l, len(payload), options.Urgency)
 }
 
 // addCommand encodes command into the last unsent batch, or into a new one if that is full.
@@ -84,7 +112,9 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 	}
 	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, payloadBytes)
 	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].hasSpace(len(l.flusher.scratch)+payloadBytes) {
-		l.unsent = append(l.unsent, &batch{encoded: append(make([]byte, 0, l.lastEncodedBytes), batchVersion), isExclusive: needsOwnEntry(command)})
+		next := cmp.Or(l.spare, &batch{})
+		*next = batch{encoded: append(next.encoded[:0], batchVersion), payload: next.payload[:0], observers: next.observers[:0], isExclusive: needsOwnEntry(command)}
+		l.unsent, l.spare = append(l.unsent, next), nil
 	}
 	last := l.unsent[len(l.unsent)-1]
 	last.encoded = append(last.encoded, l.flusher.scratch...)
@@ -95,23 +125,18 @@ func (b *batch) hasSpace(byteCount int) bool {
 	return !b.isExclusive && len(b.encoded)+len(b.payload)+byteCount <= maxBatchBytes
 }
 
-func (b *batch) failCommands() {
-	callbacks := b.callbacks
-	b.callbacks = nil
-	for _, done := range callbacks {
-		done(nil)
-	}
-}
-
 func (l *Log) proposeUnsent() {
 	for _, next := range l.unsent {
 		propose := l.group.Propose
 		if next.isCounted {
 			propose = l.flusher.Counter.Propose
 		}
-		propose(next.encoded, next.payload, func(any, error) {})
-		l.lastEncodedBytes = len(next.encoded)
-		next.encoded, next.payload, next.proposedAt = nil, nil, l.flusher.loop.Now()
+		payload := next.largePayload
+		if payload == nil {
+			payload = bytes.Clone(next.payload)
+		}
+		propose(next.encoded, payload, func(any, error) {})
+		next.largePayload, next.proposedAt = nil, l.flusher.loop.Now()
 	}
 	l.inFlight, l.unsent = append(l.inFlight, l.unsent...), nil
 }
@@ -124,8 +149,10 @@ func (l *Log) StopLeading() {
 	failed := append(l.inFlight, l.unsent...)
 	l.isLeading, l.inFlight, l.unsent = false, nil, nil
 	for _, next := range failed {
-		l.flusher.unappliedCount -= len(next.callbacks)
-		next.failCommands()
+		l.flusher.unappliedCount -= len(next.observers)
+		for _, observer := range next.observers {
+			observer.ObserveResult(nil)
+		}
 	}
 }
 
@@ -146,26 +173,30 @@ func (l *Log) Apply(entry replication.Entry) {
 		payloadCount += min(commands[index].payloadBytes, 1)
 	}
 	l.RetainPayloads(entry.Index, payloadCount)
-	callbacks := l.takeCallbacks()
+	committed := l.takeCommitted()
 	for index := range commands {
-		next, done := &commands[index], func(*custody.Result) {}
-		if callbacks != nil {
-			done = callbacks[index]
+		next, observer := &commands[index], noObserver
+		if committed != nil {
+			observer = committed.observers[index]
 		}
-		l.apply(next.reference, &next.command, next.payloadBytes, done)
+		l.apply(next.reference, &next.command, next.payloadBytes, observer)
+	}
+	if committed != nil {
+		clear(committed.observers)
+		l.spare = committed
 	}
 }
 
-// takeCallbacks returns nil on a follower.
-func (l *Log) takeCallbacks() []func(*custody.Result) {
+// takeCommitted returns nil on a follower.
+func (l *Log) takeCommitted() *batch {
 	if len(l.inFlight) == 0 {
 		return nil
 	}
 	committed := l.inFlight[0]
 	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
-	l.flusher.unappliedCount -= len(committed.callbacks)
+	l.flusher.unappliedCount -= len(committed.observers)
 	elapsed := l.flusher.loop.Now() - committed.proposedAt
 	l.minCommitTime, l.lastCommitTime = min(cmp.Or(l.minCommitTime, elapsed), elapsed), elapsed
-	l.flusher.addCommitDelay(elapsed-l.minCommitTime, len(committed.callbacks))
-	return committed.callbacks
+	l.flusher.addCommitDelay(elapsed-l.minCommitTime, len(committed.observers))
+	return committed
 }

@@ -32,11 +32,11 @@ type testGroup struct {
 func newTestGroup() *testGroup {
 	g := &testGroup{Scheduler: loop.NewScheduler(1), entries: map[uint64][]byte{}}
 	g.loop = g.NewLoop()
-	g.log = NewFlusher(g.loop, time.Second).NewLog(g, func(reference uint64, _ *custody.Command, payloadBytes int, done func(*custody.Result)) {
+	g.log = NewFlusher(g.loop, fleet.ClockFunc(func() fleet.Time { return fleet.Time(g.Now()) }), time.Second).NewLog(g, func(reference uint64, _ *custody.Command, payloadBytes int, observer Observer) {
 		if payloadBytes > 0 {
 			g.retained = append(g.retained, Payload{reference, payloadBytes})
 		}
-		done(&custody.Result{})
+		observer.ObserveResult(&custody.Result{})
 	})
 	g.log.StartLeading()
 	return g
@@ -64,7 +64,7 @@ func TestPayloadsStayReadableUntilEachIsFreed(t *testing.T) {
 		if index%200 == 0 {
 			payload = make([]byte, 2*maxBatchBytes)
 		}
-		if g.log.Propose(&custody.Command{Operation: &custody.Append{}}, payload, Options{}, func(*custody.Result) {}); len(payload) > 0 {
+		if g.log.Propose(&custody.Command{Operation: &custody.Append{}}, payload, Options{}, noObserver); len(payload) > 0 {
 			expected = append(expected, payload)
 		}
 	}
@@ -99,12 +99,12 @@ func TestWaitingCommandIsFlushedOrFailed(t *testing.T) {
 		isApplied bool
 	}{
 		"delay":          {func(g *testGroup) { g.RunFor(time.Second) }, true},
-		"urgent command": {func(g *testGroup) { g.log.Propose(&custody.Command{}, nil, Options{}, func(*custody.Result) {}) }, true},
+		"urgent command": {func(g *testGroup) { g.log.Propose(&custody.Command{}, nil, Options{}, noObserver) }, true},
 		"new leadership": {func(g *testGroup) { g.log.StopLeading(); g.log.StartLeading(); g.RunFor(time.Second) }, false},
 	} {
 		g := newTestGroup()
 		var outcomes []bool
-		g.log.Propose(&custody.Command{}, []byte{1}, Options{MayWait: true}, func(result *custody.Result) { outcomes = append(outcomes, result != nil) })
+		g.log.Propose(&custody.Command{}, []byte{1}, Options{Urgency: UrgencyNextTick}, ObserverFunc(func(result *custody.Result) { outcomes = append(outcomes, result != nil) }))
 		if g.RunFor(time.Millisecond); len(outcomes) > 0 {
 			t.Fatalf("%s: the command did not wait", name)
 		}
@@ -175,11 +175,11 @@ func TestFlushCreditLimitsEntriesOfConcurrentClientsOnly(t *testing.T) {
 		for range stepCount {
 			for range clientCount {
 				proposedAt := g.loop.Now()
-				g.log.Propose(&custody.Command{}, nil, Options{}, func(*custody.Result) {
+				g.log.Propose(&custody.Command{}, nil, Options{}, ObserverFunc(func(*custody.Result) {
 					if delay := g.loop.Now() - proposedAt; delay > flushInterval {
 						t.Fatalf("a command waited %v, expected at most %v", delay, flushInterval)
 					}
-				})
+				}))
 			}
 			g.RunFor(stepTime)
 		}

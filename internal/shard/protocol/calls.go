@@ -66,6 +66,7 @@ const (
 	FailureFreed Failure = iota + 128
 	FailureEOF
 	FailureRevoked
+	FailureMustWait
 )
 
 var FailureErrors = map[Failure]error{
@@ -123,6 +124,8 @@ func (r *StreamReply) GetError(callErr error) error {
 		return r.Refusal
 	case r.KeyLoss != nil:
 		return r.KeyLoss
+	case r.Failure == 0:
+		return nil
 	default:
 		return FailureErrors[r.Failure]
 	}
@@ -143,7 +146,13 @@ type AppendRequest struct {
 }
 
 // AppendBatch describes the bytes that are concatenated in the call's payload.
-type AppendBatch []AppendRequest
+type AppendBatch struct {
+	Appends []AppendRequest
+	// IsShared has an append that would delay the reply answered with FailureMustWait, and repeated in a call of its own.
+	IsShared bool
+	// IsOnTick says that the call was held for WriteTick, so that those of the other gateways arrive with it.
+	IsOnTick bool
+}
 
 // AppendReplies has an element for each one of an AppendBatch.
 type AppendReplies []AppendReply

@@ -9,21 +9,6 @@ import (
 
 // This file implements rpc.Compact for the messages that every write causes.
 
-func packFlags(flags ...*bool) (packed uint64) {
-	for index, isSet := range flags {
-		if *isSet {
-			packed |= 1 << index
-		}
-	}
-	return packed
-}
-
-func unpackFlags(packed uint64, flags ...*bool) {
-	for index, isSet := range flags {
-		*isSet = packed&(1<<index) != 0
-	}
-}
-
 func readNumber(reader *wire.Reader) uint64 { return wire.ReadUnsigned[uint64](reader) }
 
 func (k *AttachmentKey) appendFields(buffer []byte) []byte {
@@ -44,24 +29,21 @@ func readStatusVersion(reader *wire.Reader) StatusVersion {
 }
 
 func (b *AppendBatch) AppendFields(buffer []byte) []byte {
-	buffer = wire.AppendVarints(buffer, uint64(len(*b)))
-	for index := range *b {
-		request, write := &(*b)[index], &(*b)[index].Append
-		buffer = wire.AppendVarints(request.Attachment.appendFields(buffer),
-			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused)|uint64(write.WriterDevice)<<32)
+	buffer = wire.AppendVarints(buffer, wire.PackFlags(&b.IsShared, &b.IsOnTick), uint64(len(b.Appends)))
+	for index := range b.Appends {
+		request := &b.Appends[index]
+		buffer = request.Append.AppendFields(wire.AppendVarints(request.Attachment.appendFields(buffer), uint64(request.ByteCount)))
 	}
 	return buffer
 }
 
 func (b *AppendBatch) ReadFields(reader *wire.Reader) {
-	*b = make(AppendBatch, reader.ReadVarint(MaxBatchLength))
-	for index := range *b {
-		request, write := &(*b)[index], &(*b)[index].Append
+	reader.ReadFlags(&b.IsShared, &b.IsOnTick)
+	b.Appends = make([]AppendRequest, reader.ReadVarint(MaxBatchLength))
+	for index := range b.Appends {
+		request := &b.Appends[index]
 		request.Attachment, request.ByteCount = readAttachmentKey(reader), wire.ReadUnsigned[uint32](reader)
-		write.Offset, write.StartHash, write.EndHash = readNumber(reader), readNumber(reader), readNumber(reader)
-		flags := readNumber(reader)
-		write.WriterDevice = fleet.DeviceID(flags >> 32)
-		unpackFlags(flags, &write.IsFIN, &write.IsRefused)
+		request.Append.ReadFields(reader)
 	}
 }
 
@@ -96,7 +78,7 @@ func listStatusFlags(s *shard.Status) [12]*bool {
 
 func appendStatus(buffer []byte, s *shard.Status) []byte {
 	flags := listStatusFlags(s)
-	buffer = wire.AppendVarints(buffer, s.Saved, s.Credit, s.Readable, uint64(s.ReadEnd), s.ReadLimit, s.Delivered, s.Announced, packFlags(flags[:]...))
+	buffer = wire.AppendVarints(buffer, s.Saved, s.Credit, s.Readable, uint64(s.ReadEnd), s.ReadLimit, s.Delivered, s.Announced, wire.PackFlags(flags[:]...))
 	marks := s.ReadDeadlines[:]
 	for len(marks) > 0 && marks[len(marks)-1] == (custody.DeadlineMark{}) {
 		marks = marks[:len(marks)-1]
@@ -114,7 +96,7 @@ func readStatus(reader *wire.Reader) shard.Status {
 		ReadLimit: readNumber(reader), Delivered: readNumber(reader), Announced: readNumber(reader),
 	}
 	flags := listStatusFlags(&status)
-	unpackFlags(readNumber(reader), flags[:]...)
+	reader.ReadFlags(flags[:]...)
 	status.OverdueAt = fleet.Time(readNumber(reader))
 	for index := range reader.ReadVarint(uint64(len(status.ReadDeadlines))) {
 		status.ReadDeadlines[index] = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}

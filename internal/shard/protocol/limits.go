@@ -13,13 +13,13 @@ import (
 
 const (
 	MaxSmallPayloadBytes = 16 << 10
-	// Over a long or lossy path, an upload arrives in pieces as small as one TCP segment.
-	minBulkPieceBytes = 1 << 10
+	// MinBulkPieceBytes is small because, over a long or lossy path, an upload arrives in pieces as small as one TCP segment.
+	MinBulkPieceBytes = 1 << 10
 )
 
 // IsBulkPayload reports whether byteCount bytes at a stream's offset need credit.
 func IsBulkPayload(offset uint64, byteCount int) bool {
-	return byteCount > MaxSmallPayloadBytes || byteCount >= minBulkPieceBytes && offset >= admission.SmallStreamBytes
+	return byteCount > MaxSmallPayloadBytes || byteCount >= MinBulkPieceBytes && offset >= admission.SmallStreamBytes
 }
 
 // A spacecraft keeps downlink bytes until the ground reports them durable, and a committed ACK of
@@ -52,7 +52,10 @@ func JoinParts(parts [][]byte) []byte {
 }
 
 // MaxBatchLength bounds the work that one call causes in a turn of its leader.
-const MaxBatchLength = 64
+const MaxBatchLength = 256
+
+// WriteTick is the interval of cluster time at which busy gateways send their small writes, and leaders log the commands that may wait.
+const WriteTick = 40 * time.Millisecond
 
 // MaxAppendBytes is the size limit of an extent that the local end writes.
 const MaxAppendBytes = 256 << 10

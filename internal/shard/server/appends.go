@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -31,21 +32,26 @@ type pendingAppend struct {
 	protocol.AppendRequest
 	payload []byte
 	call    *appendCall
-	index   int
+	reply   *protocol.AppendReply
 	// table and writer are set once the stream is found.
 	table  *writerTable
 	writer *writer
 }
 
-func (p *pendingAppend) sendReply(reply protocol.AppendReply) {
-	p.call.replies[p.index] = reply
+// finishReply follows the assignment of p.reply.
+func (p *pendingAppend) finishReply() {
 	if p.call.pendingCount--; p.call.pendingCount == 0 {
 		p.call.Reply(p.call.replies, nil)
 	}
 }
 
+func (p *pendingAppend) sendFailure(failure protocol.Failure) {
+	p.reply.Failure = failure
+	p.finishReply()
+}
+
 func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]) {
-	count, payload := len(incoming.Request), incoming.Payload
+	count, payload := len(incoming.Request.Appends), incoming.Payload
 	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), count}, make([]pendingAppend, count)
 	call.OnCancel(func() {
 		for index := range appends {
@@ -54,48 +60,84 @@ func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, pro
 			}
 		}
 	})
-	for index, request := range incoming.Request {
-		length := min(uint64(request.ByteCount), uint64(len(payload)))
-		appends[index], payload = pendingAppend{AppendRequest: request, payload: payload[:length], call: call, index: index}, payload[length:]
-		r.handleAppend(&appends[index])
+	for index := range appends {
+		next := &appends[index]
+		next.AppendRequest, next.call, next.reply = incoming.Request.Appends[index], call, &call.replies[index]
+		length := min(uint64(next.ByteCount), uint64(len(payload)))
+		next.payload, payload = payload[:length], payload[length:]
+		r.handleAppend(next)
 	}
 }
 
 func (r *replica) handleAppend(p *pendingAppend) {
 	q, stream := r.findStream(p.Attachment.Stream)
-	if stream == nil {
-		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendReply(protocol.AppendReply{Failure: protocol.ReplyNotFound.Failure}) })
-		return
+	switch {
+	case stream == nil && p.call.Request.IsShared:
+		p.sendFailure(protocol.FailureMustWait)
+	case stream == nil:
+		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendFailure(protocol.ReplyNotFound.Failure) })
+	case r.host.IsWriterRevoked(stream, p.Append.WriterDevice):
+		p.sendFailure(protocol.FailureRevoked)
+	default:
+		p.table, p.writer = q.writers, q.writers.findOrAttachWriter(stream, p.Attachment.Credit)
+		p.acceptAppend(stream)
 	}
-	if r.host.IsWriterRevoked(stream, p.Append.WriterDevice) {
-		p.sendReply(protocol.AppendReply{Failure: protocol.FailureRevoked})
-		return
-	}
-	w := q.writers.findOrAttachWriter(stream, p.Attachment.Credit)
-	p.table, p.writer, w.parked = q.writers, w, append(w.parked, p)
-	slices.SortStableFunc(w.parked, func(a, b *pendingAppend) int { return cmp.Compare(a.Append.Offset, b.Append.Offset) })
-	q.writers.proposeContiguousAppends(stream, w)
 }
 
-func (t *writerTable) proposeContiguousAppends(stream *custody.Stream, w *writer) {
-	for len(w.parked) > 0 && (w.parked[0].Append.Offset <= w.proposedEnd || w.status.IsWriteCut) {
+// acceptAppend proposes p once the bytes before it are in the log.
+func (p *pendingAppend) acceptAppend(stream *custody.Stream) {
+	t, w := p.table, p.writer
+	switch isNext := w.mayPropose(p); {
+	case p.call.Request.IsShared && (!isNext || t.bulk.mustQueue(stream.ID.Number, p.Append.Offset, len(p.payload))):
+		p.sendFailure(protocol.FailureMustWait)
+	case isNext:
+		p.proposeAppend(stream)
+		t.proposeParkedAppends(stream, w)
+	default:
+		w.parked = append(w.parked, p)
+		slices.SortStableFunc(w.parked, func(a, b *pendingAppend) int { return cmp.Compare(a.Append.Offset, b.Append.Offset) })
+	}
+}
+
+func (w *writer) mayPropose(p *pendingAppend) bool {
+	return p.Append.Offset <= w.proposedEnd || w.status.IsWriteCut
+}
+
+func (t *writerTable) proposeParkedAppends(stream *custody.Stream, w *writer) {
+	for len(w.parked) > 0 && w.mayPropose(w.parked[0]) {
 		next := w.parked[0]
 		w.parked = slices.Delete(w.parked, 0, 1)
-		if end := next.Append.Offset + uint64(len(next.payload)); end > w.proposedEnd {
-			w.proposedEnd = end
-			if !w.status.IsWriteCut && w.finalRefusal == nil {
-				w.finalRefusal = t.admission.refuseIfLiveOnly(stream)
-			}
-			next.Append.IsRefused = w.finalRefusal != nil
-		}
-		command := custody.Command{Operation: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch}
-		t.bulk.proposePayload(stream.ID.Number, next.Append.Offset, command, next.payload, next.finishAppend)
+		next.proposeAppend(stream)
 	}
 }
 
-func (p *pendingAppend) finishAppend(result *custody.Result) {
+func (p *pendingAppend) proposeAppend(stream *custody.Stream) {
+	t, w := p.table, p.writer
+	if end := p.Append.Offset + uint64(len(p.payload)); end > w.proposedEnd {
+		w.proposedEnd = end
+		if !w.status.IsWriteCut && w.finalRefusal == nil {
+			w.finalRefusal = t.admission.refuseIfLiveOnly(stream)
+		}
+		p.Append.IsRefused = w.finalRefusal != nil
+	}
+	command := custody.Command{Stream: stream.ID, Operation: &p.Append, OwnerEpoch: p.Attachment.OwnerEpoch}
+	switch {
+	case t.bulk.mustQueue(stream.ID.Number, p.Append.Offset, len(p.payload)):
+		t.bulk.proposePayload(stream.ID.Number, p.Append.Offset, command, p.payload, p.ObserveResult)
+	case p.call.Request.IsOnTick:
+		t.shard.logCommand(command, p.payload, commandlog.UrgencyOnTick, p)
+	default:
+		t.shard.logCommand(command, p.payload, commandlog.UrgencyPrompt, p)
+	}
+}
+
+// ObserveResult implements commandlog.Observer.
+func (p *pendingAppend) ObserveResult(result *custody.Result) {
+	if result == nil {
+		return
+	}
 	if result.Failure != custody.FailureNone {
-		p.sendReply(protocol.AppendReply{Failure: protocol.Failure(result.Failure)})
+		p.sendFailure(protocol.Failure(result.Failure))
 		return
 	}
 	t, stream, offset := p.table, result.Stream, p.Append.Offset
@@ -112,16 +154,15 @@ func (p *pendingAppend) finishAppend(result *custody.Result) {
 		t.shard.handleAppend(p)
 		return
 	}
-	var reply protocol.AppendReply
 	if !w.isRefusalPending() {
-		reply.Status, reply.Version = w.status, protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}
+		p.reply.Status, p.reply.Version = w.status, protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}
 		// The caller ignores the reply to a repeated call if it has received an earlier one.
 		if result.HasAppended && p.call.IsPending() {
 			w.repliedID, w.repliedVersion = p.Attachment.HandleID, w.version
 		}
 	}
-	p.sendReply(reply)
-	t.proposeContiguousAppends(stream, w)
+	p.finishReply()
+	t.proposeParkedAppends(stream, w)
 }
 
 func (r *replica) handleWatch(call *rpc.Incoming[protocol.WatchRequest, protocol.StreamReply]) {

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
 )
 
 // manualGroup commits when the test says so, and applies nothing.
@@ -23,7 +24,9 @@ func addManualShard(host *Host) (*queueLeader, *manualGroup) {
 	group.shard = &replica{group: group, host: host, machine: custody.NewMachine(1, false)}
 	group.shard.writeWindow = credit.NewWindow(host.config.Loop, host.budgets.writeReplication)
 	group.shard.receiveWindow = credit.NewWindow(host.config.Loop, host.budgets.receiveReplication)
-	group.shard.log = host.flusher.NewLog(group, func(_ uint64, _ *custody.Command, _ int, done func(*custody.Result)) { done(&custody.Result{}) })
+	group.shard.log = host.flusher.NewLog(group, func(_ uint64, _ *custody.Command, _ int, observer commandlog.Observer) {
+		observer.ObserveResult(&custody.Result{})
+	})
 	group.shard.log.StartLeading()
 	return newQueueLeader(group.shard, &fleet.Spacecraft{ID: 1, Name: "sat-1"}), group
 }

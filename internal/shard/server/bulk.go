@@ -62,11 +62,16 @@ func newBulkProposer(context *queueContext, window *credit.Window) *bulkProposer
 	return p
 }
 
+// mustQueue reports whether byteCount bytes at a stream's offset wait outside the log.
+func (p *bulkProposer) mustQueue(number, offset uint64, byteCount int) bool {
+	return p.waiting[number] != nil || protocol.IsBulkPayload(offset, byteCount)
+}
+
 // proposePayload is proposeCommand for a stream's bytes at offset. Only the order within that stream's bytes is kept.
 // done gets nil if dropSavedProposals removes the proposal.
 func (p *bulkProposer) proposePayload(number, offset uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
 	queue := p.waiting[number]
-	if queue == nil && !protocol.IsBulkPayload(offset, len(payload)) || p.isStopped {
+	if !p.mustQueue(number, offset, len(payload)) || p.isStopped {
 		p.proposeCommand(number, command, payload, done)
 		return
 	}

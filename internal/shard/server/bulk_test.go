@@ -120,7 +120,7 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	}
 
 	group.isThrottled = false
-	d.scheduler.RunFor(2 * deferralInterval)
+	d.scheduler.RunFor(2 * protocol.WriteTick)
 	d.requireCounts(3, 3, 0)
 
 	group.isThrottled = true

@@ -13,7 +13,6 @@ import (
 // Commands that only advance a long transfer therefore wait, and commit together for all shards.
 
 const (
-	deferralInterval = 40 * time.Millisecond
 	// On board, a command waits long enough to join the link's next save.
 	onBoardDeferralInterval = 150 * time.Millisecond
 )

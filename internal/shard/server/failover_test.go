@@ -27,7 +27,7 @@ func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
 		}
 		key := protocol.AttachmentKey{Stream: id}
 		client.CallForStream(l.Host.Host, id, protocol.MethodWatch, protocol.WatchRequest{Attachment: key}, rpc.Options{}, countDenial)
-		protocol.MethodAppend.Call(l.router, 1, protocol.AppendBatch{{Attachment: key}}, rpc.Options{}, func(replies protocol.AppendReplies, _ []byte, _ error) {
+		protocol.MethodAppend.Call(l.router, 1, protocol.AppendBatch{Appends: []protocol.AppendRequest{{Attachment: key}}}, rpc.Options{}, func(replies protocol.AppendReplies, _ []byte, _ error) {
 			countDenial(protocol.StreamReply{}, protocol.FailureErrors[replies[0].Failure])
 		})
 		client.CallForStream(l.Host.Host, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id}, rpc.Options{}, countDenial)
@@ -127,7 +127,7 @@ func TestIgnoredReplyToARepeatedAppendHidesNoStatus(t *testing.T) {
 	g.RunFor(time.Second)
 	watch := protocol.WatchRequest{Attachment: handle.BuildKey(), Known: handle.Version}
 	g.commitCommand(handle.GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
-	protocol.MethodAppend.Call(g.router, 1, protocol.AppendBatch{{Attachment: watch.Attachment, ByteCount: uint32(len(content))}}, rpc.Options{Payload: content}, func(protocol.AppendReplies, []byte, error) {})
+	protocol.MethodAppend.Call(g.router, 1, protocol.AppendBatch{Appends: []protocol.AppendRequest{{Attachment: watch.Attachment, ByteCount: uint32(len(content))}}}, rpc.Options{Payload: content}, func(protocol.AppendReplies, []byte, error) {})
 	g.RunFor(time.Second)
 	if reply := callLocalLeader(g, protocol.MethodWatch, watch); reply.Status == nil || !reply.Status.IsWriteCut {
 		t.Errorf("the watch returned %+v, expected the cancellation", reply)

@@ -38,7 +38,7 @@ func (groundNode) getMaxClockLag() time.Duration { return 0 }
 
 func (groundNode) getUptime() time.Duration { return 0 }
 
-func (groundNode) getDeferralInterval() time.Duration { return deferralInterval }
+func (groundNode) getDeferralInterval() time.Duration { return protocol.WriteTick }
 
 func (groundNode) isDeferrable(*custody.Command) bool { return true }
 

@@ -76,6 +76,8 @@ type Config struct {
 	GetRestoredKeys func(shard fleet.GroupID) (keys RestoredKeys, isKnown bool)
 	// StreamLimit is as in GetStreamLimit. 0 means the default.
 	StreamLimit int
+	// BusyWriterCount is as in client.Config.
+	BusyWriterCount int
 	// BootID is 0 on the ground.
 	BootID uint64
 	// GetMaxClockLag is as in clock.Onboard. It is required on board.
@@ -122,7 +124,7 @@ func (h *Host) buildClientConfig() client.Config {
 	return client.Config{
 		Name: c.Name, Loop: c.Loop, Router: c.Router, Clock: c.Clock, Random: c.Random,
 		GetRegistry: func() *fleet.Registry { return c.GetRegistry() }, GetPlan: func() *plan.Plan { return c.GetPlan() },
-		SubscribeStreams: c.SubscribeStreams, RefusalFile: c.RefusalFile, StreamLimit: c.StreamLimit, BootID: c.BootID, FindReplica: h.findReplica,
+		SubscribeStreams: c.SubscribeStreams, RefusalFile: c.RefusalFile, StreamLimit: c.StreamLimit, BusyWriterCount: c.BusyWriterCount, BootID: c.BootID, FindReplica: h.findReplica,
 	}
 }
 
@@ -135,7 +137,7 @@ func (h *Host) findReplica(id fleet.GroupID) client.LocalReplica {
 
 func (h *Host) start(caller *client.Host) {
 	h.Host, h.router, h.replicas = caller, h.config.Router, map[fleet.GroupID]*replica{}
-	h.usage, h.flusher = newUsageMeter(h), commandlog.NewFlusher(h.config.Loop, h.getDeferralInterval())
+	h.usage, h.flusher = newUsageMeter(h), commandlog.NewFlusher(h.config.Loop, h.config.Clock, h.getDeferralInterval())
 	h.index, h.streamLimit = newExtentIndex(h.config.Loop, h.totals), newStreamLimiter(h)
 	h.registerHandlers()
 	h.registerReportHandlers()

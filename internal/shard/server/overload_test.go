@@ -66,7 +66,7 @@ func (d *download) setCommitDelay(delay time.Duration) {
 	for range 128 {
 		d.getLeader().proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, nil)
 	}
-	d.scheduler.RunFor(delay + 2*deferralInterval)
+	d.scheduler.RunFor(delay + 2*protocol.WriteTick)
 }
 
 func (d *download) requirePaused(isExpected bool) {

@@ -104,7 +104,7 @@ func (d *download) receiveChunks(chunkCount int) {
 		d.getLeader().receiver.SaveData(d.handle.GetInfo().ID.Number, d.receivedBytes, buildChunk(d.receivedBytes))
 		d.receivedBytes += testChunkBytes
 	}
-	d.scheduler.RunFor(2 * deferralInterval)
+	d.scheduler.RunFor(2 * protocol.WriteTick)
 }
 
 func (d *download) requireChunk(index uint64) {
@@ -118,7 +118,7 @@ func (d *download) requireChunk(index uint64) {
 
 func (d *download) acknowledgeChunks(chunkCount uint64) {
 	d.handle.MarkDelivered(chunkCount*testChunkBytes, false)
-	d.scheduler.RunFor(client.ProgressInterval + 2*deferralInterval)
+	d.scheduler.RunFor(client.ProgressInterval + 2*protocol.WriteTick)
 }
 
 // requireCounts checks how many chunks are reported durable to the spacecraft, were stored, and are buffered.
@@ -196,7 +196,7 @@ func TestChunksThatWaitForASlowLogAreReadAndThenNotStored(t *testing.T) {
 		t.Fatalf("%d bytes wait for the log, expected %d", pendingBytes, testChunkBytes)
 	}
 	blocker.Finish()
-	d.scheduler.RunFor(2 * deferralInterval)
+	d.scheduler.RunFor(2 * protocol.WriteTick)
 	d.requireCounts(3, 1, 0)
 }
 
@@ -204,7 +204,7 @@ func TestNewSessionStoresTheBytesOfThePreviousOne(t *testing.T) {
 	d := startDownload(t, []byte{1})
 	d.receiveChunks(2)
 	d.getLeader().store.StartSession(custody.PeerBoot{ID: 2})
-	d.scheduler.RunFor(2 * deferralInterval)
+	d.scheduler.RunFor(2 * protocol.WriteTick)
 	d.requireCounts(2, 2, 0)
 }
 

@@ -85,7 +85,7 @@ func TestProgressThatReachesTheLeaderAfterTheDeadlinePreventsTheCut(t *testing.T
 func TestEdgeThatLacksTheACKOfAnOverdueByteHasTheStreamCut(t *testing.T) {
 	d := startOverdueDownload(t)
 	d.handle.MarkDelivered(testChunkBytes-1, false)
-	d.scheduler.RunFor(client.FinalACKTimeout + 2*deferralInterval)
+	d.scheduler.RunFor(client.FinalACKTimeout + 2*protocol.WriteTick)
 	d.requireCut(true)
 }
 

@@ -77,7 +77,7 @@ func (r *replica) Apply(entry replication.Entry) any {
 	return nil
 }
 
-func (r *replica) applyCommand(reference uint64, command *custody.Command, payloadBytes int, done func(*custody.Result)) {
+func (r *replica) applyCommand(reference uint64, command *custody.Command, payloadBytes int, observer commandlog.Observer) {
 	result := &r.result
 	r.machine.ApplyInto(result, reference, command, payloadBytes)
 	for _, released := range result.FreedPayloads {
@@ -92,7 +92,7 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 	}
 	r.host.usage.scheduleUpdate()
 	r.observeDatagramResult(command, result)
-	done(result)
+	observer.ObserveResult(result)
 	for _, number := range result.Changed {
 		r.wakeWaiters(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: number})
 	}
@@ -264,6 +264,15 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 
 // submitProposal passes done nil if the leadership ends first.
 func (r *replica) submitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
+	urgency := commandlog.UrgencyPrompt
+	if r.mayDefer(&proposal, len(payload)) {
+		urgency = commandlog.UrgencyNextTick
+	}
+	r.logCommand(proposal, payload, urgency, commandlog.ObserverFunc(done))
+}
+
+// logCommand completes the header of proposal, and proposes it.
+func (r *replica) logCommand(proposal custody.Command, payload []byte, urgency commandlog.Urgency, observer commandlog.Observer) {
 	command := &r.proposal
 	*command = proposal
 	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
@@ -272,7 +281,7 @@ func (r *replica) submitProposal(proposal custody.Command, payload []byte, done 
 		command.ProcessID = r.host.ProcessID
 	}
 	isCounted := r.prepareCounter(command)
-	r.log.Propose(command, payload, commandlog.Options{MayWait: r.mayDefer(command, len(payload)), IsCounted: isCounted}, done)
+	r.log.Propose(command, payload, commandlog.Options{Urgency: urgency, IsCounted: isCounted}, observer)
 }
 
 type waiter struct{ tryFinish func() bool }

@@ -49,3 +49,96 @@ func TestWritesOfManyStreamsShareCalls(t *testing.T) {
 		}
 	}
 }
+
+// startBusyWriters opens streams that have each saved one byte within the current tick.
+func startBusyWriters(g *groundLeader, streamCount int) (handles []*client.Handle) {
+	for range streamCount {
+		handles = append(handles, g.requireOpen(""))
+	}
+	for _, handle := range handles {
+		handle.Write(0, []byte{0})
+	}
+	g.RunFor(10 * time.Millisecond)
+	return handles
+}
+
+func TestBusyGatewayLogsOneEntryForEachTick(t *testing.T) {
+	const streamCount, tickCount = 200, 25
+	g := startGroundLeader(t)
+	handles, writeCount := startBusyWriters(g, streamCount), tickCount*int(protocol.WriteTick/time.Millisecond)
+	g.RunFor(protocol.WriteTick)
+	firstIndex := g.replicas[1].group.(*localGroup).lastIndex
+	for index := range writeCount {
+		handle, writtenAt := handles[index%streamCount], g.Now()
+		handle.SetObserver(func() {
+			if delay := g.Now() - writtenAt; delay > protocol.WriteTick+5*time.Millisecond {
+				t.Errorf("write %d was saved after %v, expected one tick", index, delay)
+			}
+		})
+		handle.Write(uint64(1+index/streamCount), []byte{1})
+		g.RunFor(time.Millisecond)
+	}
+	g.RunFor(2 * protocol.WriteTick)
+	if count := g.replicas[1].group.(*localGroup).lastIndex - firstIndex; count > tickCount+10 {
+		t.Errorf("%d writes took %d entries, expected about %d", writeCount, count, tickCount)
+	}
+	for index, handle := range handles {
+		if saved := handle.PeekStatus().Saved; saved != uint64(1+writeCount/streamCount) {
+			t.Errorf("stream %d saved %d bytes, expected %d", index, saved, 1+writeCount/streamCount)
+		}
+	}
+}
+
+func TestOnlySmallLaterWritesOfABusyGatewayAreHeld(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherCount, offset, byteCount int
+		idleTime                      time.Duration
+		isFIN, isHeld                 bool
+	}{
+		"later write":   {otherCount: 20, offset: 1, byteCount: 1, isHeld: true},
+		"first write":   {otherCount: 20, byteCount: 1},
+		"full segment":  {otherCount: 20, offset: 1, byteCount: 1200},
+		"with a FIN":    {otherCount: 20, offset: 1, byteCount: 1, isFIN: true},
+		"few writers":   {otherCount: 3, offset: 1, byteCount: 1},
+		"after the end": {otherCount: 20, offset: 1, byteCount: 1, idleTime: 3 * protocol.WriteTick},
+	} {
+		g := startGroundLeader(t)
+		handle := g.requireOpen("")
+		handle.Write(0, make([]byte, test.offset))
+		startBusyWriters(g, test.otherCount)
+		g.RunFor(test.idleTime + protocol.WriteTick - time.Duration(g.config.Clock.Now())%protocol.WriteTick + time.Millisecond)
+		end := uint64(test.offset + test.byteCount)
+		if handle.Write(uint64(test.offset), make([]byte, test.byteCount)); test.isFIN {
+			handle.CloseWrite(end)
+		}
+		if g.RunFor(protocol.WriteTick / 2); (handle.PeekStatus().Saved < end) != test.isHeld {
+			t.Errorf("%s: %d of %d bytes were saved before the tick", name, handle.PeekStatus().Saved, end)
+		}
+		if g.RunFor(protocol.WriteTick); handle.PeekStatus().Saved != end {
+			t.Errorf("%s: %d of %d bytes were saved after the tick", name, handle.PeekStatus().Saved, end)
+		}
+	}
+}
+
+func TestAppendThatMustWaitDelaysNoOtherOfItsCall(t *testing.T) {
+	g := startGroundLeader(t)
+	handles := startBusyWriters(g, 2)
+	// The leader takes the first stream's bytes for lost, as after those of a fenced edge.
+	w := g.replicas[1].queues[1].writers.byStream[handles[0].GetInfo().ID.Number]
+	w.proposedEnd = 0
+	for _, handle := range handles {
+		handle.Write(1, []byte{1})
+	}
+	if g.RunFor(10 * time.Millisecond); handles[1].PeekStatus().Saved != 2 || len(w.parked) != 1 {
+		t.Fatalf("the second stream saved %d bytes beside %d waiting appends, expected 2 and 1", handles[1].PeekStatus().Saved, len(w.parked))
+	}
+	w.proposedEnd = 1
+	_, stream := g.replicas[1].findStream(handles[0].GetInfo().ID)
+	g.replicas[1].queues[1].writers.proposeParkedAppends(stream, w)
+	var saved []byte
+	g.RunFor(10 * time.Millisecond)
+	g.replicas[1].ReadExtents(stream.ID, stream.Out.Extents, 0, func(data []byte) { saved = data })
+	if g.RunFor(0); handles[0].PeekStatus().Saved != 2 || !bytes.Equal(saved, []byte{0, 1}) {
+		t.Errorf("the first stream has status %+v and bytes %x, expected 0001", handles[0].PeekStatus(), saved)
+	}
+}

@@ -226,7 +226,8 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		Name: target.Name, Loop: s.shareLoop(started.loop), DataLoops: dataLoops, Network: endpoint, FS: target.disk, Logger: target.logger,
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
-		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, DemotionDelay: s.demotionDelay, StagingLead: s.stagingLead,
+		BusyWriterCount: min(target.index, 1), // All gateways but the first hold small writes under the lightest load.
+		OnFatal:         func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, DemotionDelay: s.demotionDelay, StagingLead: s.stagingLead,
 		StoredTime: target.storedTime, ResumedTime: fleet.Time(target.bootClockOffset).AddUnlessZero(s.scheduler.Now()),
 	})
 	if err == nil {
