@@ -70,7 +70,7 @@ func TestGroundNetworkImpairsEveryPath(t *testing.T) {
 
 func buildShortWorkload(t *testing.T, name string) *workload.Workload {
 	options := generate.DefaultOptions()
-	options.IsShort, options.HasRecorders = true, false
+	options.IsShort = true
 	source, err := generate.BuildWorkload(name, options)
 	requireSuccess(t, err)
 	return source
@@ -85,7 +85,7 @@ func runInOwnProcess(ctx context.Context, t *testing.T, executable string, sourc
 	if output, err := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", benchPath, "../cmd/passvpn-bench").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	hasBucket := strings.HasSuffix(t.Name(), "imaging")
+	hasBucket := source.RecorderLimitBytes > 0 // The other workloads test the inbox.
 	run := exec.CommandContext(ctx, benchPath, "run", workloadDirectory, "--output", outputDirectory, "--binary", executable, fmt.Sprint("--bucket=", hasBucket))
 	run.Stderr = t.Output()
 	_ = run.Run() // The caller judges the history.

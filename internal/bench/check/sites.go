@@ -11,6 +11,8 @@ import (
 const (
 	// siteSampleSeconds is the interval of the site records.
 	siteSampleSeconds = 1.0
+	// minRecordedBytes exceeds what a recorder writes in a pass besides segments, such as its log.
+	minRecordedBytes = 256 << 10
 	// handOverEfficiency is a lower bound on the recorded bytes in each byte that a site sends.
 	handOverEfficiency = 0.9
 )
@@ -32,7 +34,9 @@ func (r *run) countRecordedBytes(craft *spacecraft, window interval) (total int6
 	for _, link := range craft.links {
 		for _, contact := range link.planned.clipToWindow(window) {
 			if found := r.sites[link.station]; found != nil {
-				total += found.recorded.computeGrowth(interval{contact.start, contact.end + maxLateSeconds})
+				if growth := found.recorded.computeGrowth(interval{contact.start, contact.end + maxLateSeconds}); growth >= minRecordedBytes {
+					total += growth
+				}
 			}
 		}
 	}

@@ -82,10 +82,13 @@ func listWrittenFiles(directory string) (files []writtenFile, err error) {
 	return files, err
 }
 
+// logExtensions are those of the files to which nodes append: their log, and a recorder's segments.
+var logExtensions = []string{".log", ".segments"}
+
 // truncateLog cuts the last byteCount written bytes from the newest log segment. Segment names sort by age.
 func truncateLog(directory string, byteCount int64) error {
 	files, err := listWrittenFiles(directory)
-	files = slices.DeleteFunc(files, func(file writtenFile) bool { return filepath.Ext(file.path) != ".log" })
+	files = slices.DeleteFunc(files, func(file writtenFile) bool { return !slices.Contains(logExtensions, filepath.Ext(file.path)) })
 	if err != nil || len(files) == 0 {
 		return err
 	}

@@ -163,12 +163,6 @@ func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err e
 	if r.cluster, err = cluster.Start(ctx, options); err != nil {
 		return err
 	}
-	for _, name := range r.Workload.ListRecorders() {
-		if _, err := r.cluster.GetNode(name); err != nil {
-			r.cluster.Close()
-			return fmt.Errorf("recorder_limit_bytes is set, but %w", err)
-		}
-	}
 	r.setOrigin(r.cluster.GetStartTime())
 	r.hasStartTime.Store(true)
 	if len(earlier) > 0 && r.readClock() > (earlier[0].Start+earlier[0].End)/2 {
