@@ -171,6 +171,8 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Simulated radio](simulated-radio.md) | Count airtime in integers, not with timers | At least 0.999 of the link rate |
 | [Local cluster](local-cluster.md) | Real processes on loopback, with faults that need no root | 300 spacecraft are ready in 4.1 s |
 | [Benchmark runner](benchmark-runner.md) | Engineers and payloads are IP stacks in one process | 1.3 GB for 1,967 engineers and 805 payloads |
+| [Overload benchmark](overload-benchmark.md) | Judge a refusal by the CPUs' load and the customer's max-min share | 0.3 with a gateway down at 4 times its capacity: 0.06 of its peak goodput |
+| [Imaging benchmark](imaging-benchmark.md) | Divide by the radio's rate, and watch recorders from outside | 0.3's radio yield: 0.21 into buckets |
 | [Ground emulation](ground-emulation.md) | Relay real packets between network namespaces | 90501a9's uplink yield on the field workload: 0.557 |
 | [Continuous integration](continuous-integration.md) | Run the race detector only where tests share memory | 769 to 881 s on two cores |
 | [Promise checker](promise-checker.md) | Judge only what clients, payloads and the radio saw | 5 million records in 15 s |

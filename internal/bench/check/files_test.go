@@ -51,9 +51,9 @@ func TestRecordersAndBuckets(t *testing.T) {
 		expectedDetail string
 		build          func(f *fixture)
 	}{
-		"recording uses the pass": {"", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(9e6) }},
-		"recording too little":    {"downlink bytes of row 1 (file", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(2e6) }},
-		"recording every file":    {"", func(f *fixture) { storeLate(f, 1e6); f.addContact(testStation, 120, 180); f.addIdleSite(1e6) }},
+		"recording uses the pass":     {"", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(9e6) }},
+		"recording too little":        {"downlink bytes of row 1 (file", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(2e6) }},
+		"recording every file":        {"", func(f *fixture) { storeLate(f, 1e6); f.addContact(testStation, 120, 180); f.addIdleSite(1e6) }},
 		"a recorder's log is no file": {"downlink bytes of row 1 (file", func(f *fixture) { storeLate(f, 500); f.addIdleSite(9000) }},
 		"later pass that records nothing": {"waited from 120.000 s to 180.000 s", func(f *fixture) {
 			storeLate(f, 20e6)

@@ -35,7 +35,7 @@ func checkParts(t *testing.T, networkRows string) (reports []check.Report) {
 	}
 	directory := t.TempDir()
 	for name, content := range map[string]string{
-		"scenario.json": smallWorkloadFiles["scenario.json"], "traffic.csv": smallWorkloadFiles["traffic.csv"],
+		"scenario.json": smallWorkloadFiles["scenario.json"], "traffic.csv": smallWorkloadFiles["traffic.csv"] + "0,cust-001,eng-0001,sat-001,file,500000,0,bulk,86400\n",
 		"contacts.csv": "station,spacecraft,start_s,end_s,uplink_bps,downlink_bps\ngs-01,sat-001,1,4,2000000,10000000\ngs-02,sat-002,1,4,2000000,10000000\n",
 		"network.csv":  "a,b,start_s,end_s,delay_ms,loss,rate_bps\n" + networkRows,
 		"faults.csv":   "at_s,action,target,duration_s,value\n2,kill,gateway-2,1,0\n",
@@ -53,7 +53,8 @@ func checkParts(t *testing.T, networkRows string) (reports []check.Report) {
 	requireOutput(t, exitFailure, "expected a future time", "run-part", runFile, "slice-1", "--start-at", "2020-01-01T00:00:00Z", "--output", directory)
 
 	startPart := func(name string) *exec.Cmd {
-		part := exec.CommandContext(t.Context(), executable, "run-part", runFile, name, "--start-at", startAt, "--output", filepath.Join(directory, name))
+		part := exec.CommandContext(t.Context(), executable, "run-part", runFile, name, "--start-at", startAt, "--output", filepath.Join(directory, name),
+			fmt.Sprint("--bucket=", networkRows != ""))
 		part.Stderr = t.Output()
 		requireSuccess(t, part.Start())
 		t.Cleanup(func() { _ = part.Wait() }) // The test's context has killed it by then.

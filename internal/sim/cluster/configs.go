@@ -59,7 +59,11 @@ func (c *Cluster) listBucketNetworks() []netip.Prefix {
 	if c.options.IsFirstRelease {
 		return nil
 	}
-	return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+	networks := []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+	if c.options.Part != nil && c.options.Network != (loopback{}) {
+		networks = append(networks, netip.MustParsePrefix("240.0.0.0/4")) // The other parts have these addresses.
+	}
+	return networks
 }
 
 // getCounterFile is outside the spacecraft's data directory, so that it outlasts a wipe or a rollback of that.
