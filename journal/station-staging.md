@@ -119,3 +119,23 @@ Changed tests, whose limits described preloading:
 
 A second model read these three changes, and accepts them. Two tests are weaker, but only by what preloading provided, and the changelog states that loss.
 The first keeps 0.965 for the 70 s with a backhaul (measured: 0.973). The second still bounds the idle time (0.27 s, then 0 s), and other tests measure the yield of a pass. The third tested only the deleted mechanism.
+
+## Commands behind the staged backlog
+
+The live command delay missed its target of 0.4 s at the 99th percentile, and varied from 0.2 to 0.8 s between runs. The workload here has eight of the field's backhauls, saturated both ways, 1,374 expedited commands and four gateway faults in 120 s.
+All slow commands but a few were on the two geostationary backhauls, late by one round trip, and only during the first 30 s.
+
+**Wrong guess:** the failovers. The cause was the spool being filled. At 8 Mbit/s, 0.4 % loss and 0.63 s, the ordered stream of updates nearly always has a hole, and a command waited behind it.
+
+| Option | Verdict |
+|---|---|
+| Fill the spool more slowly in a pass | Even the uplink's own rate has a hole in a third of the round trips |
+| A second sequence of updates | Recalls and epochs would need an order between the two |
+| **A copy of the expedited entries in the urgent class** | The numbered updates stay the only source of truth. The station ignores a copy that does not continue its spool, or that follows its update |
+
+| | Before | After |
+|---|---|---|
+| Live command delay p99, s | 0.78 | 0.35 |
+| Geostationary commands over 0.4 s, away from faults | 48 of 226 | 1 of 226 |
+
+Each is one run. The remaining slow commands were sent within a second of a gateway's kill.

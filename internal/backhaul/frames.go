@@ -34,7 +34,11 @@ func (b *Backhaul) SendFrame(spacecraft fleet.SpacecraftID, station string, cont
 
 // SendSpoolUpdate reports false if it dropped the update.
 func (b *Backhaul) SendSpoolUpdate(station string, update *segmentcache.Update) bool {
-	return b.config.Network.Send(station, transport.ProtocolBackhaul, transport.ClassUplink, radio.EncodeValue(KindSpoolUpdate, update))
+	class := transport.ClassUplink
+	if update.IsPreview {
+		class = transport.ClassUrgent
+	}
+	return b.config.Network.Send(station, transport.ProtocolBackhaul, class, radio.EncodeValue(KindSpoolUpdate, update))
 }
 
 // SendReserve reports false if it dropped the update.

@@ -24,6 +24,8 @@ const (
 	stagingInterval   = 20 * time.Millisecond
 	// maxUpdateBytes keeps a command from waiting long behind an update.
 	maxUpdateBytes = 256 << 10
+	// A preview is small enough for the transport to send it twice.
+	maxPreviewBytes = 2000
 	// An update is sent at least this often, so that either side soon notices a lost message or a restart.
 	idleUpdateInterval   = time.Second
 	lockedUpdateInterval = 250 * time.Millisecond
@@ -362,6 +364,26 @@ func (s *stager) sendUpdate(now time.Duration) {
 	carrier, faster := s.ground.carrier, s.ground.fasterOneWay
 	s.pending.IsStandby = carrier != nil && carrier != s && carrier.status.Hop.IsSelected && faster != s
 	s.pending.IsYielding, s.pending.Listeners, s.pending.RepeatWindows = faster != nil && faster != s, s.contact.Listeners, s.contact.RepeatWindows
+	s.sendPreview()
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
 	s.pending = segmentcache.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
+}
+
+// sendPreview sends the small expedited entries of the pending update ahead of it, in a pass.
+func (s *stager) sendPreview() {
+	if !s.contact.IsLocked || s.pending.Number == 0 {
+		return
+	}
+	var entries []segmentcache.Entry
+	roomBytes := maxPreviewBytes
+	for _, entry := range s.pending.Entries {
+		if entry.Priority == fleet.PriorityExpedited && len(entry.Parts) == 0 && len(entry.Segment) <= roomBytes {
+			entries, roomBytes = append(entries, entry), roomBytes-len(entry.Segment)
+		}
+	}
+	if len(entries) > 0 {
+		s.ground.config.SendUpdate(s.contact.Station, &segmentcache.Update{
+			Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number, IsPreview: true, Entries: entries,
+		})
+	}
 }

@@ -93,6 +93,9 @@ type Update struct {
 	Fence         fleet.Fence
 	Epoch, Number uint64
 	Grant         *Grant `cbor:",omitempty"`
+	// IsPreview says that the update only repeats some Entries of the one with this Number, and may overtake earlier ones.
+	// A lost packet delays all later updates by a round trip, and a command must not wait for that.
+	IsPreview bool `cbor:",omitempty"`
 	// IsStandby says that the spacecraft has selected another station. One without a downlink cannot hear that.
 	IsStandby bool `cbor:",omitempty"`
 	// IsYielding says that a faster station without a downlink is transmitting, which the spacecraft cannot select.

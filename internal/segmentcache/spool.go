@@ -123,6 +123,14 @@ func (s *Spool) AddEntry(entry Entry, grant *Grant, hasRoom bool) {
 	}
 }
 
+// IsContinuedBy reports whether each piece of entry starts where the spool's pieces of its stream end.
+func (s *Spool) IsContinuedBy(entry *Entry) bool {
+	return !slices.ContainsFunc(entry.Pieces, func(piece Piece) bool {
+		q := cmp.Or(s.queues[piece.Stream], &queue{})
+		return piece.Start != max(q.end, q.confirmed)
+	})
+}
+
 func (s *Spool) removeEntry(entry *Stored) {
 	if !entry.isRemoved {
 		s.heldBytes -= entry.CountMemoryBytes()

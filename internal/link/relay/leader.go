@@ -47,6 +47,10 @@ func (r *Relay) HasSession(fence fleet.Fence) bool {
 
 // ApplyUpdate returns false if an earlier update is missing. The spool takes entries until it holds limitBytes.
 func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limitBytes int) (isInSync bool) {
+	if update.IsPreview {
+		r.applyPreview(update, limitBytes)
+		return true
+	}
 	status, isFirstUpdate := &r.leader.status, r.leader.grant == nil
 	if update.Number == 0 && update.Grant != nil {
 		r.applyGrant(now, update.Grant)
@@ -172,4 +176,18 @@ func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadlin
 		return due, leader.nextStatusAt
 	}
 	return due, airtime.Never
+}
+
+// applyPreview adds the entries that need no earlier update. Their own update then adds nothing. A preview that follows
+// that update is ignored, because a later one may have recalled its streams.
+func (r *Relay) applyPreview(update *segmentcache.Update, limitBytes int) {
+	status := &r.leader.status
+	if r.leader.grant == nil || update.Fence != status.Fence || update.Epoch != status.Epoch || update.Number < status.UpdateCount {
+		return
+	}
+	for _, entry := range update.Entries {
+		if r.spool.IsContinuedBy(&entry) && r.spool.CountBytes() < limitBytes && len(entry.Segment) < hop.MaxMessageBytes {
+			r.spool.AddEntry(entry, r.leader.grant, true)
+		}
+	}
 }

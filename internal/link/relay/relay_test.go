@@ -21,3 +21,28 @@ func TestSilentHopIsDialedWithThePermitOfTheExtendedContact(t *testing.T) {
 		t.Errorf("the hello has permit %q and error %v, expected the extended one", hello.Permit, err)
 	}
 }
+
+func TestPreviewAddsOnlyEntriesThatNoEarlierOrLaterUpdateChanges(t *testing.T) {
+	const limitBytes = 1 << 20
+	r := New(&Counters{}, rand.Reader)
+	apply := func(update segmentcache.Update, starts ...uint64) (spooledBytes int) {
+		for _, start := range starts {
+			update.Entries = append(update.Entries, segmentcache.Entry{Pieces: []segmentcache.Piece{{Stream: 1, Start: start, End: start + 10}}, Segment: []byte("sealed")})
+		}
+		if !r.ApplyUpdate(0, &update, limitBytes) {
+			t.Fatalf("update %+v is out of sync", update)
+		}
+		return r.CountSpoolBytes()
+	}
+	apply(segmentcache.Update{Grant: &segmentcache.Grant{Permit: []byte("permit")}})
+	if apply(segmentcache.Update{Number: 2, IsPreview: true}, 10) > 0 || apply(segmentcache.Update{Epoch: 1, Number: 1, IsPreview: true}, 0) > 0 {
+		t.Error("a preview was added beyond a gap, or from another epoch")
+	}
+	if previewed := apply(segmentcache.Update{Number: 1, IsPreview: true}, 0); previewed == 0 || apply(segmentcache.Update{Number: 1}, 0) != previewed {
+		t.Errorf("the preview added %d bytes, and its update made that %d; expected one copy", previewed, r.CountSpoolBytes())
+	}
+	apply(segmentcache.Update{Number: 2, Recalls: []uint64{1}})
+	if apply(segmentcache.Update{Number: 1, IsPreview: true}, 0) > 0 {
+		t.Error("a late preview undid a recall")
+	}
+}
