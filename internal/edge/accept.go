@@ -2,142 +2,149 @@ package edge
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"strconv"
-	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file accepts or refuses a peer's SYN. The peer's next repeat may be a minute away,
 // so a gateway that cannot answer passes the SYN to the device's owner.
 
-// flowReuseTimeout is how long a committed SYN waits for the end of its flow's earlier connection.
-const flowReuseTimeout = 30 * time.Second
+// opening takes an admitted SYN to its stream or its RST. It is in peer.openings until then.
+type opening struct {
+	peer    *peer
+	request *tcp.Request
+	// sequence orders the openings of a peer.
+	sequence uint64
+	// finishAdmission may be called repeatedly.
+	finishAdmission func()
+	// isStarted says that the stream was requested, and isRefused that this has failed.
+	isStarted, isRefused bool
+}
 
-func (p *peer) handleSYN(request *tcp.Request) bool {
-	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
-		p.edge.incrementCounter(forbiddenPackets)
+func (p *peer) handleSYN(request *tcp.Request) {
+	if p.edge.side.isAllowed(p.address, request.Flow.Local.Addr()) {
+		p.admitSYN(request)
+	} else {
+		p.edge.counters[forbiddenPackets]++
 		request.Reset()
-		return true
 	}
-	p.admitSYN(request)
-	return true
 }
 
-// acceptConnection finishes admission.
-func (p *peer) acceptConnection(request *tcp.Request, admission *overload.Request) {
-	defer request.Ignore()
-	epoch, mayOpen := p.waitForEpoch()
-	if !mayOpen {
-		p.edge.limiter.Finish(admission)
+// acceptSYN opens the stream at epoch 0 after Timing.ClaimTimeout, so that a gateway without quorum records its refusal.
+func (p *peer) acceptSYN(request *tcp.Request, finishAdmission func()) {
+	p.lastOpening++
+	o := &opening{peer: p, request: request, sequence: p.lastOpening, finishAdmission: finishAdmission}
+	if p.openings[request.Record] = o; p.isEnded {
+		o.abandonOpening()
 		return
 	}
-	encoded := request.Record.Encode()
-	attachment, isReserved, err := p.openStream(request.Record, encoded, epoch)
-	p.edge.limiter.Finish(admission)
-	if errors.Is(err, shard.ErrFenced) {
-		p.cancel(err)
-	}
-	if err != nil {
-		if p.ctx.Err() == nil {
-			p.edge.incrementCounter(refusedConnections)
-		}
-		p.refuseOrForward(request)
-		return
-	}
-	if !isReserved {
-		attachment.Close()
-		return
-	}
-	info, s := attachment.GetInfo(), p.newStream(attachment, epoch, nil)
-	switch status, _ := attachment.GetStatus(); {
-	case info.IsDetached:
-		s.freeAttachment()
-		p.refuseOrForward(request)
-	case bytes.Equal(info.Connection, encoded):
-		s.conn, err = request.Accept(status.Credit)
-		// A takeover may have rebuilt the flow's earlier connection meanwhile. The peer resets that one at its next probe.
-		for deadline := time.Now().Add(flowReuseTimeout); errors.Is(err, tcp.ErrFlowInUse) && time.Now().Before(deadline) && sleep.For(p.ctx, retryInterval) == nil; {
-			s.conn, err = request.Accept(status.Credit)
-		}
-		s.serveConnection(err)
-	default: // An earlier edge committed this SYN. Attach fences it.
-		attachment.Close()
-		p.attachStream(info.ID, nil)
+	if p.runAfterClaim(o.startOpen); !o.isStarted {
+		p.runAfter(p.timing.ClaimTimeout, o.startOpen)
 	}
 }
 
-// refuseOrForward sends the RST once transmission is allowed, or forwards the SYN if the peer is fenced first.
-func (p *peer) refuseOrForward(request *tcp.Request) {
-	switch mayTransmit := p.waitForTransmission(); {
-	case mayTransmit && p.isPayload(): // Its next connection may have the same port and ISN, and take a repeated RST for its own.
-		request.Reset()
-	case mayTransmit:
-		request.Refuse()
-	case p.isFenced():
-		p.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeSYN, Device: p.device, Packet: request.EncodeSYN()})
+func (o *opening) startOpen() {
+	if !o.isStarted {
+		o.isStarted = true
+		o.openStream(buildStreamKey(&o.request.Record))
 	}
 }
 
-// waitForTransmission returns false if the peer ends before a packet may be sent to it.
-func (p *peer) waitForTransmission() bool {
-	wait := p.edge.policy.waitForTransmission
-	return (wait == nil || wait(p)) && p.ctx.Err() == nil
-}
-
-func (p *peer) isFenced() bool { return errors.Is(context.Cause(p.ctx), shard.ErrFenced) }
-
-// handleForwardedSYN does not block.
-func (p *peer) handleForwardedSYN(packet []byte) {
-	p.workers.startTask(func() {
-		if request := p.network.stack.ImportSYN(p.address, packet); request != nil && !p.handleSYN(request) {
-			request.Ignore()
+func (o *opening) openStream(key string) {
+	p, flow := o.peer, o.request.Flow
+	request := shard.OpenRequest{Key: key, Connection: o.request.Record.Encode(), OwnerEpoch: p.epoch, IsConfirmedLater: true}
+	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(flow.Peer, flow.Local)
+	p.edge.service.OpenStream(request, func(attachment shard.EdgeAttachment, err error) {
+		switch {
+		case p.isEnded && err == nil:
+			attachment.CloseUnclaimed()
+		case p.isEnded:
+		case errors.Is(err, shard.ErrFenced):
+			p.endPeer(err)
+		case err != nil:
+			p.edge.counters[refusedConnections]++
+			o.refuseSYN()
+		case p.isPayload() && attachment.GetInfo().IsDetached:
+			// A small TCP repeats its port and ISN after a reboot. Its SYN then has the key of the connection that it follows.
+			attachment.Close()
+			o.openStream(buildStreamKey(&o.request.Record) + "-" + strconv.FormatUint(attachment.GetInfo().ID.Number, 16))
+		default:
+			o.serveStream(attachment, &request)
 		}
 	})
 }
 
-// waitForEpoch returns 0 without a claim, so that a gateway without quorum records its refusal.
-// A fenced peer may open a stream too: custody then offers it to the device's owner.
-func (p *peer) waitForEpoch() (epoch uint64, mayOpen bool) {
-	var timeout <-chan time.Time
-	if p.epoch.Load() == 0 && !p.isPayload() {
-		timeout = time.After(claimTimeout)
+func (o *opening) serveStream(attachment shard.EdgeAttachment, request *shard.OpenRequest) {
+	p, info := o.peer, attachment.GetInfo()
+	if p.streams[info.ID] == nil && info.IsDetached {
+		attachment.Close()
+		o.refuseSYN()
+		return
 	}
-	select {
-	case <-p.claimed:
-	case <-p.ctx.Done():
-	case <-timeout:
+	o.finishOpening()
+	switch s := p.reserveStream(info.ID); {
+	case s == nil:
+		attachment.Close()
+		o.request.Ignore()
+	case bytes.Equal(info.Connection, request.Connection):
+		s.request = o.request
+		s.setAttachment(attachment, request.OwnerEpoch, s.answerSYN)
+	default: // An earlier edge committed this SYN. Attach fences it.
+		attachment.Close()
+		s.request = o.request
+		s.attachStream(nil)
 	}
-	return p.epoch.Load(), p.ctx.Err() == nil || p.isFenced()
 }
 
-func (p *peer) openStream(record tcp.Record, encoded []byte, epoch uint64) (attachment shard.Attachment, isReserved bool, err error) {
-	p.mutex.Lock()
-	p.opening[record] = true
-	p.mutex.Unlock()
-	defer func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.opening, record)
-	}()
-	request := shard.OpenRequest{
-		Key:        buildStreamKey(&record),
-		Connection: encoded, OwnerEpoch: epoch, IsConfirmedLater: true,
+// answerSYN waits while the flow is in use: a takeover may have rebuilt its earlier connection, which the peer resets at its next probe.
+func (s *stream) answerSYN() state {
+	deadline := s.now.Add(s.peer.timing.FlowReuseTimeout)
+	var attempt state
+	attempt = func() state {
+		err := s.setConn(s.request.Accept(s.status.Credit))
+		if errors.Is(err, tcp.ErrFlowInUse) && s.now.Before(deadline) {
+			return s.sleepFor(s.peer.timing.RetryInterval, attempt)
+		}
+		return s.serveConnection(err)
 	}
-	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
-	attachment, err = p.edge.service.OpenStream(p.ctx, request)
-	// A small TCP repeats its port and ISN after a reboot. Its SYN then has the key of the connection that it follows.
-	for err == nil && p.isPayload() && attachment.GetInfo().IsDetached {
-		attachment.Close()
-		request.Key = buildStreamKey(&record) + "-" + strconv.FormatUint(attachment.GetInfo().ID.Number, 16)
-		attachment, err = p.edge.service.OpenStream(p.ctx, request)
+	return attempt
+}
+
+// refuseSYN sends the RST once transmission is allowed.
+func (o *opening) refuseSYN() {
+	o.isRefused = true
+	o.finishAdmission()
+	o.peer.edge.side.runWhenTransmitting(o.peer, func() {
+		if o.finishOpening(); o.peer.isPayload() {
+			o.request.Reset() // Its next connection may have the same port and ISN, and take a repeated RST for its own.
+		} else {
+			o.request.Refuse()
+		}
+	})
+}
+
+// abandonOpening follows the end of the peer. A fenced one opens the stream too: custody then offers it to the device's owner.
+func (o *opening) abandonOpening() {
+	if p := o.peer; p.isFenced() {
+		o.startOpen()
+		p.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeSYN, Device: p.device, Packet: o.request.EncodeSYN()})
 	}
-	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
+	o.finishOpening()
+	o.request.Ignore()
+}
+
+func (o *opening) finishOpening() {
+	o.finishAdmission()
+	delete(o.peer.openings, o.request.Record)
+}
+
+func (p *peer) handleForwardedSYN(packet []byte) {
+	if request := p.network.stack.ImportSYN(p.address, packet); request != nil {
+		p.handleSYN(request)
+	}
 }
 
 // buildStreamKey returns the idempotency key that all copies of a SYN share.

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -12,72 +11,104 @@ import (
 // This file covers a dialled connection from the last ACK of its handshake to its first byte.
 // That byte follows a commit that the peer has a socket. So without that commit, this edge or a successor may dial again.
 
-var errNotAccepted = errors.New("the handshake ended before the peer had shown a socket")
-
-// commitAcceptance waits for the peer's socket, and then commits that bytes may be sent.
-func (s *stream) commitAcceptance(ctx context.Context, record tcp.Record) error {
-	err := s.conn.WaitForAcceptance(ctx)
-	if errors.Is(err, tcp.ErrReset) || errors.Is(err, tcp.ErrTimeout) {
-		s.retractHandshake(record)
-		return errNotAccepted
+// awaitAcceptance waits for the peer's socket, and then commits that bytes may be sent.
+func (d *dialer) awaitAcceptance() state {
+	switch err := d.conn.GetState().Err; {
+	case !d.conn.AwaitsAcceptance():
+	case err == nil:
+		return nil
+	case !errors.Is(err, tcp.ErrReset) && !errors.Is(err, tcp.ErrTimeout):
+		return d.endConnection(err, nil)
+	case d.isResuming:
+		return d.retractHandshake(d.redialResumed)
+	default:
+		return d.retractHandshake(d.redialUnaccepted)
 	}
-	if err != nil {
-		return err
-	}
-	s.order.recordAcceptance()
-	return s.attachment.SaveConnection(ctx, custody.Attach{Connection: s.encodeAcceptedConnection(record), IsEstablished: true})
+	d.recordAcceptance()
+	return d.saveConnection(custody.Attach{Connection: d.encodeAcceptedConnection(d.record), IsEstablished: true}, func() state { return d.serveConnection(nil) })
 }
 
-// resumeHandshake completes the handshake that an earlier edge committed. After errNotAccepted, the stream may be dialled.
-func (s *stream) resumeHandshake(ctx context.Context) error {
-	info := s.attachment.GetInfo()
-	record, err := tcp.DecodeRecord(info.Connection)
-	if err != nil {
-		return err
+// resumeHandshake completes the handshake that an earlier edge committed, in its turn, or retracts it after Timing.MaxCommittedDuration.
+// It rebuilds before the stream's cut can end the dial, so that the peer gets a RST.
+func (d *dialer) resumeHandshake() state {
+	var err error
+	if d.record, err = tcp.DecodeRecord(d.info.Connection); err != nil {
+		return d.endConnection(err, nil)
 	}
-	offered := make(chan struct{}, 1)
-	s.peer.awaitedOffers.Store(info.ID, offered)
-	defer s.peer.awaitedOffers.Delete(info.ID)
-	if err = s.rebuildOrRetract(ctx, record); err == nil {
-		err = s.commitAcceptance(ctx, record)
+	if d.isResuming = true; d.order == nil || !d.order.isRecovered {
+		d.leaveQueue()
+		return d.rebuildHandshake()
 	}
-	if !errors.Is(err, errNotAccepted) {
-		return err
+	d.order.AllowRetraction()
+	d.retractAt = d.now.Add(d.peer.timing.MaxCommittedDuration)
+	if next := d.awaitResumption(); next != nil {
+		return next
 	}
+	return d.awaitResumption
+}
+
+func (d *dialer) awaitResumption() state {
+	switch {
+	case d.order.queue.StartCompletion(&d.order.Dial, d.now):
+		return d.rebuildHandshake()
+	case d.hasReached(d.retractAt):
+		return d.retractHandshake(d.redialResumed)
+	}
+	return nil
+}
+
+func (d *dialer) rebuildHandshake() state {
+	if err := d.rebuildConnection(); err != nil {
+		return d.endConnection(err, nil)
+	}
+	return d.awaitAcceptance
+}
+
+// redialResumed follows the retraction of an earlier edge's handshake.
+func (d *dialer) redialResumed() state {
 	// A restarted spacecraft withholds the offer until it knows that the stream's deadline has not passed.
-	if s.conn = nil; s.peer.isPayload() && info.Spec.Lifetime < fleet.DefaultStreamLifetime && !waitForSignal(ctx, offered) {
-		return ctx.Err()
+	if d.conn = nil; d.peer.isPayload() && d.info.Spec.Lifetime < fleet.DefaultStreamLifetime && !d.wasOffered {
+		return nil
 	}
-	if s.order == nil {
-		s.order = s.peer.getDialQueue(s.peer.getOrderClass(&info.Spec)).appendDial(info.ID)
+	if d.isResuming = false; d.order == nil {
+		d.peer.getDialQueue(d.peer.getOrderClass(&d.info.Spec)).appendDial(d.stream)
 	}
-	return errNotAccepted
+	return d.chooseFlow
 }
 
-// rebuildOrRetract rebuilds the connection in its turn, or returns errNotAccepted if that takes maxCommittedDuration.
-func (s *stream) rebuildOrRetract(ctx context.Context, record tcp.Record) error {
-	if s.order == nil || !s.order.isRecovered {
-		s.order.leaveQueue()
-		s.order = nil
-		return s.rebuildConnection()
-	}
-	s.order.allowRetraction()
-	committed, cancel := context.WithTimeout(ctx, maxCommittedDuration)
-	defer cancel()
-	if !s.order.waitUntil(committed, s.order.startCompletion) {
-		s.retractHandshake(record)
-		return errNotAccepted
-	}
-	err := s.rebuildConnection()
-	s.order.setConn(s.conn)
-	return err
-}
-
-// signalOffer reports whether resumeHandshake serves the stream, and so takes its offer.
+// signalOffer reports whether the stream resumes an earlier edge's handshake, and so takes its offer.
 func (p *peer) signalOffer(id fleet.StreamID) bool {
-	offered, isAwaited := p.awaitedOffers.Load(id)
-	if isAwaited {
-		sendSignal(offered.(chan struct{}))
+	s := p.streams[id]
+	if s == nil || s.dialer == nil || !s.dialer.isResuming {
+		return false
 	}
-	return isAwaited
+	s.dialer.wasOffered = true
+	s.queueStep()
+	return true
+}
+
+// retractHandshake precedes the reset of a committed handshake. The next commit reports a failure.
+// A payload's later handshakes are retracted with it, since they would overtake it after a restart.
+func (d *dialer) retractHandshake(next state) state {
+	request := custody.Attach{Connection: d.record.Encode(), IsRetracted: true}
+	return d.startCall(func(done func(error)) {
+		if !d.peer.isPayload() || d.order == nil {
+			d.attachment.SaveConnection(request, done)
+			return
+		}
+		order := d.order
+		order.queue.commits.acquireSlots(&d.peer.lifetime, retractionSlotCount, func(free func()) {
+			finish := func(err error) {
+				free()
+				done(err)
+			}
+			numbers := order.queue.RetractCommits(&order.Dial)
+			if d.commitDuration = 0; numbers == nil {
+				finish(nil)
+				return
+			}
+			request.AlsoRetracted = numbers[1:]
+			d.attachment.SaveConnection(request, finish)
+		})
+	}, next)
 }

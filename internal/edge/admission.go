@@ -9,58 +9,62 @@ import (
 )
 
 // This file asks the overload.Limiter before a SYN, a write, a datagram or a rebuild reaches custody, and answers what that refuses.
-// The ACKs of downloads, and everything else that needs no commit, never wait.
+// The ACKs of downloads, and everything else that needs no commit, never wait. The limiter notifies on any goroutine.
 
-// submitRequest calls decide once, now or later. decide must not call the limiter.
-func (p *peer) submitRequest(kind overload.Kind, cost int, decide func(admission *overload.Request, isAdmitted bool)) {
+// submitRequest calls decide once, on the loop, now or later. finish follows the commit of admitted work, and may be called repeatedly.
+func (p *peer) submitRequest(kind overload.Kind, cost int, decide func(isAdmitted bool, finish func())) {
 	admission := &overload.Request{Customer: p.customer, Kind: kind}
-	admission.Notify = func(verdict overload.Verdict) { decide(admission, verdict == overload.Admitted) }
+	finish := func() { p.edge.limiter.Finish(admission) }
+	admission.Notify = func(verdict overload.Verdict) {
+		p.loop.Post(func() { decide(verdict == overload.Admitted, finish) })
+	}
 	if verdict := p.edge.limiter.Submit(admission, cost); verdict != overload.Queued {
-		admission.Notify(verdict)
+		decide(verdict == overload.Admitted, finish)
 	}
-}
-
-// startAdmittedTask runs task, which finishes admission, unless the peer has ended. A decide function may call it.
-func (p *peer) startAdmittedTask(admission *overload.Request, task func()) (isStarted bool) {
-	if isStarted = p.workers.startTask(task); !isStarted {
-		go p.edge.limiter.Finish(admission)
-	}
-	return isStarted
 }
 
 func (p *peer) admitSYN(request *tcp.Request) {
-	p.submitRequest(overload.KindRefusable, overload.OpenCost, func(admission *overload.Request, isAdmitted bool) {
-		task := func() { p.refuseOverloadSYN(request) }
-		if isAdmitted {
-			task = func() { p.acceptConnection(request, admission) }
-		}
-		if !p.startAdmittedTask(admission, task) {
-			request.Ignore()
+	p.submitRequest(overload.KindRefusable, overload.OpenCost, func(isAdmitted bool, finish func()) {
+		switch {
+		case isAdmitted:
+			p.acceptSYN(request, finish)
+		case p.isEnded:
+			request.Ignore() // The device's next owner answers a repeat.
+		default:
+			p.reportOverload(request.Flow, refusedConnections)
+			request.RefuseOnce()
 		}
 	})
 }
 
-func (p *peer) refuseOverloadSYN(request *tcp.Request) {
-	if p.ctx.Err() != nil {
-		request.Ignore() // The device's next owner answers a repeat.
-		return
-	}
-	p.reportOverload(request.Flow, refusedConnections)
-	request.RefuseOnce()
+func (p *peer) admitRebuild(s *stream, onCommit func()) {
+	p.submitRequest(overload.KindRebuild, overload.RebuildCost, func(_ bool, finish func()) {
+		if s.isEnded {
+			finish()
+			return
+		}
+		s.attachStream(func() {
+			if finish(); onCommit != nil {
+				onCommit()
+			}
+		})
+	})
 }
 
 func (p *peer) reportOverload(flow tcp.Flow, index counter) {
-	p.edge.incrementCounter(index)
+	p.edge.counters[index]++
 	p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: flow.Peer, PayloadAddress: flow.Local, Reason: shard.ReasonOverloaded})
 }
 
-// admitDatagram saves or refuses a datagram, and then calls release.
+// admitDatagram saves or refuses a datagram, and then calls release. It sends an admitted one from within the limiter, so that datagrams keep their order.
 func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
-	packet := datagram.Packet
-	p.submitRequest(overload.KindRefusable, overload.ComputeWriteCost(uint64(len(packet))), func(admission *overload.Request, isAdmitted bool) {
-		if !isAdmitted {
-			release()
-			p.refuseDatagram(datagram, shard.ReasonOverloaded)
+	packet, admission := datagram.Packet, &overload.Request{Customer: p.customer, Kind: overload.KindRefusable}
+	admission.Notify = func(verdict overload.Verdict) {
+		if verdict != overload.Admitted {
+			p.loop.Post(func() {
+				release()
+				p.refuseDatagram(datagram, shard.ReasonOverloaded)
+			})
 			return
 		}
 		p.edge.service.SendDatagram(datagram, func(err error) {
@@ -72,18 +76,28 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 				p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
 			}
 		})
-	})
+	}
+	if verdict := p.edge.limiter.Submit(admission, overload.ComputeWriteCost(uint64(len(packet)))); verdict != overload.Queued {
+		admission.Notify(verdict)
+	}
+}
+
+func (p *pump) startAdmission() {
+	if p.writer.Limiter = p.peer.edge.limiter; p.writer.Limiter != nil {
+		s := p.stream
+		p.writer.Request = overload.Request{Customer: s.peer.customer, Kind: overload.KindPausable, Notify: func(overload.Verdict) { s.peer.loop.Post(s.queueStep) }}
+	}
 }
 
 // admitBytes reports whether the peer's unread bytes may be saved now. The connection has a zero window while they are refused.
-func (p *pump) admitBytes(status *shard.Status) bool {
+func (p *pump) admitBytes() bool {
 	if p.writer.Limiter == nil {
 		return true
 	}
-	if status.IsFINSaved {
-		p.writer.RecordSaved(status.Saved + 1)
+	if p.status.IsFINSaved {
+		p.writer.RecordSaved(p.status.Saved + 1)
 	} else {
-		p.writer.RecordSaved(status.Saved)
+		p.writer.RecordSaved(p.status.Saved)
 	}
 	verdict := p.writer.AdmitBytes(p.conn.PeekReceivedEnd())
 	switch isRefused := verdict == overload.Refused; {
@@ -91,8 +105,7 @@ func (p *pump) admitBytes(status *shard.Status) bool {
 	case isRefused:
 		p.isPaused = true
 		p.conn.PauseSender()
-		spec := p.attachment.GetInfo().Spec
-		p.peer.reportOverload(tcp.Flow{Peer: spec.DeviceAddress, Local: spec.PayloadAddress}, pausedConnections)
+		p.peer.reportOverload(tcp.Flow{Peer: p.info.Spec.DeviceAddress, Local: p.info.Spec.PayloadAddress}, pausedConnections)
 	default:
 		p.isPaused = false
 		p.conn.ResumeSender()

@@ -22,7 +22,7 @@ func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing
 	f, icmpErrors := startSpaceSegment(t, records), make(chan tunnel.ICMPError, 1)
 	f.limiter = overload.NewLimiter(func() time.Duration { return time.Duration(now.Load()) })
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	f.engineer.SetICMPErrorHandler(func(message tunnel.ICMPError) { icmpErrors <- message })
 	client, server := f.connectPair()

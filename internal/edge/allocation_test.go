@@ -6,20 +6,17 @@ package edge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
 func TestSmallWriteAllocatesOnlyItsBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := startScriptedClient(t)
-		flow := client.openFlow(0)
-		writeAndPause := func() {
-			client.writeBytes(&flow, 100)
-			time.Sleep(time.Second)
-		}
-		if count := testing.AllocsPerRun(2000, writeAndPause); count > 1 {
-			t.Errorf("a write made %v allocations, expected 1", count)
-		}
-	})
+	client := startScriptedClient()
+	flow := client.openFlow(0)
+	writeAndPause := func() {
+		client.writeBytes(&flow, 100)
+		client.RunFor(time.Second)
+	}
+	if count := testing.AllocsPerRun(2000, writeAndPause); count > 1 {
+		t.Errorf("a write made %v allocations, expected 1", count)
+	}
 }

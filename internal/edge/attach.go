@@ -1,115 +1,116 @@
 package edge
 
 import (
-	"context"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file attaches to an existing stream, and rebuilds its connection.
 
-// attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.
-func (p *peer) attachStream(id fleet.StreamID, order *queuedDial) {
-	if s := p.commitAttachment(id, order); s != nil {
-		s.serveAttachment()
-	}
-}
+// attachStream serves a reserved stream. It dials only if s.order is not nil. onCommit, unless nil, follows the result of the commit.
+func (s *stream) attachStream(onCommit func()) { s.commitAttachment(nil, onCommit) }
 
-// commitAttachment returns nil, and frees the stream, if it fails.
-func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
-	epoch := p.epoch.Load()
-	attachment, err := p.edge.service.Attach(p.ctx, id, epoch)
-	// One unavailable shard must not delay a device's streams on others.
-	mustRequeue := errors.Is(err, shard.ErrUnavailable) && order != nil && !p.isPayload()
-	if mustRequeue {
-		order.leaveQueue()
-	}
-	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
-		epoch = p.epoch.Load()
-		attachment, err = p.edge.service.Attach(p.ctx, id, epoch)
-	}
-	if errors.Is(err, shard.ErrFenced) {
-		p.cancel(err)
-	}
-	if err != nil {
-		order.leaveQueue()
-		p.freeStream(id)
-		return nil
-	}
-	if connect := p.connect.Load(); connect != nil {
-		(*connect)()
-	}
-	if mustRequeue {
-		order = order.appendDial(id)
-	}
-	return p.newStream(attachment, epoch, order)
-}
-
-func (s *stream) serveAttachment() {
-	switch info := s.attachment.GetInfo(); {
-	case info.IsDetached, !info.IsEstablished && s.order == nil:
-		s.order.leaveQueue()
-		s.freeAttachment()
-	case info.IsEstablished && !info.AwaitsAcceptance:
-		s.serveConnection(s.rebuildInTurn())
-	default:
-		s.serveConnection(s.dialConnection())
-	}
-}
-
-// rebuildInTurn waits for earlier dials if the rebuild may complete a handshake.
-func (s *stream) rebuildInTurn() error {
-	if s.order == nil || !s.order.isRecovered {
-		s.order.leaveQueue()
-		return s.rebuildConnection()
-	}
-	for !s.waitForRebuildTurn() {
-		if s.peer.ctx.Err() != nil {
-			return context.Cause(s.peer.ctx)
+// commitAttachment appends the stream to leftQueue, unless that is nil, once it has succeeded.
+func (s *stream) commitAttachment(leftQueue *dialQueue, onCommit func()) {
+	p, epoch := s.peer, s.peer.epoch
+	p.edge.service.Attach(s.id, epoch, func(attachment shard.EdgeAttachment, err error) {
+		switch {
+		case s.isEnded && err == nil:
+			attachment.CloseUnclaimed()
+		case s.isEnded:
+		case errors.Is(err, shard.ErrUnavailable):
+			if s.order != nil && !p.isPayload() { // One unavailable shard must not delay a device's streams on others.
+				leftQueue = s.order.queue
+				s.leaveQueue()
+			}
+			p.runAfter(p.timing.RetryInterval, func() { s.commitAttachment(leftQueue, onCommit) })
+			return
+		case errors.Is(err, shard.ErrFenced):
+			p.endPeer(err)
+		case err != nil:
+			s.freeStream()
+		default:
+			if p.startHandshake(); leftQueue != nil {
+				leftQueue.appendDial(s)
+			}
+			s.setAttachment(attachment, epoch, s.serveAttachment)
 		}
-		if s.peer.isPayload() && s.order.needsHostProbe() {
-			s.probeHost()
+		if onCommit != nil {
+			onCommit()
 		}
-	}
-	err := s.rebuildConnection()
-	s.order.setConn(s.conn)
-	return err
+	})
 }
 
-// rebuildConnection sets s.conn, or resets a connection that was refused or is now forbidden.
+func (s *stream) serveAttachment() state {
+	switch {
+	case s.info.IsDetached, !s.info.IsEstablished && s.order == nil:
+		return s.freeStream()
+	case !s.info.IsEstablished || s.info.AwaitsAcceptance:
+		return s.startDialer()
+	case s.order != nil && s.order.isRecovered:
+		return s.rebuildInTurn()
+	}
+	s.leaveQueue()
+	return s.serveConnection(s.rebuildConnection())
+}
+
+// rebuildInTurn waits for earlier dials, because the rebuild may complete a handshake. An earlier process may have
+// used that, so it cannot be dialled again. A probe of its server then lets it overtake a silent port.
+func (s *stream) rebuildInTurn() state {
+	probeAt := s.now.Add(dialorder.ProbeInterval)
+	return func() state {
+		switch {
+		case s.order.queue.StartCompletion(&s.order.Dial, s.now):
+			return s.serveConnection(s.rebuildConnection())
+		case !s.hasReached(probeAt):
+			return nil
+		case s.peer.isPayload() && s.order.queue.NeedsHostProbe(&s.order.Dial):
+			return s.startCall(s.probeHost, s.rebuildInTurn)
+		}
+		return s.rebuildInTurn
+	}
+}
+
+func (s *stream) probeHost(done func(error)) {
+	sentAt, target := s.now, dialorder.Target{Source: s.info.Spec.DeviceAddress.Addr(), Port: s.info.Spec.PayloadAddress.Port()}
+	s.peer.runProbe(target, func(isAnswered, _ bool) {
+		if isAnswered {
+			s.order.queue.recordHostAnswer(&s.order.Dial, sentAt, s.peer.edge.getTime())
+		}
+		done(nil)
+	})
+}
+
+// rebuildConnection sets s.conn, or starts to reset a connection that was refused or is now forbidden.
 func (s *stream) rebuildConnection() error {
-	record, err := tcp.DecodeRecord(s.attachment.GetInfo().Connection)
+	record, err := tcp.DecodeRecord(s.info.Connection)
 	if err != nil {
 		return err
 	}
-	status, _ := s.attachment.GetStatus()
-	stack, isRefused := s.peer.network.stack, s.attachment.GetInfo().IsRefused
-	progress := tcp.Progress{
-		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered,
-	}
-	if !s.attachment.GetInfo().AwaitsAcceptance {
+	p, status := s.peer, &s.status
+	progress := tcp.Progress{Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered}
+	if !s.info.AwaitsAcceptance {
 		progress.Sent, progress.IsFINSent = status.ReadLimit, status.ReadEnd == custody.EndFIN
 	}
-	if isRefused || !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
-		if s.peer.edge.policy.awaitsResetConfirmation {
-			s.order.leaveQueue()
-			defer s.watchForFence()()
-			_ = stack.Reset(s.peer.ctx, record, progress, isRefused) // If the flow is in use, the peer has replaced this connection.
+	if s.info.IsRefused || !p.edge.side.isAllowed(p.address, record.Flow.Local.Addr()) {
+		if !p.isPayload() {
+			// If the flow is in use, the peer has replaced this connection.
+			if s.resetting, err = p.network.stack.Reset(record, progress, s.info.IsRefused); err == nil {
+				s.resetting.SetObserver(s.handleConnEvents)
+			}
 		}
-		if isRefused {
+		if s.info.IsRefused {
 			return tcp.ErrReset
 		}
 		return shard.ErrForbidden
 	}
 	s.startOffset = status.Delivered
-	s.conn, err = stack.Rebuild(record, progress)
-	if err == nil {
-		s.peer.edge.incrementCounter(rebuiltConnections)
+	if err = s.setConn(p.network.stack.Rebuild(record, progress)); err == nil {
+		p.edge.counters[rebuiltConnections]++
 	}
 	return err
 }

@@ -3,103 +3,66 @@ package edge
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 // This file commits that this gateway owns a device, and keeps the committed endpoint current.
 
-const (
-	// After a change of owner, the handshake or a keepalive is repeated at doubling delays. That
-	// repairs a lost message, and a last message of the old owner that made the client roam back.
-	firstConnectDelay     = 250 * time.Millisecond
-	lastConnectDelay      = refusalTimeout
-	lastUnansweredDelay   = 64 * time.Second
-	endpointCheckInterval = 250 * time.Millisecond
-	// Initiations to devices without a connection are limited to this rate per second.
-	idleHandshakeRate, idleHandshakeBurst = 500, 100
-)
+// Initiations to devices without a connection are limited to this rate per second.
+const idleHandshakeRate, idleHandshakeBurst = 500, 100
 
-// claimDevice commits the ownership, starts the recovery of connections, and returns the committed endpoint.
-func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner) (netip.AddrPort, error) {
-	device.workers.startTask(device.prefetchConnections)
-	suspendedAt := g.gate.suspendedAt.Load()
-	owner, err := g.commitClaim(device, adopted)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	device.verifiedSuspension.Store(suspendedAt)
-	device.epoch.Store(owner.Epoch)
-	device.isFloating.Store(owner.IsFloating)
-	if adopted != nil {
-		g.incrementCounter(adoptedDevices)
-	}
-	if adopted != nil || owner.Epoch > 1 {
-		g.startConnecting(device, owner.Endpoint, adopted != nil)
-	}
-	close(device.claimed)
-	device.workers.startTask(device.recoverConnections)
-	return owner.Endpoint, nil
+// claim is the state of a device's ownership record.
+type claim struct {
+	// isBusy says that a call is in progress, or the delay after one.
+	isBusy bool
+	// hasActivity says that an authenticated message has preceded the claim, or differed from endpoint or isFloating.
+	hasActivity bool
+	// adopted is the listed owner of a device that is taken over. nextAdoption is from a later list, which found the device here already.
+	adopted, nextAdoption *custody.DeviceOwner
+	// Traffic before staleBefore does not count for an adoption. sentAt is the time of the latest call. suspendedAt
+	// is that of the transmitGate before the first. All are transmitGate times.
+	staleBefore, sentAt, suspendedAt int64
+	// endpoint and isFloating are committed.
+	endpoint   netip.AddrPort
+	isFloating bool
 }
 
-func (g *gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
-	g.connectEndpoint(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), committed), device.isFloating.Load())
+func (g *Gateway) startClaim(device *ownedDevice, adopted *custody.DeviceOwner) {
+	device.runAfter(g.timing.PrefetchDelay, device.prefetchConnections)
+	if device.claim = (claim{adopted: adopted, suspendedAt: g.gate.suspendedAt.Load()}); adopted != nil {
+		g.sendClaim(device)
+	}
 }
 
-// startConnecting makes the client roam here: as soon as it has a connection, and otherwise at idleHandshakeRate.
-func (g *gateway) startConnecting(device *ownedDevice, committed netip.AddrPort, isAdopted bool) {
-	claimedAt := g.gate.getTime()
-	connect := sync.OnceFunc(func() {
-		// Connect may wait behind other devices, which must not count as this one's silence.
-		if g.connectDevice(device, committed); isAdopted {
-			device.workers.startTask(func() { g.searchForPath(device, committed) })
-		}
-		device.workers.startTask(func() { g.repeatConnect(device, committed, claimedAt) })
-		if device.ctx.Err() != nil { // Connect may have raced with serveDevice's freeSession.
-			g.freeSession(device)
-		}
+// advanceClaim starts the call that a message or an adoption has made due, if any.
+func (g *Gateway) advanceClaim(device *ownedDevice) {
+	switch c := &device.claim; {
+	case c.isBusy:
+	case c.hasActivity && device.isClaimed():
+		c.hasActivity = false
+		g.commitEndpoint(device)
+	case c.hasActivity:
+		c.hasActivity = false
+		g.sendClaim(device)
+	case c.nextAdoption != nil && !device.isClaimed():
+		c.adopted, c.nextAdoption, c.staleBefore = c.nextAdoption, nil, c.sentAt
+		g.sendClaim(device)
+	}
+}
+
+func (g *Gateway) advanceClaimAfter(device *ownedDevice, delay time.Duration) {
+	device.runAfter(delay, func() {
+		device.claim.isBusy = false
+		g.advanceClaim(device)
 	})
-	device.connect.Store(&connect)
-	device.workers.startTask(func() {
-		if device.lastReceive.Load() != 0 || g.idleHandshakes.Wait(device.ctx) == nil {
-			connect()
-		}
-	})
-}
-
-// mayRepeatHandshake charges idleHandshakes if the device has no connection and has not answered.
-func (g *gateway) mayRepeatHandshake(device *ownedDevice) bool {
-	return device.lastReceive.Load() != 0 || device.hasStreams() || g.idleHandshakes.Allow()
-}
-
-func (g *gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, claimedAt int64) {
-	isDue := func(delay time.Duration) bool {
-		return delay <= lastConnectDelay || delay <= lastUnansweredDelay && device.lastReceive.Load() == 0
-	}
-	for delay := firstConnectDelay; isDue(delay) && sleep.For(device.ctx, delay+rand.N(delay/4)) == nil; delay *= 2 {
-		if !isDue(delay) || !g.mayRepeatHandshake(device) {
-			continue
-		}
-		if lastReceive := device.lastReceive.Load(); lastReceive != 0 && lastReceive < claimedAt {
-			// The client may have left during the claim, and forgotten this session.
-			g.config.Server.RenewSession(device.address, netip.AddrPort{})
-		} else {
-			g.connectDevice(device, committed)
-		}
-	}
-	if device.ctx.Err() != nil { // Connect may have raced with serveDevice's freeSession.
-		g.freeSession(device)
-	}
 }
 
 // getTrafficAge returns the time since the device's latest authenticated message, or 0 if there was none.
-func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
+func (g *Gateway) getTrafficAge(device *ownedDevice) time.Duration {
 	lastReceive := device.lastReceive.Load()
 	if lastReceive == 0 {
 		return 0
@@ -107,56 +70,122 @@ func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
 	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
 }
 
-func (g *gateway) buildClaim(device *ownedDevice) shard.DeviceClaim {
-	server := g.config.Server
+func (g *Gateway) buildClaim(device *ownedDevice) shard.DeviceClaim {
 	return shard.DeviceClaim{
-		Device: device.device, Endpoint: server.GetEndpoint(device.address), IsFloating: server.UsesFloatingAddress(device.address), TrafficAge: g.getTrafficAge(device),
+		Device: device.device, Endpoint: g.tunnel.GetEndpoint(device.address), IsFloating: g.tunnel.UsesFloatingAddress(device.address), TrafficAge: g.getTrafficAge(device),
 	}
 }
 
-// commitClaim fails if another gateway has a later message from the device. An adoption
+// sendClaim fails if another gateway has a later message from the device. An adoption
 // without traffic succeeds only if the device has not moved since it was listed.
-func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
-	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
-		return owner, device.ctx.Err()
+func (g *Gateway) sendClaim(device *ownedDevice) {
+	c, request := &device.claim, g.buildClaim(device)
+	if c.adopted != nil && (request.TrafficAge == 0 || device.lastReceive.Load() < c.staleBefore) {
+		request.TrafficAge, request.ExpectedEpoch, request.IsFloating = 0, c.adopted.Epoch, c.adopted.IsFloating
 	}
-	for staleBefore := int64(0); ; {
-		start := g.gate.getTime()
-		claim := g.buildClaim(device)
-		if adopted != nil && (claim.TrafficAge == 0 || device.lastReceive.Load() < staleBefore) {
-			claim.TrafficAge, claim.ExpectedEpoch, claim.IsFloating = 0, adopted.Epoch, adopted.IsFloating
-		}
-		owner, err = g.service.ClaimDevice(device.ctx, claim)
+	c.isBusy, c.sentAt = true, g.gate.getTime()
+	g.service.ClaimDevice(request, func(owner custody.DeviceOwner, err error) {
 		switch isFenced := errors.Is(err, shard.ErrFenced); {
-		case isFenced && device.lastReceive.Load() > start: // The device sent here during the call.
-		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil:
-			return owner, err
-		case claim.TrafficAge != 0:
-			// The failed claim may have committed, or the owner may crash. A silent device then needs an adoption.
-			select {
-			case <-device.activity:
-			case adopted = <-device.adoptions:
-				staleBefore = start
-			case <-device.ctx.Done():
-				return owner, err
-			}
+		case device.isEnded:
+		case err == nil:
+			g.finishClaim(device, &owner)
+		case isFenced && device.lastReceive.Load() > c.sentAt: // The device sent here during the call.
+			g.sendClaim(device)
+		case isFenced:
+			device.endPeer(err)
+		case request.TrafficAge == 0:
+			device.runAfter(g.timing.RetryInterval, func() { g.sendClaim(device) })
+		default: // The failed claim may have committed, or the owner may crash. A silent device then needs an adoption.
+			g.advanceClaimAfter(device, g.timing.RetryInterval)
 		}
+	})
+}
+
+// finishClaim starts the recovery of the device's connections.
+func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
+	c := &device.claim
+	device.verifiedSuspension.Store(c.suspendedAt)
+	device.epoch, c.endpoint, c.isFloating, c.isBusy = owner.Epoch, owner.Endpoint, owner.IsFloating, false
+	if c.adopted != nil {
+		g.counters[adoptedDevices]++
+	}
+	if c.adopted != nil || owner.Epoch > 1 {
+		g.startConnecting(device, owner.Endpoint, c.adopted != nil)
+	}
+	runCallbacks(&device.onClaim)
+	device.recoverConnections()
+	g.advanceClaim(device)
+}
+
+// hasNewPath reports whether the device's latest message differs from its committed endpoint.
+func (g *Gateway) hasNewPath(device *ownedDevice) bool {
+	endpoint := g.tunnel.GetEndpoint(device.address)
+	return endpoint.IsValid() && (endpoint != device.claim.endpoint || g.tunnel.UsesFloatingAddress(device.address) != device.claim.isFloating)
+}
+
+// commitEndpoint commits a change of the device's endpoint, for a successor to use.
+func (g *Gateway) commitEndpoint(device *ownedDevice) {
+	if !g.hasNewPath(device) {
+		return
+	}
+	c, request := &device.claim, g.buildClaim(device)
+	c.isBusy, request.ExpectedEpoch = true, device.epoch
+	g.service.ClaimDevice(request, func(_ custody.DeviceOwner, err error) {
+		if err == nil {
+			c.endpoint, c.isFloating = request.Endpoint, request.IsFloating
+		} else if errors.Is(err, shard.ErrFenced) {
+			device.endPeer(err)
+		}
+		g.advanceClaimAfter(device, g.timing.EndpointCheckInterval)
+	})
+}
+
+func (g *Gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
+	g.connectEndpoint(device.address, cmp.Or(g.tunnel.GetEndpoint(device.address), committed), device.claim.isFloating)
+}
+
+// startConnecting makes the client roam here: as soon as it has a connection, and otherwise at idleHandshakeRate.
+func (g *Gateway) startConnecting(device *ownedDevice, committed netip.AddrPort, isAdopted bool) {
+	claimedAt := g.gate.getTime()
+	device.connect = func() {
+		if g.connectDevice(device, committed); isAdopted {
+			g.searchForPath(device, committed)
+		}
+		g.repeatConnect(device, committed, claimedAt, g.timing.FirstConnectDelay)
+	}
+	if device.lastReceive.Load() != 0 {
+		device.startHandshake()
+	} else {
+		device.runAfter(g.reserveIdleHandshake(), device.startHandshake)
 	}
 }
 
-// followEndpoint commits each change of the device's endpoint, for a successor to use, until ownership ends.
-func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) error {
-	for device.committedEndpoint.Store(new(committed)); waitForSignal(device.ctx, device.activity); device.committedEndpoint.Store(new(committed)) {
-		if claim := g.buildClaim(device); claim.Endpoint.IsValid() && (claim.Endpoint != committed || claim.IsFloating != device.isFloating.Load()) {
-			claim.ExpectedEpoch = device.epoch.Load()
-			if _, err := g.service.ClaimDevice(device.ctx, claim); err == nil {
-				committed = claim.Endpoint
-				device.isFloating.Store(claim.IsFloating)
-			} else if errors.Is(err, shard.ErrFenced) {
-				return err
-			}
-		}
-		_ = sleep.For(device.ctx, endpointCheckInterval)
+// reserveIdleHandshake returns the delay after which idleHandshakes allows one.
+func (g *Gateway) reserveIdleHandshake() time.Duration {
+	now := g.getTime()
+	return g.idleHandshakes.ReserveN(now, 1).DelayFrom(now)
+}
+
+// mayRepeatHandshake charges idleHandshakes if the device has no connection and has not answered.
+func (g *Gateway) mayRepeatHandshake(device *ownedDevice) bool {
+	return device.lastReceive.Load() != 0 || len(device.streams) > 0 || g.idleHandshakes.AllowN(g.getTime(), 1)
+}
+
+func (g *Gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, claimedAt int64, delay time.Duration) {
+	isDue := func() bool {
+		return delay <= g.timing.LastConnectDelay || delay <= g.timing.LastUnansweredDelay && device.lastReceive.Load() == 0
 	}
-	return nil
+	if !isDue() {
+		return
+	}
+	device.runAfter(delay+time.Duration(g.random.Int64N(int64(delay/4)+1)), func() {
+		switch lastReceive := device.lastReceive.Load(); {
+		case !isDue() || !g.mayRepeatHandshake(device):
+		case lastReceive != 0 && lastReceive < claimedAt: // The client may have left during the claim, and forgotten this session.
+			g.tunnel.RenewSession(device.address, netip.AddrPort{})
+		default:
+			g.connectDevice(device, committed)
+		}
+		g.repeatConnect(device, committed, claimedAt, 2*delay)
+	})
 }

@@ -12,7 +12,7 @@ import (
 func TestP5StreamIsDeliveredIfItsEdgeFailsAfterTheReceiverHasClosed(t *testing.T) {
 	t.Parallel()
 	f := startLinuxPayload(t)
-	f.restartSpacecraftOnTUN(wrappingService{f.Space[1], func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} }})
+	f.restartSpacecraftOnTUN(wrappingService{f.newSpaceService(), func(inner shard.EdgeAttachment) shard.EdgeAttachment { return unreportedAttachment{inner} }})
 	listener := f.listenWithBacklog(5)
 	f.SetContact(true)
 	client := f.dialFrom(f.engineer, payloadService)
@@ -24,7 +24,7 @@ func TestP5StreamIsDeliveredIfItsEdgeFailsAfterTheReceiverHasClosed(t *testing.T
 	_ = server.Close()
 	f.expectBytes(client, []byte("reply"))
 	time.Sleep(100 * time.Millisecond) // An ACK of the server's FIN would delete its socket meanwhile.
-	f.restartSpacecraftOnTUN(f.Space[1])
+	f.restartSpacecraftOnTUN(f.newSpaceService())
 	f.expectOutcome(custody.StateDelivered, len("request"))
 	f.expectEnd(client, io.EOF)
 }

@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -13,108 +11,66 @@ import (
 // This file keeps a tentative stream from the far side until its own client has completed the handshake.
 // Until then, its SYN may be a delayed duplicate, or another copy may have been refused, here or on another gateway.
 
-const (
-	// defaultHandshakeTimeout exceeds the 63 s for which Linux repeats a SYN-ACK.
-	defaultHandshakeTimeout = 90 * time.Second
-	// An unanswered handshake delays a device's later connections for up to confirmationOrderTimeout, in which it is repeated four times.
-	confirmationOrderTimeout = 3 * time.Second
-)
-
-// confirmationClass is a set of one device's streams that keep their order.
+// confirmationClass is a set of one device's streams that keep their order. peer.confirmations has its unconfirmed ones, sorted by number.
 type confirmationClass struct {
 	payload  netip.Addr
 	priority fleet.Priority
 }
 
-// confirmationQueues has a device's unconfirmed streams, sorted by number.
-type confirmationQueues struct {
-	mutex   sync.Mutex
-	byClass map[confirmationClass][]*confirmation
+func (p *pump) getConfirmationClass() confirmationClass {
+	return confirmationClass{p.info.Spec.PayloadAddress.Addr(), p.info.Spec.Priority}
 }
 
-// confirmation is the state of a pump whose stream was tentative when it was attached.
-type confirmation struct {
-	class  confirmationClass
-	number uint64
-	// queueStep is that of the pump. timer is nil for a payload, whose streams have no order.
-	queueStep func()
-	timer     *time.Timer
-}
-
-func compareConfirmations(a, b *confirmation) int { return cmp.Compare(a.number, b.number) }
-
-func (q *confirmationQueues) addConfirmation(added *confirmation) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.byClass == nil {
-		q.byClass = map[confirmationClass][]*confirmation{}
-	}
-	index, _ := slices.BinarySearchFunc(q.byClass[added.class], added, compareConfirmations)
-	q.byClass[added.class] = slices.Insert(q.byClass[added.class], index, added)
-	added.timer = time.AfterFunc(confirmationOrderTimeout, func() {
-		q.removeConfirmation(added)
-		added.queueStep()
-	})
-}
-
-// removeConfirmation wakes the first of the remaining streams.
-func (q *confirmationQueues) removeConfirmation(removed *confirmation) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	queue := q.byClass[removed.class]
-	index := slices.Index(queue, removed)
-	if index < 0 {
-		return
-	}
-	removed.timer.Stop()
-	if queue = slices.Delete(queue, index, index+1); len(queue) == 0 {
-		delete(q.byClass, removed.class)
-		return
-	}
-	q.byClass[removed.class] = queue
-	queue[0].queueStep()
-}
-
-func (q *confirmationQueues) hasPredecessor(waiting *confirmation) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	index, isQueued := slices.BinarySearchFunc(q.byClass[waiting.class], waiting, compareConfirmations)
-	return isQueued && index > 0
+func (p *pump) findConfirmation(queue []*pump) (index int) {
+	index, _ = slices.BinarySearchFunc(queue, p, func(a, b *pump) int { return compareStreams(a.stream, b.stream) })
+	return index
 }
 
 func (p *pump) startConfirmation() {
-	info := p.attachment.GetInfo()
-	if !info.IsTentative {
+	if p.isTentative = p.info.IsTentative; !p.isTentative {
 		return
 	}
-	p.conn.SetHandshakeTimeout(p.peer.network.handshakeTimeout)
-	p.confirmation = &confirmation{class: confirmationClass{info.Spec.PayloadAddress.Addr(), info.Spec.Priority}, number: info.ID.Number, queueStep: p.queueStep}
-	if !p.peer.isPayload() {
-		p.peer.confirmations.addConfirmation(p.confirmation)
+	if p.conn.SetHandshakeTimeout(p.peer.timing.HandshakeTimeout); !p.peer.isPayload() { // A payload's streams have no order.
+		queue := p.peer.confirmations[p.getConfirmationClass()]
+		p.peer.confirmations[p.getConfirmationClass()] = slices.Insert(queue, p.findConfirmation(queue), p)
+		p.orderDeadline = p.now.Add(p.peer.timing.ConfirmationOrderTimeout)
 	}
 }
 
 // confirmInTurn returns false while the client's bytes must not be saved, since that would confirm the stream too.
 func (p *pump) confirmInTurn() bool {
-	if p.confirmation == nil {
+	if !p.isTentative {
 		return true
+	}
+	if p.hasReached(p.orderDeadline) {
+		p.leaveConfirmationOrder()
 	}
 	if p.conn.IsSynchronizing() {
 		return false
 	}
-	if p.conn.PeekState().Err == nil {
-		if p.peer.confirmations.hasPredecessor(p.confirmation) {
+	if p.conn.GetState().Err == nil {
+		if !p.orderDeadline.IsZero() && p.peer.confirmations[p.getConfirmationClass()][0] != p {
 			return false
 		}
 		p.attachment.Confirm()
 	}
-	p.endConfirmation()
+	p.isTentative = false
+	p.leaveConfirmationOrder()
 	return true
 }
 
-func (p *pump) endConfirmation() {
-	if p.confirmation != nil {
-		p.peer.confirmations.removeConfirmation(p.confirmation)
-		p.confirmation = nil
+// leaveConfirmationOrder wakes the first of the remaining streams.
+func (p *pump) leaveConfirmationOrder() {
+	if p.orderDeadline.IsZero() {
+		return
 	}
+	class := p.getConfirmationClass()
+	queue := p.peer.confirmations[class]
+	index := p.findConfirmation(queue)
+	if p.orderDeadline, queue = (time.Time{}), slices.Delete(queue, index, index+1); len(queue) == 0 {
+		delete(p.peer.confirmations, class)
+		return
+	}
+	p.peer.confirmations[class] = queue
+	queue[0].queueStep()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestStaleSYNDoesNotReachThePayload(t *testing.T) {
-	f, device := startLossyFixture(t, func(service shard.Service) shard.Service { return service })
+	f, device := startLossyFixture(t, func(service testService) testService { return service })
 	f.startPayload()
 	f.SetContact(true)
 	device.dropsInput.Store(true)
@@ -49,7 +49,7 @@ func (d *firstFlowDropper) Send(packets [][]byte) {
 func startFirstFlowLoss(t *testing.T) (*fixture, *firstFlowDropper) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.client = requireValue(tunnel.NewClient(f.buildClientConfig(1)))
 	device := &firstFlowDropper{Device: f.client}
 	f.engineer = requireValue(tunnel.NewHost(device, deviceAddress))
@@ -63,7 +63,7 @@ func TestLaterConnectionWaitsForAHandshakeWhoseACKWasLost(t *testing.T) {
 	f, device := startFirstFlowLoss(t)
 	first := f.dialFrom(f.engineer, payloadService)
 	sendAndClose(f.dialFrom(f.engineer, payloadService), []byte("second"))
-	time.Sleep(retryInterval)
+	time.Sleep(timing.RetryInterval)
 	device.isStopped.Store(true)
 	sendAndClose(first, []byte("first"))
 	f.expectBytes(f.acceptFrom(f.listener), []byte("first"))
@@ -75,13 +75,13 @@ func TestDuplicateSYNOfAPayloadDoesNotReachTheGround(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.SetContact(true)
 	opened := make(chan struct{}, 2)
-	stack, record := f.startStackPayload(interceptedService{f.Space[1], func() { opened <- struct{}{} }})
+	payload, record := f.startStackPayload(interceptedService{f.newSpaceService(), func() { opened <- struct{}{} }})
 	duplicate := record
 	duplicate.Flow.Local = netip.AddrPortFrom(record.Flow.Local.Addr(), 1)
-	requireValue(stack.Dial(duplicate, 4096)).Drop()
+	payload.run(func() { requireValue(payload.stack.Dial(duplicate, 4096)).Drop() })
 	<-opened
 	f.waitUntil("the spacecraft has no stream", func() bool { return len(requireValue(f.Space[1].ListConnections(f.ctx, 0, 0))) == 0 })
-	requireValue(requireValue(stack.Dial(record, 4096)).WaitForHandshake(f.ctx))
+	payload.dial(record)
 	var streams []custody.StreamInfo
 	f.waitUntil("the ground has the second stream", func() bool {
 		streams = requireValue(f.Ground.ListStreams(f.ctx, shard.StreamFilter{}))

@@ -1,87 +1,100 @@
 package edge
 
 import (
-	"context"
+	"math/rand/v2"
 	"net/netip"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// This file measures the edge alone: without WireGuard, and with a custody that saves everything at once.
+// This file runs the edge alone, in virtual time: without WireGuard, and with a custody that saves everything at once.
 
 type instantService struct {
-	shard.Service
-	streamCount atomic.Uint64
+	shard.EdgeService
+	loop        loop.Loop
+	streamCount uint64
 }
 
-func (s *instantService) OpenStream(_ context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	return &instantAttachment{number: s.streamCount.Add(1), connection: request.Connection, status: shard.Status{Credit: 1 << 40}}, nil
+func (s *instantService) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.streamCount++
+	info := custody.StreamInfo{ID: fleet.StreamID{Number: s.streamCount}, Connection: request.Connection}
+	s.loop.Post(func() { done(&instantAttachment{info: info, status: shard.Status{Credit: 1 << 40}}, nil) })
 }
 
 type instantAttachment struct {
-	shard.Attachment
-	number     uint64
-	connection []byte
-
-	mutex    sync.Mutex
+	shard.EdgeAttachment
+	info     custody.StreamInfo
 	status   shard.Status
-	callback func()
-}
-
-func (a *instantAttachment) GetInfo() custody.StreamInfo {
-	return custody.StreamInfo{ID: fleet.StreamID{Number: a.number}, Connection: a.connection}
-}
-
-func (a *instantAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.status, nil
+	observer func()
 }
 
 func (a *instantAttachment) Write(offset uint64, data []byte) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	a.status.Saved = offset + uint64(len(data))
-	a.callback()
+	a.observer()
 }
 
-func (a *instantAttachment) AfterChange(_ <-chan struct{}, callback func()) { a.callback = callback }
-func (*instantAttachment) Detach(context.Context, shard.Detachment) error   { return nil }
-func (*instantAttachment) Close()                                           {}
+func (a *instantAttachment) GetInfo() *custody.StreamInfo              { return &a.info }
+func (a *instantAttachment) PeekStatus() shard.Status                  { return a.status }
+func (a *instantAttachment) SetObserver(observer func())               { a.observer = observer }
+func (*instantAttachment) Detach(_ shard.Detachment, done func(error)) { done(nil) }
+func (*instantAttachment) Close()                                      {}
 
-// scriptedClient sends one segment at a time.
+// inlineLoop runs posted callbacks when the test says so, without the allocations of a virtual loop.
+type inlineLoop struct {
+	*loop.Virtual
+	posted []func()
+}
+
+func (l *inlineLoop) Post(callback func()) { l.posted = append(l.posted, callback) }
+
+func (l *inlineLoop) runPosted() {
+	for index := 0; index < len(l.posted); index++ {
+		l.posted[index]()
+	}
+	l.posted = l.posted[:0]
+}
+
+// scriptedClient is a device that sends one segment at a time.
 type scriptedClient struct {
-	network *netInterface
-	// answers has the sequence number of each segment from the edge.
-	answers chan uint32
-	packets [][]byte
+	*loop.Scheduler
+	loop *inlineLoop
+	peer *peer
+	// receive gets the edge's packets.
+	receive func(packets [][]byte)
+	// answerCount counts them by default. answerSequence is the sequence number of the latest.
+	answerCount    int
+	answerSequence uint32
+	packets        [][]byte
 }
 
 type scriptedFlow struct{ index, sequence, ack uint32 }
 
-func startScriptedClient(t testing.TB) *scriptedClient {
-	edge := newEdge(&instantService{}, policy{isAllowed: func(_, _ netip.Addr) bool { return true }})
-	device, other := tunnel.NewPipe(tunnel.MTU)
-	c := &scriptedClient{network: &netInterface{device: device}, answers: make(chan uint32, 16), packets: [][]byte{make([]byte, tunnel.MTU)}}
-	c.network.sendPackets = func(packets [][]byte) { c.answers <- header.TCP(header.IPv4(packets[0]).Payload()).SequenceNumber() }
-	requireValue(0, edge.addInterface(c.network, tcp.Config{IsInputAuthenticated: true}))
-	owned := newPeer(c.network, deviceAddress, 1)
-	owned.epoch.Store(1)
-	close(owned.claimed)
-	c.network.findPeer = func(netip.Addr) *peer { return owned }
-	edge.workers.startTask(owned.waitForEnd)
-	t.Cleanup(func() { _, _ = edge.Close(), other.Close() })
+func (c *scriptedClient) Send(packets [][]byte) { c.receive(packets) }
+func (*scriptedClient) GetMTU() int             { return tunnel.MTU }
+func (*scriptedClient) CountDrops() uint64      { return 0 }
+
+func startScriptedClient() *scriptedClient {
+	c := &scriptedClient{Scheduler: loop.NewScheduler(1), packets: [][]byte{make([]byte, tunnel.MTU)}}
+	c.loop = &inlineLoop{Virtual: c.NewLoop()}
+	c.receive = func(packets [][]byte) {
+		c.answerCount, c.answerSequence = c.answerCount+len(packets), header.TCP(header.IPv4(packets[0]).Payload()).SequenceNumber()
+	}
+	config := Config{Loop: c.loop, Service: &instantService{loop: c.loop}, Random: rand.New(rand.NewPCG(1, 1)), ReadWallClock: time.Now, Timing: timing}
+	network := &netInterface{device: c, sendPackets: c.Send, findPeer: func(netip.Addr) *peer { return c.peer }}
+	requireValue(0, requireValue(newEdge(config, &Spacecraft{})).addInterface(network, tcp.Config{IsInputAuthenticated: true}))
+	c.peer = newPeer(network, deviceAddress, 1)
+	c.peer.epoch = 1
 	return c
 }
 
@@ -96,19 +109,22 @@ func (c *scriptedClient) sendSegment(flow *scriptedFlow, flags header.TCPFlags, 
 		DataOffset: header.TCPMinimumSize, Flags: flags, WindowSize: 1 << 15,
 	})
 	c.packets[0], flow.sequence = ip, flow.sequence+uint32(byteCount)
-	c.network.receivePackets(c.packets)
+	c.peer.network.receivePackets(c.packets)
+	c.loop.runPosted()
 }
 
 func (c *scriptedClient) openFlow(index int) scriptedFlow {
 	flow := scriptedFlow{index: uint32(index)}
 	c.sendSegment(&flow, header.TCPFlagSyn, 0)
-	flow.sequence, flow.ack = 1, <-c.answers+1
+	flow.sequence, flow.ack = 1, c.answerSequence+1
 	return flow
 }
 
 func (c *scriptedClient) writeBytes(flow *scriptedFlow, byteCount int) {
-	c.sendSegment(flow, header.TCPFlagAck, byteCount)
-	<-c.answers
+	previousCount := c.answerCount
+	if c.sendSegment(flow, header.TCPFlagAck, byteCount); c.answerCount != previousCount+1 {
+		panic("the write did not get one ACK")
+	}
 }
 
 func measureLiveBytes() float64 {
@@ -119,7 +135,7 @@ func measureLiveBytes() float64 {
 }
 
 func BenchmarkSmallWrite(b *testing.B) {
-	client, flows := startScriptedClient(b), make([]scriptedFlow, 10_000)
+	client, flows := startScriptedClient(), make([]scriptedFlow, 10_000)
 	initialBytes := measureLiveBytes()
 	for index := range flows {
 		flows[index] = client.openFlow(index)
@@ -129,10 +145,11 @@ func BenchmarkSmallWrite(b *testing.B) {
 		client.writeBytes(&flows[index%len(flows)], 100)
 	}
 	b.ReportMetric((measureLiveBytes()-initialBytes)/float64(len(flows)), "B/connection")
+	runtime.KeepAlive(client)
 }
 
 func BenchmarkNewConnection(b *testing.B) {
-	client := startScriptedClient(b)
+	client := startScriptedClient()
 	for index := 0; b.Loop(); index++ {
 		flow := client.openFlow(index)
 		client.writeBytes(&flow, 200)

@@ -9,13 +9,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// cutACKTimeout is how long a read cut waits for acknowledgements, which make the reported offset exact.
-const cutACKTimeout = time.Second
-
-// blockedWriterTimeout ends the deadlock with a peer that reads its reply only after a write that will never be acknowledged.
-// A kernel's TCP gives up on such a write after about as long.
-const blockedWriterTimeout = 15 * time.Minute
-
 type cutPhase uint8
 
 const (
@@ -27,12 +20,21 @@ const (
 
 // cutTimer decides when a cut stream gets its RST.
 type cutTimer struct {
-	policy                  *policy
-	phase                   cutPhase
-	progress                uint64
-	enteredAt, progressedAt time.Time
+	timing *Timing
+	// After the prefix of a cut stream, the RST waits until the peer has sent nothing for lingerTimeout, but for no longer than maxLinger.
+	lingerTimeout, maxLinger time.Duration
+	phase                    cutPhase
+	progress                 uint64
+	enteredAt, progressedAt  time.Time
 	// receivedEnd is the end of the bytes that the peer has sent to this edge.
 	receivedEnd uint64
+}
+
+func newCutTimer(timing *Timing, isOfPayload bool) cutTimer {
+	if isOfPayload {
+		return cutTimer{timing: timing, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
+	}
+	return cutTimer{timing: timing, lingerTimeout: timing.DeviceLinger, maxLinger: timing.DeviceLinger}
 }
 
 // isFINPending reports whether the peer has yet to acknowledge a FIN. Custody may commit ReadEnd only after the last byte's ACK.
@@ -71,13 +73,13 @@ func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tc
 	case phase == phaseStopping && state.Acked >= state.Sent && !mayHaveUnackedFIN(status, state):
 		return now, shard.ErrCut
 	case phase == phaseStopping:
-		return c.enteredAt.Add(cutACKTimeout), shard.ErrCut
+		return c.enteredAt.Add(c.timing.CutACKTimeout), shard.ErrCut
 	case phase == phaseLingering && status.IsFINSaved:
 		return now, nil
 	case phase == phaseLingering:
-		return c.enteredAt.Add(min(c.progressedAt.Sub(c.enteredAt)+c.policy.lingerTimeout, c.policy.maxLinger)), nil
+		return c.enteredAt.Add(min(c.progressedAt.Sub(c.enteredAt)+c.lingerTimeout, c.maxLinger)), nil
 	case phase == phaseDraining && status.IsWriteCut && state.Acked < status.Readable && c.mayBlockWriter(status):
-		return c.progressedAt.Add(blockedWriterTimeout), tcp.ErrTimeout
+		return c.progressedAt.Add(c.timing.BlockedWriterTimeout), tcp.ErrTimeout
 	default:
 		return time.Time{}, nil
 	}

@@ -51,11 +51,11 @@ func TestCompleteReplyEndsWithAFINAlthoughThePayloadsSocketIsGone(t *testing.T) 
 
 func TestRestartedSpacecraftTricklesAtOnce(t *testing.T) {
 	f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(10_000)
+	f.timing = NewTiming()
+	f.timing.TrickleInterval = time.Hour
 	restartEdge := func() {
 		_ = f.onBoard.Close()
-		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: pausedService{f.Space[1], make(chan struct{})}, Payloads: payloads, TrickleInterval: time.Hour}))
-		f.closeAtEnd(f.onBoard)
+		f.serveSpacecraft(pausedService{f.newSpaceService(), make(chan struct{})}, f.listenOnSocket())
 	}
 	restartEdge()
 	f.startPayload()
@@ -73,9 +73,7 @@ func TestPayloadsResetIsRepeatedByTheNextProcess(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	restartEdge := func() {
 		_ = f.onBoard.Close()
-		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Records: f.Space[1], Payloads: payloads}))
-		f.closeAtEnd(f.onBoard)
+		f.serveSpacecraft(f.newSpaceService(), f.listenOnSocket())
 	}
 	restartEdge()
 	hostEnd, socketEnd := tunnel.NewPipe(tunnel.SocketMTU)
@@ -84,7 +82,7 @@ func TestPayloadsResetIsRepeatedByTheNextProcess(t *testing.T) {
 	f.listener = requireValue(f.payload.ListenTCP(payloadService.Port()))
 	tunnel.Bridge(socketEnd, socket)
 	f.t.Cleanup(func() { _, _, _ = f.payload.Close(), socketEnd.Close(), socket.Close() })
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	client, server := f.connectPair()
 	requireValue(client.Write([]byte("request")))
@@ -93,7 +91,7 @@ func TestPayloadsResetIsRepeatedByTheNextProcess(t *testing.T) {
 	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
 	f.waitForDetachment()
 	restartEdge()
-	time.Sleep(retryInterval) // for packets in flight
+	time.Sleep(timing.RetryInterval) // for packets in flight
 	device.dropsInput.Store(false)
 	f.expectEnd(server, syscall.ECONNRESET)
 	f.waitUntil("the RST is recorded as confirmed", func() bool {
@@ -112,17 +110,17 @@ func TestDeferredResetIsSentWhenTheDeviceIsNextHeard(t *testing.T) {
 	if err := attachment.Detach(f.ctx, shard.Detachment{Stop: custody.StopUnreachable}); err != nil {
 		t.Fatal(err)
 	}
-	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.saveBytes([]byte("roam"))
-	f.gateway.interfaces[0].findPeer(deviceAddress).deferReset(reset)
+	f.gateway.run(func() { f.gateway.getGateway().getPeer(deviceAddress).deferReset(reset) })
 	f.saveBytes([]byte("other"))
 	f.expectEnd(client, syscall.ECONNRESET)
 }
 
 func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
 	now, status := time.Now(), shard.Status{Saved: 20, Credit: 16_000, IsWriteCut: true, Readable: 1000}
-	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(blockedWriterTimeout)} {
-		timer := cutTimer{policy: &policy{}, receivedEnd: receivedEnd}
+	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(timing.BlockedWriterTimeout)} {
+		timer := cutTimer{timing: timing, receivedEnd: receivedEnd}
 		if deadline, _ := timer.computeDeadline(now, &status, tcp.State{Acked: 10}); !deadline.Equal(expected) {
 			t.Errorf("with receivedEnd %d, the deadline is %s, expected %s", receivedEnd, deadline, expected)
 		}
@@ -130,7 +128,7 @@ func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
 }
 
 func TestLiveOnlyConnectionIsResetWhileOutputWaitsOnBoard(t *testing.T) {
-	timer, status := cutTimer{policy: &policy{}}, shard.Status{IsWriteCut: true, IsWriteRefused: true, HasMore: true, Readable: 10}
+	timer, status := cutTimer{timing: timing}, shard.Status{IsWriteCut: true, IsWriteRefused: true, HasMore: true, Readable: 10}
 	if deadline, _ := timer.computeDeadline(time.Now(), &status, tcp.State{Acked: 10}); deadline.IsZero() {
 		t.Error("no RST is due")
 	}

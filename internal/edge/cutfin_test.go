@@ -16,12 +16,12 @@ func TestCutWaitsForTheACKOfAFINThatMayHaveBeenSent(t *testing.T) {
 		state    tcp.State
 		expected time.Time
 	}{
-		"unacknowledged FIN": {custody.EndFIN, tcp.State{Acked: 10, Sent: 10}, now.Add(cutACKTimeout)},
+		"unacknowledged FIN": {custody.EndFIN, tcp.State{Acked: 10, Sent: 10}, now.Add(timing.CutACKTimeout)},
 		"acknowledged FIN":   {custody.EndFIN, tcp.State{Acked: 10, Sent: 10, IsFINAcked: true}, now},
 		"unsent bytes":       {custody.EndFIN, tcp.State{Acked: 5, Sent: 5}, now},
 		"no FIN":             {custody.EndNone, tcp.State{Acked: 10, Sent: 10}, now},
 	} {
-		timer, status := cutTimer{policy: &policy{}}, shard.Status{IsReadCut: true, Readable: 10, ReadEnd: test.end}
+		timer, status := cutTimer{timing: timing}, shard.Status{IsReadCut: true, Readable: 10, ReadEnd: test.end}
 		if deadline, _ := timer.computeDeadline(now, &status, test.state); !deadline.Equal(test.expected) {
 			t.Errorf("%s: the RST is due after %s, expected %s", name, deadline.Sub(now), test.expected.Sub(now))
 		}

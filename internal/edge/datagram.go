@@ -43,7 +43,7 @@ func getDestination(packet header.IPv4) netip.Addr {
 // forwardDatagram passes a copy of a valid packet to custody, or answers with an ICMP error.
 // Fragments are reassembled first, so that a datagram has one port rule, one admission and one deadline.
 func (p *peer) forwardDatagram(packet header.IPv4) {
-	if !p.edge.policy.isAllowed(p.address, getDestination(packet)) {
+	if !p.edge.side.isAllowed(p.address, getDestination(packet)) {
 		p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
 		return
 	}
@@ -67,16 +67,14 @@ func (p *peer) rejectIncompleteDatagram(fragment header.IPv4) {
 // saveDatagram takes ownership of packet.
 func (p *peer) saveDatagram(packet header.IPv4) {
 	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
-	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, int64(shard.CountFrames(packet))
-	if p.edge.pendingDatagrams.Load() >= maxPendingFrames && p.pendingFrames.Load() >= minPendingFrames {
+	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, shard.CountFrames(packet)
+	if p.edge.pendingFrames >= maxPendingFrames && p.pendingFrames >= minPendingFrames {
 		p.refuseDatagram(datagram, shard.ReasonQueueFull)
 		return
 	}
-	p.edge.pendingDatagrams.Add(frameCount)
-	p.pendingFrames.Add(frameCount)
+	p.edge.pendingFrames, p.pendingFrames = p.edge.pendingFrames+frameCount, p.pendingFrames+frameCount
 	p.admitDatagram(datagram, func() {
-		p.edge.pendingDatagrams.Add(-frameCount)
-		p.pendingFrames.Add(-frameCount)
+		p.edge.pendingFrames, p.pendingFrames = p.edge.pendingFrames-frameCount, p.pendingFrames-frameCount
 	})
 }
 
@@ -88,7 +86,7 @@ func (p *peer) refuseDatagram(datagram shard.Datagram, reason string) {
 
 // rejectDatagram counts a packet, which may be truncated after its IP header, and reports it to the peer.
 func (p *peer) rejectDatagram(packet header.IPv4, reason icmpError, index counter) {
-	p.edge.incrementCounter(index)
+	p.edge.counters[index]++
 	if reply := buildICMPError(packet, reason); reply != nil {
 		p.queueOutput(outputPacket{data: reply})
 	}
@@ -122,7 +120,7 @@ func buildICMPError(packet header.IPv4, reason icmpError) []byte {
 func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Addr) *peer) {
 	packet, getAddress := header.IPv4(notice.Packet), getDestination
 	if len(packet) < header.IPv4MinimumSize || packet.TransportProtocol() == header.TCPProtocolNumber {
-		e.incrementCounter(malformedPackets)
+		e.counters[malformedPackets]++
 		return
 	}
 	if notice.Kind == shard.NoticeDatagramExpired {
@@ -130,10 +128,10 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 	}
 	switch local := findPeer(getAddress(packet)); {
 	case local == nil && notice.Kind == shard.NoticeDatagram:
-		e.incrementCounter(undeliverableNotices)
+		e.counters[undeliverableNotices]++
 		e.service.ReportDiscardedLinkPacket(packet, shard.ReasonUnreachable)
 	case local == nil:
-		e.incrementCounter(undeliverableNotices)
+		e.counters[undeliverableNotices]++
 	case notice.Kind == shard.NoticeDatagramExpired:
 		local.rejectDatagram(packet, icmpExpired, expiredDatagrams)
 	default:

@@ -72,8 +72,8 @@ func TestPayloadPacketsAreValidated(t *testing.T) {
 	edgeEnd, payloadEnd := tunnel.NewPipe(tunnel.SocketMTU)
 	f.closeAtEnd(payloadEnd)
 	payloadEnd.SetReceiver(func(packets [][]byte) { replies <- bytes.Clone(packets[0]) })
-	edge := requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
-	f.closeAtEnd(edge)
+	_ = f.onBoard.Close()
+	f.serveSpacecraft(f.newSpaceService(), edgeEnd)
 	payloadEnd.Send([][]byte{
 		{0x45, 0},
 		buildPacket(otherService.Addr(), deviceAddress, 100, 0),
@@ -83,7 +83,7 @@ func TestPayloadPacketsAreValidated(t *testing.T) {
 	if message := header.ICMPv4((<-replies).Payload()); message.Code() != icmpOversize.code || message.MTU() != shard.MaxDatagramBytes {
 		t.Errorf("ICMP code is %d with MTU %d, expected fragmentation needed", message.Code(), message.MTU())
 	}
-	if totals := edge.GetCounters().Totals; totals["malformed_packets"] != 1 || totals["forbidden_packets"] != 1 || totals["oversize_datagrams"] != 1 {
+	if totals := f.onBoard.GetCounters().Totals; totals["malformed_packets"] != 1 || totals["forbidden_packets"] != 1 || totals["oversize_datagrams"] != 1 {
 		t.Errorf("counters are %v, expected one malformed, one forbidden and one oversize packet", totals)
 	}
 }
@@ -167,7 +167,7 @@ func TestDatagramToOfflineDeviceHasOneEvent(t *testing.T) {
 
 func TestDatagramToDetachedPayloadIsReported(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	f.SetContact(true)
 	requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write([]byte("command")))

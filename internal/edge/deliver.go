@@ -2,9 +2,7 @@ package edge
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -12,9 +10,8 @@ import (
 )
 
 const (
-	// One byte of holdBackBytes each defaultTrickleInterval lasts for 170 minutes.
-	holdBackBytes          = custody.HoldBackBytes
-	defaultTrickleInterval = custody.DefaultTrickleInterval
+	// One byte of holdBackBytes each Timing.TrickleInterval lasts for 170 minutes.
+	holdBackBytes = custody.HoldBackBytes
 	// requestHeaderBytes at the start of a stream are never held back, because
 	// servers limit the total time for a request's headers.
 	requestHeaderBytes = custody.OpeningBytes - holdBackBytes
@@ -27,20 +24,17 @@ const (
 	maxReadAheadBytes = 2 << 20
 )
 
-var errCustodyRead = errors.New("cannot read from custody")
-
 // delivery is the state of a pump's direction from custody to the peer.
 type delivery struct {
-	// ctx is nil before the first deliverBytes.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// lifetime is that of the stream.
-	lifetime time.Duration
-	// While isRunning is set, the remaining fields belong to deliverBytes.
-	isRunning atomic.Bool
+	// offset is that of the next byte for the connection. parts are the bytes that were read from there on, and count as read-ahead.
 	offset    uint64
+	parts     [][]byte
+	partBytes int
 	// lastWrite is zero on board until the first write to a rebuilt connection, whose next held-back byte may be overdue.
 	lastWrite time.Time
+	// readErr is the result of a read of the bytes below readLimit.
+	readErr   error
+	readLimit uint64
 	// isFinished says that the FIN was written, or that no more can be written.
 	isFinished bool
 	// isUnreadable says that custody lacks the next bytes. attachmentErr is then the result of verifyAttachment.
@@ -48,162 +42,151 @@ type delivery struct {
 	attachmentErr error
 }
 
-func (d *delivery) stopDelivery() {
-	if d.cancel != nil {
-		d.cancel()
+// advanceDelivery writes the far side's bytes to the peer, and its FIN, until none is due. It sets status.IsReadCut if the stream is unreadable.
+func (p *pump) advanceDelivery() error {
+	d, status := &p.delivery, &p.status
+	if status.IsReadCut = status.IsReadCut || d.isUnreadable; status.IsReadCut {
+		p.stopDelivery()
+		return d.attachmentErr
 	}
+	for !d.isFinished && p.cancelRead == nil && p.deliverNext() {
+	}
+	return nil
 }
 
-func (d *delivery) isFINDue(status *shard.Status) bool {
-	return d.offset == status.Readable && status.ReadEnd == custody.EndFIN
+func (p *pump) stopDelivery() {
+	p.stopRead()
+	p.setParts(nil)
 }
 
-// advanceDelivery starts deliverBytes if that has something to write. It returns when the next
-// held-back byte is due, or zero, and sets status.IsReadCut if the stream is unreadable.
-func (p *pump) advanceDelivery(status *shard.Status) (trickleAt time.Time, err error) {
-	d := &p.delivery
-	if status.IsReadCut {
-		d.stopDelivery()
+// deliverNext returns false if it must wait for a change.
+func (p *pump) deliverNext() (hasAdvanced bool) {
+	d, status := &p.delivery, &p.status
+	if len(d.parts) > 0 {
+		return p.writeParts()
 	}
-	if d.isRunning.Load() {
-		return trickleAt, nil
+	if d.readErr != nil {
+		return p.handleReadError()
 	}
-	if status.IsReadCut = status.IsReadCut || d.isUnreadable; status.IsReadCut || d.isFinished {
-		return trickleAt, d.attachmentErr
+	limit, trickleAt := p.computeDeliveryLimit()
+	switch {
+	case d.offset >= limit && d.offset == status.Readable && status.ReadEnd == custody.EndFIN && !p.conn.IsConnecting():
+		d.isFinished = true
+		_ = p.conn.CloseWrite() // The connection's state has the error.
+		return false
+	case d.offset >= limit:
+		p.hasReached(trickleAt)
+		return false
+	case p.isOverBudget() && p.conn.CountWindowBytes(1) == 0: // A peer that does not read costs no buffer.
+		return false
+	case d.lastWrite.IsZero() && p.conn.IsConnecting():
+		return false
+	case d.lastWrite.IsZero() && p.skipAckedBytes(status.Readable): // A byte that an earlier process delivered is no progress for the server.
+	case len(p.firstBytes) > 0:
+		p.setParts([][]byte{p.firstBytes[:min(uint64(len(p.firstBytes)), limit)]})
+		p.firstBytes = nil
+	case p.conn.GetState().Acked > d.offset && p.skipAckedBytes(limit): // Reading what an earlier owner delivered would cost round trips to the leader.
+		d.lastWrite = p.now
+	default:
+		p.readRange(limit)
 	}
-	if limit, dueAt := p.computeDeliveryLimit(status); d.offset >= limit && !d.isFINDue(status) {
-		return dueAt, nil
-	} else if d.offset < limit && p.isWaitingForWindow() {
-		return trickleAt, nil
-	}
-	if d.ctx == nil {
-		d.ctx, d.cancel = context.WithCancel(p.peer.ctx)
-	}
-	d.isRunning.Store(true)
-	p.tasks.Go(func() {
-		if err := p.deliverBytes(d.ctx); err != nil {
-			if d.isFinished, d.isUnreadable = true, errors.Is(err, errCustodyRead); d.isUnreadable {
-				d.attachmentErr = p.verifyAttachment(d.ctx)
-			}
-		}
-		d.isRunning.Store(false)
-		p.requestStep()
-	})
-	return trickleAt, nil
+	return true
 }
 
 // computeDeliveryLimit returns the end of the bytes that may be written now, and when one more may be, or zero.
-func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickleAt time.Time) {
-	d, interval := &p.delivery, p.peer.edge.policy.trickleInterval
-	canTrickle := interval != 0 && d.offset < status.Readable && status.Readable > requestHeaderBytes
+func (p *pump) computeDeliveryLimit() (limit uint64, trickleAt time.Time) {
+	d, status := &p.delivery, &p.status
+	canTrickle := p.peer.isPayload() && d.offset < status.Readable && status.Readable > requestHeaderBytes
 	switch {
 	case status.IsReadPostponed: // The trickle must not complete a request that may be overdue.
 		if limit = d.offset; !canTrickle || !status.MayTrickle || !status.HasMore && status.Readable-d.offset <= holdBackBytes {
 			return limit, time.Time{}
 		}
 	case canTrickle && status.HasMore:
-		limit = max(status.Readable-min(custody.ComputeHoldBackBytes(d.lifetime), status.Readable), requestHeaderBytes)
+		limit = max(status.Readable-min(custody.ComputeHoldBackBytes(p.info.Spec.Lifetime), status.Readable), requestHeaderBytes)
 	default:
 		return status.Readable, time.Time{}
 	}
-	if trickleAt = d.lastWrite.Add(interval); time.Now().Before(trickleAt) {
+	if trickleAt = d.lastWrite.Add(p.peer.timing.TrickleInterval); p.now.Before(trickleAt) {
 		return limit, trickleAt
 	}
 	return max(limit, d.offset+1), time.Time{}
 }
 
-// deliverBytes writes the far side's bytes to the peer, and its FIN, until none is due.
-func (p *pump) deliverBytes(ctx context.Context) error {
-	for d := &p.delivery; ctx.Err() == nil; {
-		status, _ := p.attachment.GetStatus()
-		switch limit, _ := p.computeDeliveryLimit(&status); {
-		case status.IsReadCut:
-			return shard.ErrCut
-		case d.offset < limit && p.isWaitingForWindow():
-			return nil
-		case d.offset < limit:
-			if d.lastWrite.IsZero() { // A byte that an earlier process delivered is no progress for the server.
-				if count := p.skipAckedBytes(ctx, d.offset, status.Readable); count > 0 {
-					d.offset, p.firstBytes = d.offset+uint64(count), nil
-					continue
-				}
-			}
-			count, err := p.copyRange(ctx, d.offset, limit)
-			if err != nil {
-				return err
-			}
-			d.offset, d.lastWrite = d.offset+uint64(count), time.Now()
-		case d.isFINDue(&status):
-			d.isFinished = true
-			return p.conn.CloseWrite(ctx)
-		default:
-			return nil
+func (p *pump) isOverBudget() bool { return p.peer.edge.readAheadBytes > readAheadBudgetBytes }
+
+// skipAckedBytes skips the bytes below limit that the peer already has, and reports whether there were any.
+func (p *pump) skipAckedBytes(limit uint64) bool {
+	next := p.conn.SkipAcked(limit)
+	if next <= p.delivery.offset {
+		return false
+	}
+	p.delivery.offset, p.firstBytes = next, nil
+	return true
+}
+
+// readRange gets some of the next bytes below limit, now or later.
+func (p *pump) readRange(limit uint64) {
+	d := &p.delivery
+	byteCount := limit - d.offset
+	if p.isOverBudget() {
+		byteCount = min(byteCount, minReadAheadBytes)
+	} else if byteCount = min(byteCount, maxReadAheadBytes); p.setParts(p.attachment.ReadDirect(d.offset, byteCount)) {
+		return
+	}
+	p.startRead(d.offset, byteCount, func(data []byte, err error) {
+		if d.readErr, d.readLimit = err, limit; err != nil {
+			return
+		}
+		if data = data[:min(uint64(len(data)), limit-d.offset)]; p.isOverBudget() {
+			data = bytes.Clone(data[:min(len(data), p.conn.CountWindowBytes(minReadAheadBytes))])
+		}
+		p.setParts([][]byte{data})
+	})
+}
+
+func (p *pump) handleReadError() (hasAdvanced bool) {
+	d := &p.delivery
+	if errors.Is(d.readErr, shard.ErrFreed) { // After a rebuild, the peer's ACK can free bytes that this edge has not read.
+		if p.conn.IsConnecting() {
+			return false
+		}
+		if p.skipAckedBytes(d.readLimit) {
+			d.readErr, d.lastWrite = nil, p.now
+			return true
 		}
 	}
-	return ctx.Err()
+	d.isFinished = true
+	p.verifyAttachment(func(err error) {
+		d.isUnreadable, d.attachmentErr = true, err
+		p.queueStep()
+	})
+	return false
 }
 
-// isWaitingForWindow reports whether the next bytes must stay in custody, so that a peer that does not read costs neither a buffer nor a goroutine.
-func (s *stream) isWaitingForWindow() bool {
-	return s.peer.edge.readAheadBytes.Load() > readAheadBudgetBytes && s.conn.CountWindowBytes(1) == 0
-}
-
-// skipAckedBytes skips the bytes from offset to limit that the peer already has, and returns how many.
-func (s *stream) skipAckedBytes(ctx context.Context, offset, limit uint64) int {
-	next, _ := s.conn.SkipAcked(ctx, limit) // 0 once ctx has ended
-	return int(max(next, offset) - offset)
-}
-
-// prefetchFirstBytes overlaps the disk reads of queued dials, each of which waits for the ACK of its predecessor's first bytes.
-func (s *stream) prefetchFirstBytes(ctx context.Context) {
-	if status, _ := s.attachment.GetStatus(); s.peer.isPayload() && status.Readable > 0 {
-		data, _ := s.attachment.Read(ctx, 0, custody.OpeningBytes) // After an error, copyRange reads again.
-		s.firstBytes = bytes.Clone(data[:min(len(data), custody.OpeningBytes)])
-	}
-}
-
-// copyRange writes some of the bytes from offset to limit, and returns how many.
-func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
-	if data := s.firstBytes; len(data) > 0 {
-		s.firstBytes = nil
-		return s.conn.Write(ctx, data[:min(uint64(len(data)), limit)])
-	}
-	// Reading what an earlier owner delivered would cost round trips to the leader.
-	if state := s.conn.PeekState(); state.Acked > offset {
-		if count := s.skipAckedBytes(ctx, offset, limit); count > 0 {
-			return count, nil
-		}
-	}
-	readAhead, maxBufferedBytes := &s.peer.edge.readAheadBytes, uint64(maxReadAheadBytes)
-	if readAhead.Load() > readAheadBudgetBytes {
-		maxBufferedBytes = minReadAheadBytes
-	} else if parts := s.attachment.ReadDirect(offset, min(maxBufferedBytes, limit-offset)); len(parts) > 0 {
-		return s.writeParts(ctx, parts...)
-	}
-	data, err := s.attachment.Read(ctx, offset, min(maxBufferedBytes, limit-offset))
-	if errors.Is(err, shard.ErrFreed) {
-		// After a rebuild, the peer's ACK can free bytes that this edge has not read.
-		if count := s.skipAckedBytes(ctx, offset, limit); count > 0 {
-			return count, nil
-		}
-	}
-	if err != nil {
-		return 0, errors.Join(errCustodyRead, err)
-	}
-	data = data[:min(uint64(len(data)), limit-offset)]
-	if readAhead.Load() > readAheadBudgetBytes {
-		data = bytes.Clone(data[:min(len(data), s.conn.CountWindowBytes(minReadAheadBytes))])
-	}
-	return s.writeParts(ctx, data)
-}
-
-// writeParts counts parts as read-ahead until the connection has taken them.
-func (s *stream) writeParts(ctx context.Context, parts ...[]byte) (int, error) {
-	var byteCount int64
+func (p *pump) setParts(parts [][]byte) (hasParts bool) {
+	d, byteCount := &p.delivery, 0
 	for _, part := range parts {
-		byteCount += int64(len(part))
+		byteCount += len(part)
 	}
-	s.peer.edge.readAheadBytes.Add(byteCount)
-	defer s.peer.edge.readAheadBytes.Add(-byteCount)
-	return s.conn.Write(ctx, parts...)
+	p.peer.edge.readAheadBytes += byteCount - d.partBytes
+	d.parts, d.partBytes = parts, byteCount
+	return len(parts) > 0
+}
+
+// writeParts reports whether the connection has taken all parts. They all count as read-ahead until then, since they may share their memory.
+func (p *pump) writeParts() (isWritten bool) {
+	d := &p.delivery
+	count, err := p.conn.Write(d.parts...)
+	d.offset, d.isFinished = d.offset+uint64(count), err != nil
+	for len(d.parts) > 0 && count >= len(d.parts[0]) {
+		count, d.parts = count-len(d.parts[0]), d.parts[1:]
+	}
+	if len(d.parts) > 0 {
+		d.parts[0] = d.parts[0][count:]
+		return false
+	}
+	p.setParts(nil)
+	d.lastWrite = p.now
+	return true
 }

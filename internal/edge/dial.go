@@ -1,10 +1,9 @@
 package edge
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -12,338 +11,285 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-const (
-	firstEphemeralPort = 32768
-	// Linux keeps a half-open connection for 63 s, but only for 7 s once they fill half of the listener's backlog (reqsk_timer_handler).
-	maxHalfOpenDuration = 5 * time.Second
-	maxPollDuration     = 20 * time.Second
-	// These bound the time that a server gets to accept a connection before it counts as slow.
-	minAcceptTimeout, maxAcceptTimeout = 10 * time.Millisecond, 100 * time.Millisecond
-	// A payload's handshake that waits this long after its commit is retracted, since a crash without a counter would fail it.
-	maxCommittedDuration = 3 * maxAcceptTimeout
-	// The SYN of a dial that holds a slot is repeated at doubling delays between these, since the port's other dials wait for it.
-	minRepeatDelay, maxRepeatDelay = time.Millisecond, 100 * time.Millisecond
-)
+// This file connects a stream that the far side opened:
+//
+//	chooseFlow > sendFirstSYN > awaitAnswer > awaitCommitTurn > prefetchFirstBytes > awaitCompletionTurn > awaitAcceptance
+//
+// Until the last of these, the handshake can start again (redial.go).
 
-var (
-	errRedial         = errors.New("the handshake must start again")
-	errRetracted      = errors.New("the handshake must be committed again")
-	errQueueMayBeFull = errors.New("only a new handshake can show that the accept queue has room")
-)
+const firstEphemeralPort = 32768
 
-// handleOffer connects a stream that the far side opened. It does not block.
-func (p *peer) handleOffer(id fleet.StreamID, class orderClass) { p.startDial(id, class, func() {}) }
+// dialer is the state of a stream until its peer has accepted the connection.
+type dialer struct {
+	*stream
+	// record is that of the latest handshake.
+	record tcp.Record
+	// flowCount counts the flows that were not free, and restartCount the restarts of the handshake since the last dial.
+	flowCount, restartCount int
+	// commitDuration is that of the latest commit of the handshake, or 0 before the first.
+	commitDuration time.Duration
+	// After staleAt the peer may have dropped its half-open connection. The other deadlines may be zero.
+	staleAt, redialAt, retractAt, stallAt time.Time
+	// isHalfOpenReset says that the latest answer to a SYN was reset, and must not be committed.
+	isHalfOpenReset bool
+	// isResuming says that an earlier edge committed the handshake. wasOffered says that custody has offered the stream since.
+	isResuming, wasOffered bool
+	// maySuspend says that the dial was proven silent while it awaited its answer.
+	maySuspend bool
 
-// startDial is handleOffer that calls onLeave, at least once, when the dial has ended.
+	firstSYNAt       time.Time
+	redialDelay      time.Duration
+	isClosedReported bool
+}
+
+// startDial connects a stream. It calls onLeave, unless that is nil, once the dial has left its queue.
 func (p *peer) startDial(id fleet.StreamID, class orderClass, onLeave func()) {
-	if !p.reserveStream(id) {
+	if s := p.reserveStream(id); s != nil {
+		p.getDialQueue(class).appendDial(s)
+		s.order.onLeave = onLeave
+		p.runAfterListing(func() { s.attachStream(nil) })
+	} else if onLeave != nil {
 		onLeave()
-		return
-	}
-	order := p.getDialQueue(class).appendDial(id)
-	order.onLeave = onLeave
-	p.workers.startTask(func() {
-		if waitForSignal(p.ctx, p.listed) {
-			p.attachStream(id, order)
-		}
-	})
-}
-
-// dialConnection sets s.conn. It repeats the SYN until the peer answers or the stream is cut.
-func (s *stream) dialConnection() error {
-	ctx, cancel := context.WithCancelCause(s.peer.ctx)
-	defer cancel(nil)
-	go func() { cancel(s.waitForCut(ctx)) }()
-	err := s.resumeOrStartHandshake(ctx)
-	if errors.Is(err, context.Canceled) {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-func (s *stream) resumeOrStartHandshake(ctx context.Context) error {
-	if s.attachment.GetInfo().AwaitsAcceptance {
-		if err := s.resumeHandshake(ctx); !errors.Is(err, errNotAccepted) {
-			return err
-		}
-	}
-	flow, err := s.sendFirstSYN(ctx)
-	if err != nil {
-		return err
-	}
-	return s.repeatRefusedHandshake(ctx, flow)
-}
-
-func (s *stream) waitForCut(ctx context.Context) error {
-	for {
-		switch status, changed := s.attachment.GetStatus(); {
-		case status.Err != nil:
-			return status.Err
-		case status.IsReadCut:
-			return shard.ErrCut
-		case !waitForSignal(ctx, changed):
-			return ctx.Err()
-		}
 	}
 }
 
-// sendFirstSYN dials from the far side's own port if that is known and free, and otherwise from a random one.
-func (s *stream) sendFirstSYN(ctx context.Context) (tcp.Flow, error) {
-	info, stack := s.attachment.GetInfo(), s.peer.network.stack
-	record, err := tcp.DecodeRecord(info.Connection)
+func (s *stream) startDialer() state {
+	s.dialer = &dialer{stream: s}
+	if s.info.AwaitsAcceptance {
+		return s.dialer.resumeHandshake()
+	}
+	return s.dialer.chooseFlow
+}
+
+// endCutDial precedes each state. It returns nil unless the stream is dialling, and has been cut.
+func (s *stream) endCutDial() state {
+	if s.dialer == nil || s.status.Err == nil && !s.status.IsReadCut {
+		return nil
+	}
+	s.dialer = nil
+	return func() state { return s.endConnection(cmp.Or(s.status.Err, shard.ErrCut), nil) }
+}
+
+// chooseFlow dials from the far side's own port if that is known and free, and otherwise from a random one.
+func (d *dialer) chooseFlow() state {
+	record, err := tcp.DecodeRecord(d.info.Connection)
 	if err != nil { // No earlier edge has dialled.
 		var flow tcp.Flow
-		flow.Peer, flow.Local = s.peer.orderAddresses(info.Spec.DeviceAddress, info.Spec.PayloadAddress)
-		record = stack.NewDialRecord(flow)
+		flow.Peer, flow.Local = d.peer.orderAddresses(d.info.Spec.DeviceAddress, d.info.Spec.PayloadAddress)
+		record = d.peer.network.stack.NewDialRecord(flow)
 	}
-	record = tcp.Record{Flow: record.Flow, IsActive: true, LocalISN: record.LocalISN, LocalTimestamp: record.LocalTimestamp} // without a retracted answer
-	s.ticket = s.peer.pacer.NewTicket(record.Flow.Peer.Port(), s.order.dial.Wake)
-	for attempt := 0; ; attempt++ {
-		flow := record.Flow
-		if _, isDeferred := s.peer.deferredFlows.Load(flow); !isDeferred && flow.Local.Port() != 0 && s.peer.reserveFlow(info.ID, flow) {
-			if err := s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode()}); err != nil {
-				return flow, err
-			}
-			if !s.order.waitUntil(ctx, s.order.maySendSYN) {
-				return flow, ctx.Err()
-			}
-			if err := s.dialRecord(record); !errors.Is(err, tcp.ErrFlowInUse) {
-				return flow, err
-			}
-		}
-		if sleep.For(ctx, min(time.Duration(attempt)*time.Millisecond, retryInterval)) != nil {
-			return flow, ctx.Err()
-		}
-		flow.Local = chooseEphemeralPort(flow.Local.Addr())
-		record = stack.NewDialRecord(flow)
-	}
+	d.record = tcp.Record{Flow: record.Flow, IsActive: true, LocalISN: record.LocalISN, LocalTimestamp: record.LocalTimestamp} // without a retracted answer
+	d.renewTicket()
+	return d.commitFlow
 }
 
-func chooseEphemeralPort(address netip.Addr) netip.AddrPort {
-	return netip.AddrPortFrom(address, firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))
+func (d *dialer) renewTicket() {
+	d.ticket.Close()
+	d.ticket, d.commitDuration = d.peer.pacer.NewTicket(d.record.Flow.Peer.Port(), d.queueStep), 0
 }
 
-func (s *stream) dialRecord(record tcp.Record) error {
-	status, _ := s.attachment.GetStatus()
-	now := time.Now()
-	s.ticket.RecordSYN()
-	conn, err := s.peer.network.stack.Dial(record, status.Credit)
-	if err != nil {
+func (d *dialer) commitFlow() state {
+	if flow := d.record.Flow; flow.Local.Port() == 0 || d.peer.isDeferred(flow) || !d.reserveFlow(flow) {
+		return d.replaceFlow
+	}
+	return d.saveConnection(custody.Attach{Connection: d.record.Encode()}, d.sendFirstSYN)
+}
+
+func (d *dialer) replaceFlow() state {
+	flow, delay := d.record.Flow, min(time.Duration(d.flowCount)*d.peer.timing.MinRepeatDelay, d.peer.timing.RetryInterval)
+	flow.Local = d.peer.edge.chooseEphemeralPort(flow.Local.Addr())
+	d.record, d.flowCount = d.peer.network.stack.NewDialRecord(flow), d.flowCount+1
+	return d.sleepFor(delay, d.commitFlow)
+}
+
+func (e *Edge) chooseEphemeralPort(address netip.Addr) netip.AddrPort {
+	return netip.AddrPortFrom(address, uint16(firstEphemeralPort+e.random.IntN(1<<16-firstEphemeralPort)))
+}
+
+func (d *dialer) sendFirstSYN() state {
+	if !d.order.queue.MaySendSYN(&d.order.Dial) {
+		return nil
+	}
+	switch err := d.dialRecord(d.record); {
+	case errors.Is(err, tcp.ErrFlowInUse):
+		return d.replaceFlow
+	case err != nil:
+		return d.endConnection(err, nil)
+	}
+	d.firstSYNAt, d.redialDelay = d.now, d.peer.timing.MinRedialDelay
+	return d.awaitAnswer
+}
+
+func (d *dialer) dialRecord(record tcp.Record) error {
+	isFirst := d.conn == nil
+	d.ticket.RecordSYN()
+	if err := d.setConn(d.peer.network.stack.Dial(record, d.status.Credit)); err != nil {
 		return err
 	}
-	if s.conn == nil && len(s.attachment.GetInfo().Connection) > 0 { // A TCP with a half-open connection may ignore a repeat of its SYN.
-		conn.RestartHandshake()
+	if isFirst && len(d.info.Connection) > 0 { // A TCP with a half-open connection may ignore a repeat of its SYN.
+		d.conn.RestartHandshake()
 	}
-	s.conn = conn
-	s.order.setConn(conn)
-	s.order.recordSYN(record.Flow, now)
+	d.recordSYN()
 	return nil
 }
 
-func (s *stream) completeHandshake(ctx context.Context) error {
-	for attempt := 0; ; attempt++ {
-		record, err := s.waitForAnswer(ctx)
-		if err != nil {
-			return err
-		}
-		s.order.recordAnswer()
-		if s.isHalfOpenReset = s.peer.isPayload() && !s.ticket.MayStayHalfOpen(); s.isHalfOpenReset {
-			s.conn.ResetHalfOpen()
-		}
-		err = s.acknowledgeAnswer(ctx, record)
-		if !errors.Is(err, errRedial) && !errors.Is(err, errQueueMayBeFull) {
-			return err
-		}
-		// No SYN can show room in the accept queue until an earlier handshake is established, which takes a commit.
-		if attempt > 1 && errors.Is(err, errQueueMayBeFull) && sleep.For(ctx, minRepeatDelay) != nil {
-			return ctx.Err()
-		}
-		if awaited := s.order.findAwaitedConn(); awaited != nil { // Without SYN cookies, this half-open connection may fill the listener's queue.
-			s.conn.ResetHalfOpen()
-			awaited.RepeatHandshake()
-		}
-		s.order.recordSYN(record.Flow, time.Now())
-		s.ticket.RecordSYN()
-		if s.conn.RestartHandshake(); errors.Is(err, errRedial) || !s.pollAcceptQueue(ctx) {
-			s.ticket.FreeSlot()
-		}
-	}
+func (d *dialer) recordSYN() {
+	d.maySuspend = false
+	d.order.queue.RecordSYN(&d.order.Dial, buildTarget(d.record.Flow), d.now)
 }
 
-// pollAcceptQueue repeats a SYN for up to maxPollDuration, and reports whether it was answered.
-func (s *stream) pollAcceptQueue(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, maxPollDuration)
-	defer cancel()
-	for delay := minRepeatDelay; ctx.Err() == nil; delay = min(2*delay, maxRepeatDelay) {
-		attempt, cancelAttempt := context.WithTimeout(ctx, delay)
-		_, err := s.conn.WaitForHandshake(attempt)
-		if cancelAttempt(); !errors.Is(err, context.DeadlineExceeded) {
-			return err == nil
-		}
-		s.conn.RepeatHandshake()
-	}
-	return false
-}
-
-// acknowledgeAnswer commits record and sends the handshake's last ACK, each in its turn.
-// It returns errRedial after a wait in which the peer may have dropped its half-open connection.
-func (s *stream) acknowledgeAnswer(ctx context.Context, record tcp.Record) error {
-	staleAt := time.Now().Add(maxHalfOpenDuration)
-	halfOpen, cancel := context.WithDeadline(ctx, staleAt)
-	defer cancel()
-	for err := errRetracted; err != nil; {
-		if err := s.saveHandshake(ctx, record, halfOpen.Done()); err != nil {
-			return err
-		}
-		s.prefetchFirstBytes(halfOpen)
-		s.ticket.RecordFirstBytes(s.firstBytes)
-		if err = s.waitForCompletion(ctx, staleAt, halfOpen.Done()); err != nil && ctx.Err() == nil {
-			s.retractHandshake(record)
-		}
-		if err != nil && !errors.Is(err, errRetracted) {
-			return err
-		}
-	}
-	if err := s.peer.ctx.Err(); err != nil { // Earlier dials leave the queue when the peer ends, possibly before ctx does.
-		return err
-	}
-	s.conn.Establish()
-	return s.commitAcceptance(ctx, record)
-}
-
-// retractHandshake precedes the reset of a committed handshake.
-// A payload's later handshakes are retracted with it, since they would overtake it after a restart.
-func (s *stream) retractHandshake(record tcp.Record) {
-	request := custody.Attach{Connection: record.Encode(), IsRetracted: true}
-	if s.peer.isPayload() && s.order != nil {
-		if s.order.commits.Acquire(s.peer.ctx, retractionWeight) != nil {
-			return
-		}
-		defer s.order.commits.Release(retractionWeight)
-		numbers := s.order.retractCommits()
-		if s.commitDuration = 0; numbers == nil {
-			return
-		}
-		request.AlsoRetracted = numbers[1:]
-	}
-	_ = s.attachment.SaveConnection(s.peer.ctx, request) // The next commit reports a failure.
-}
-
-// waitForCompletion returns nil once it is the dial's turn and the server's accept queue has room.
-func (s *stream) waitForCompletion(ctx context.Context, staleAt time.Time, stale <-chan struct{}) error {
-	var stalled, retractionDue <-chan time.Time
-	if s.peer.isPayload() {
-		retractionDue = time.After(maxCommittedDuration)
-	}
-	for ctx.Err() == nil && time.Now().Before(staleAt) {
-		isTurn := false
-		switch isStarted := s.order.startCompletionIf(func() bool { isTurn = true; return s.startCompletion() }); {
-		case isStarted:
-			return ctx.Err()
-		case !s.order.isCommitted():
-			return errRetracted
-		case isTurn && s.ticket.MustRedial():
-			return errQueueMayBeFull
-		case isTurn && stalled == nil:
-			stalled = time.After(min(max(s.commitDuration*time.Duration(s.ticket.CountSlots()), minAcceptTimeout), maxAcceptTimeout))
-		}
-		select {
-		case <-s.order.changed:
-		case <-stale:
-		case <-retractionDue:
-			return errRetracted
-		case <-stalled:
-			s.ticket.RecordStall()
-			stalled = nil
-		}
-	}
-	return cmp.Or(ctx.Err(), errRedial)
-}
-
-// saveHandshake commits record once it is the dial's turn, it has a slot, and the stream is not overdue.
-func (s *stream) saveHandshake(ctx context.Context, record tcp.Record, stale <-chan struct{}) error {
-	var redialDue <-chan time.Time
-	for {
-		status, changed := s.attachment.GetStatus()
-		if !status.IsConnectOverdue && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
-			if s.requeueDial() {
-				return errSuspended
-			}
-			if isCommitted, err := s.commitInTurn(ctx, record); isCommitted || err != nil {
-				return err
-			}
-		} else if s.commitDuration == 0 { // After a commit, later dials may hold all other slots.
-			s.ticket.FreeSlot()
-		}
-		if !s.order.mustRedial() {
-			redialDue = nil
-		} else if redialDue == nil {
-			redialDue = time.After(dialorder.ProbeInterval)
-		}
-		select {
-		case <-s.order.changed:
-		case <-changed:
-		case <-redialDue:
-			return errRedial
-		case <-stale:
-			return cmp.Or(ctx.Err(), errRedial)
-		}
-	}
-}
-
-// commitInTurn returns false without an error if the commit must be tried again after a change.
-func (s *stream) commitInTurn(ctx context.Context, record tcp.Record) (isCommitted bool, err error) {
-	if !s.ticket.AcquireSlot() {
-		return false, nil
-	}
-	if s.isHalfOpenReset || s.ticket.MustRedial() {
-		return false, errQueueMayBeFull
-	}
-	if err := s.order.commits.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer s.order.commits.Release(1)
-	after, isStarted := s.order.startCommit()
-	if !isStarted {
-		return false, nil
-	}
-	if !s.peer.isPayload() { // A device's streams are on different shards.
-		after = 0
-	}
-	startedAt := time.Now()
-	err = s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode(), IsEstablished: true, AwaitsAcceptance: true, After: after})
-	if s.order.finishCommit(err == nil); err == nil {
-		s.commitDuration = max(time.Since(startedAt), 1)
-	}
-	return err == nil, ignorePostponement(err)
-}
-
-func ignorePostponement(err error) error {
-	if errors.Is(err, shard.ErrConnectOverdue) || errors.Is(err, shard.ErrConflict) {
+func (d *dialer) awaitAnswer() state {
+	record, isFinished, err := d.conn.GetHandshake()
+	switch {
+	case !isFinished && d.maySuspend:
+		d.maySuspend = false
+		d.suspendDial()
 		return nil
+	case !isFinished:
+		return nil
+	case errors.Is(err, tcp.ErrRefused):
+		return d.redialRefused
+	case err != nil:
+		return d.endConnection(err, nil)
 	}
-	return err
+	d.order.queue.repeatHandshakes(d.order.queue.RecordAnswer(&d.order.Dial, d.now))
+	if d.isHalfOpenReset = d.peer.isPayload() && !d.ticket.MayStayHalfOpen(); d.isHalfOpenReset {
+		d.conn.ResetHalfOpen()
+	}
+	d.record, d.staleAt, d.redialAt = record, d.now.Add(d.peer.timing.MaxHalfOpenDuration), time.Time{}
+	return d.awaitCommitTurn
+}
+
+// awaitCommitTurn commits the handshake once it is the dial's turn, it has a slot, and the stream is not overdue.
+func (d *dialer) awaitCommitTurn() state {
+	queue, dial := d.order.queue, &d.order.Dial
+	switch {
+	case d.hasReached(d.staleAt):
+		return d.restartHandshake
+	case d.status.IsConnectOverdue || d.peer.edge.isStopping || !queue.MayCommit(dial):
+		if d.commitDuration == 0 { // After a commit, later dials may hold all other slots.
+			d.ticket.FreeSlot()
+		}
+	case d.requeueDial():
+		return nil
+	case !d.ticket.AcquireSlot():
+	case d.isHalfOpenReset || d.ticket.MustRedial():
+		return d.pollAcceptQueue
+	default:
+		d.redialAt = time.Time{}
+		return d.startCall(d.commitHandshake, d.finishCommit)
+	}
+	if !queue.MustRedial(dial) {
+		d.redialAt = time.Time{}
+	} else if d.redialAt.IsZero() {
+		d.redialAt = d.now.Add(dialorder.ProbeInterval)
+	}
+	if d.hasReached(d.redialAt) {
+		return d.restartHandshake
+	}
+	return nil
+}
+
+// commitHandshake fails with shard.ErrConflict if the dial has lost its turn while a retraction was in progress.
+func (d *dialer) commitHandshake(done func(error)) {
+	queue, dial, edge := d.order.queue, &d.order.Dial, d.peer.edge
+	queue.commits.acquireSlots(&d.peer.lifetime, 1, func(free func()) {
+		after, isStarted := queue.StartCommit(dial)
+		if !isStarted {
+			free()
+			done(shard.ErrConflict)
+			return
+		}
+		if !d.peer.isPayload() { // A device's streams are on different shards.
+			after = 0
+		}
+		startedAt := edge.getTime()
+		d.attachment.SaveConnection(custody.Attach{Connection: d.record.Encode(), IsEstablished: true, AwaitsAcceptance: true, After: after}, func(err error) {
+			if d.isEnded {
+				return
+			}
+			if queue.FinishCommit(dial, err == nil); err == nil {
+				d.commitDuration = max(edge.getTime().Sub(startedAt), 1)
+			}
+			free()
+			done(err)
+		})
+	})
+}
+
+func (d *dialer) finishCommit() state {
+	switch {
+	case errors.Is(d.callErr, shard.ErrConnectOverdue), errors.Is(d.callErr, shard.ErrConflict):
+		return d.awaitCommitTurn
+	case d.callErr != nil:
+		return d.endConnection(d.callErr, nil)
+	}
+	return d.prefetchFirstBytes
+}
+
+// prefetchFirstBytes overlaps the disk reads of queued dials, each of which waits for the ACK of its predecessor's first bytes.
+func (d *dialer) prefetchFirstBytes() state {
+	if d.peer.isPayload() && d.status.Readable > 0 {
+		d.startRead(0, custody.OpeningBytes, func(data []byte, _ error) { // After an error, the pump reads again.
+			d.firstBytes = bytes.Clone(data[:min(len(data), custody.OpeningBytes)])
+		})
+	}
+	return d.waitUntil(func() bool { return d.cancelRead == nil || d.hasReached(d.staleAt) }, func() state {
+		d.stopRead()
+		d.ticket.RecordFirstBytes(d.firstBytes)
+		if d.retractAt, d.stallAt = (time.Time{}), (time.Time{}); d.peer.isPayload() {
+			d.retractAt = d.now.Add(d.peer.timing.MaxCommittedDuration)
+		}
+		return d.awaitCompletionTurn
+	})
+}
+
+// awaitCompletionTurn sends the handshake's last ACK once it is the dial's turn and the server's accept queue has room.
+func (d *dialer) awaitCompletionTurn() state {
+	queue, dial, timing := d.order.queue, &d.order.Dial, d.peer.timing
+	switch isTurn := queue.MayComplete(dial); {
+	case d.hasReached(d.staleAt):
+		return d.retractHandshake(d.restartHandshake)
+	case isTurn && !d.peer.edge.isStopping && d.ticket.StartCompletion():
+		queue.StartCompletion(dial, d.now)
+		d.countCompletion()
+		d.conn.Establish()
+		return d.awaitAcceptance
+	case !dial.IsCommitted():
+		return d.retractHandshake(d.awaitCommitTurn)
+	case isTurn && d.ticket.MustRedial():
+		return d.retractHandshake(d.pollAcceptQueue)
+	case d.hasReached(d.retractAt):
+		return d.retractHandshake(d.awaitCommitTurn)
+	case d.hasReached(d.stallAt):
+		d.ticket.RecordStall()
+		d.stallAt = time.Time{}
+		return d.awaitCompletionTurn
+	case isTurn && d.stallAt.IsZero():
+		d.stallAt = d.now.Add(min(max(d.commitDuration*time.Duration(d.ticket.CountSlots()), timing.MinAcceptTimeout), timing.MaxAcceptTimeout))
+		return d.awaitCompletionTurn
+	}
+	return nil
 }
 
 // leaveQueueIfAccepted lets the next handshake complete once a payload has acknowledged or sent a byte or a FIN, which
 // proves that it got this one's last ACK. A stream with nothing to deliver can get no such proof, and a device needs none.
-func (s *stream) leaveQueueIfAccepted(status *shard.Status, state tcp.State) {
+func (s *stream) leaveQueueIfAccepted(state tcp.State) {
 	if s.order == nil {
 		return
 	}
 	if state.IsAccepted {
-		s.order.recordAcceptance()
+		s.recordAcceptance()
 	}
+	status := &s.status
 	isProven := state.Acked > 0 || state.IsFINAcked || status.Saved > 0 || status.IsFINSaved
 	isEmpty := status.Readable == 0 && status.ReadEnd != custody.EndFIN
 	if isProven || isEmpty && !s.conn.IsSynchronizing() || !s.peer.isPayload() {
 		s.ticket.FreeSlot()
-		s.order.leaveQueue()
-		s.order = nil
+		s.leaveQueue()
 	}
 }
 
@@ -352,6 +298,5 @@ func (s *stream) recordReply(offset uint64, data []byte) bool {
 	if offset == 0 {
 		s.ticket.RecordFirstBytes(data)
 	}
-	state := s.conn.PeekState()
-	return s.ticket.RecordReply(state.Acked)
+	return s.ticket.RecordReply(s.conn.GetState().Acked)
 }

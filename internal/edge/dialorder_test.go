@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -22,28 +21,29 @@ import (
 
 // overdueAttachment is overdue while isOverdue is set, if it is the first stream. A later stream reports a commit during that time.
 type overdueAttachment struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	t                        *testing.T
 	isFirst                  bool
 	isOverdue, isOverdueSeen *atomic.Bool
 }
 
-func (a overdueAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	status, changed := a.Attachment.GetStatus()
+func (a overdueAttachment) PeekStatus() shard.Status {
+	status := a.EdgeAttachment.PeekStatus()
 	if status.IsConnectOverdue = a.isFirst && a.isOverdue.Load(); status.IsConnectOverdue {
 		a.isOverdueSeen.Store(true)
 	}
-	return status, changed
+	return status
 }
 
-func (a overdueAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+func (a overdueAttachment) SaveConnection(request custody.Attach, done func(error)) {
 	if request.IsEstablished && a.isOverdue.Load() {
 		if a.isFirst {
-			return shard.ErrConnectOverdue
+			done(shard.ErrConnectOverdue)
+			return
 		}
 		a.t.Error("the second stream was committed as established while the first was overdue")
 	}
-	return a.Attachment.SaveConnection(ctx, request)
+	a.EdgeAttachment.SaveConnection(request, done)
 }
 
 // A restart would complete the later handshake first.
@@ -54,8 +54,8 @@ func TestHandshakeIsNotCommittedBehindAnOverdueStream(t *testing.T) {
 	f.openThroughAPI(2, []byte("second"))
 	var isOverdue, isOverdueSeen atomic.Bool
 	isOverdue.Store(true)
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		return overdueAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isOverdue, &isOverdueSeen}
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment {
+		return overdueAttachment{inner, t, inner.GetInfo().ID == firstID, &isOverdue, &isOverdueSeen}
 	})
 	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
 	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
@@ -108,7 +108,7 @@ func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	isOverdue.Store(true)
 	f.startPayload()
 	for range 2 {
-		f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
+		f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment {
 			return overdueAttachment{inner, t, true, &isOverdue, &isOverdueSeen}
 		})
 		isOverdueSeen.Store(false)
@@ -117,7 +117,7 @@ func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 		time.Sleep(300 * time.Millisecond) // Its SYN is answered meanwhile.
 	}
 	time.Sleep(3100 * time.Millisecond)
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return inner })
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return inner })
 	time.Sleep(1100 * time.Millisecond) // The shard repeats its offer each second.
 	f.openThroughAPI(payloadService.Port(), []byte("second"))
 	f.expectBytes(f.acceptFrom(f.listener), []byte("first"))
@@ -168,8 +168,7 @@ func (f *fixture) restartBehindFilter(filter *segmentFilter) {
 			}
 		}
 	})
-	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
-	f.closeAtEnd(f.onBoard)
+	f.resumeSpacecraft(f.newSpaceService(), edgeEnd)
 }
 
 func (s *segmentFilter) expectAscendingPorts(t *testing.T) {
@@ -266,8 +265,8 @@ func TestStreamWaitsOnlyForItsOwnEngineerAndPriority(t *testing.T) {
 	var isOverdue, isOverdueSeen atomic.Bool
 	isOverdue.Store(true)
 	f.startPayload()
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		if inner == nil || inner.GetInfo().ID != overdueID {
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment {
+		if inner.GetInfo().ID != overdueID {
 			return inner
 		}
 		return overdueAttachment{inner, t, true, &isOverdue, &isOverdueSeen}
@@ -301,7 +300,7 @@ func TestHandshakesBehindAnUnacceptedOneAreRetracted(t *testing.T) {
 	}
 	f.SetContact(true)
 	f.waitUntil("the first ACK is dropped", hasDropped.Load)
-	time.Sleep(maxCommittedDuration)
+	time.Sleep(timing.MaxCommittedDuration)
 	f.waitUntil("only the first handshake is committed", func() bool {
 		infos := requireValue(f.Space[1].ListConnections(f.ctx, 0, 0))
 		return len(slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return !info.IsEstablished })) == 1
@@ -315,15 +314,16 @@ func TestHandshakesBehindAnUnacceptedOneAreRetracted(t *testing.T) {
 
 // slowAcceptance delays the commit that follows the payload's acceptance.
 type slowAcceptance struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	delay time.Duration
 }
 
-func (a slowAcceptance) SaveConnection(ctx context.Context, request custody.Attach) error {
+func (a slowAcceptance) SaveConnection(request custody.Attach, done func(error)) {
 	if request.IsEstablished && !request.AwaitsAcceptance && request.After == 0 {
-		time.Sleep(a.delay)
+		time.AfterFunc(a.delay, func() { a.EdgeAttachment.SaveConnection(request, done) })
+	} else {
+		a.EdgeAttachment.SaveConnection(request, done)
 	}
-	return a.Attachment.SaveConnection(ctx, request)
 }
 
 // The later handshakes start again after maxHalfOpenDuration, and each answer to them probes the first connection.
@@ -334,11 +334,11 @@ func TestSlowCommitDoesNotMakeAPortSilent(t *testing.T) {
 	firstID := f.getNewestStream().ID
 	f.openThroughAPI(1, []byte("second"))
 	f.openThroughAPI(2, []byte("third"))
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		if inner == nil || inner.GetInfo().ID != firstID {
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment {
+		if inner.GetInfo().ID != firstID {
 			return inner
 		}
-		return slowAcceptance{inner, maxHalfOpenDuration + 3*dialorder.MaxMissCount*dialorder.ProbeInterval}
+		return slowAcceptance{inner, timing.MaxHalfOpenDuration + 3*dialorder.MaxMissCount*dialorder.ProbeInterval}
 	})
 	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
 	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))

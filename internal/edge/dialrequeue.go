@@ -12,22 +12,19 @@ import (
 
 // requeueDial frees the stream, and reports true, if its answered dial must wait for an earlier stream as an offer. It is called in the dial's turn to commit.
 func (s *stream) requeueDial() bool {
-	info := s.attachment.GetInfo()
-	return s.peer.offers.requeueDial(info.ID, &info.Spec, func() {
+	return s.peer.offers.requeueDial(s.id, &s.info.Spec, func() {
 		s.conn.ResetHalfOpen()
-		s.freeDial()
+		s.freeStream()
 	})
 }
 
-// requeueDial decides once for each dial, so it frees none that was committed. No offer starts until freeDial has returned.
+// requeueDial decides once for each dial, so it frees none that was committed.
 func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial func()) (isRequeued bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	waiting, target := q.findTarget(spec)
 	if waiting.hasNewCommit = true; !waiting.hasSkippedOffers {
 		return false
 	}
-	index := slices.IndexFunc(target.dials, func(dial *startedDial) bool { return dial.stream == id && !dial.hasEnded.Load() })
+	index := slices.IndexFunc(target.dials, func(dial *startedDial) bool { return dial.stream == id && !dial.hasEnded })
 	if index < 0 {
 		return false
 	}
@@ -50,7 +47,7 @@ func (q *offerQueue) isAheadOfEarlierStream(class orderClass, dial *startedDial)
 	}
 	for _, target := range waiting.targets {
 		for _, other := range target.dials {
-			if other.startSequence > dial.startSequence && !other.hasEnded.Load() && mustPrecede(other.offer) {
+			if other.startSequence > dial.startSequence && !other.hasEnded && mustPrecede(other.offer) {
 				return true
 			}
 		}

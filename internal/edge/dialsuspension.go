@@ -1,63 +1,32 @@
 package edge
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file bounds the cost of streams to many closed or silent ports, as after a port scan. Such a dial may be overtaken by those to other
-// targets, so it can become an offer again, which has no goroutine. It dials before any later offer of its own target.
+// targets, so it can become an offer again, which has no attachment. It dials before any later offer of its own target.
 
 const (
 	// A refused or silent dial is suspended while its class dials more targets than this.
 	maxRedialledTargetCount = 128
-	// In each dialStallTimeout, resumedTargetCount targets dial again, none within minSuspension.
+	// In each Timing.DialStallTimeout, resumedTargetCount targets dial again.
 	resumedTargetCount = 32
-	minSuspension      = 5 * time.Second
 )
-
-var errSuspended = errors.New("the dial waits as an offer")
-
-// waitForAnswer is WaitForHandshake, but returns errSuspended if the dial was proven silent and has been suspended.
-func (s *stream) waitForAnswer(ctx context.Context) (tcp.Record, error) {
-	for {
-		attempt, interrupt := context.WithCancel(ctx)
-		s.order.setInterrupt(interrupt)
-		record, err := s.conn.WaitForHandshake(attempt)
-		if interrupt(); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
-			return record, err
-		}
-		if s.suspendDial() {
-			return record, errSuspended
-		}
-	}
-}
 
 // suspendDial frees the stream, and reports true, if its refused or silent dial is to be repeated much later.
 func (s *stream) suspendDial() bool {
-	info := s.attachment.GetInfo()
-	return s.peer.offers.suspendDial(time.Now(), info.ID, &info.Spec, s.freeDial)
+	return s.peer.offers.suspendDial(s.now, s.id, &s.info.Spec, func() { s.freeStream() })
 }
 
-func (s *stream) freeDial() {
-	s.ticket.Close()
-	s.conn.Drop()
-	s.order.leaveQueue()
-	s.freeAttachment()
-}
-
-// suspendDial accepts only a target's latest dial, so that its dials keep their order. No offer starts until freeDial has returned.
+// suspendDial accepts only a target's latest dial, so that its dials keep their order.
 func (q *offerQueue) suspendDial(now time.Time, id fleet.StreamID, spec *custody.Spec, freeDial func()) (isSuspended bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	waiting, target := q.findTarget(spec)
-	if waiting.activeTargetCount.Load() <= maxRedialledTargetCount {
+	if waiting.activeTargetCount <= maxRedialledTargetCount {
 		return false
 	}
 	if target.removeEndedDials(); len(target.dials) == 0 || target.dials[len(target.dials)-1].stream != id {
@@ -73,15 +42,15 @@ func (q *offerQueue) suspendDial(now time.Time, id fleet.StreamID, spec *custody
 }
 
 func (t *targetCounts) removeEndedDials() {
-	t.dials = slices.DeleteFunc(t.dials, func(dial *startedDial) bool { return dial.hasEnded.Load() })
+	t.dials = slices.DeleteFunc(t.dials, func(dial *startedDial) bool { return dial.hasEnded })
 }
 
 // resumeOldestTargets reports whether suspended targets remain.
 func (q *offerQueue) resumeOldestTargets(now time.Time, class orderClass, start dialStarter) (hasMore bool) {
 	waiting := q.classes[class]
-	if now.Sub(waiting.resumedAt) >= dialStallTimeout && waiting.activeTargetCount.Load() < minTargetLimit {
+	if now.Sub(waiting.resumedAt) >= q.timing.DialStallTimeout && waiting.activeTargetCount < minTargetLimit {
 		waiting.resumedAt = now
-		for count := 0; count < resumedTargetCount && len(waiting.suspended) > 0 && now.Sub(waiting.suspended[0].suspendedAt) >= minSuspension; count++ {
+		for count := 0; count < resumedTargetCount && len(waiting.suspended) > 0 && now.Sub(waiting.suspended[0].suspendedAt) >= q.timing.MinSuspension; count++ {
 			target := waiting.suspended[0]
 			waiting.suspended, target.suspendedAt = waiting.suspended[1:], time.Time{}
 			q.resumeTarget(class, target, start)

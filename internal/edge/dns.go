@@ -17,7 +17,7 @@ const (
 )
 
 // serveDNS answers a valid packet and returns true, if it is for the name server.
-func (g *gateway) serveDNS(packet header.IPv4) bool {
+func (g *Gateway) serveDNS(packet header.IPv4) bool {
 	if getDestination(packet) != fleet.DNSAddress {
 		return false
 	}
@@ -32,7 +32,7 @@ func (g *gateway) serveDNS(packet header.IPv4) bool {
 	}
 	answer := buildDNSAnswer(g.config.Registry(), getSource(packet), query.Payload())
 	if answer == nil {
-		g.incrementCounter(malformedPackets)
+		g.counters[malformedPackets]++
 		return true
 	}
 	reply := append(make(header.IPv4, header.IPv4MinimumSize+header.UDPMinimumSize), answer...)

@@ -9,71 +9,78 @@
 //   - A cut direction ends with a RST, never a FIN.
 //   - An unknown flow is reset only after custody has confirmed that it has no record of it.
 //   - A payload accepts the connections of one engineer and priority in the order of their offers (package dialorder).
-//   - A fenced or closed edge sends nothing, so that its successor can rebuild the connections.
+//   - A fenced or stopped edge sends nothing, so that its successor can rebuild the connections.
 //
 // # Concurrency
 //
-// Each device or payload is a peer, whose context ends all of its goroutines.
-// An established connection has one only while it delivers bytes (pump.go). Callbacks from
-// packet devices, tcp and the node's loop never block. No mutex of this
-// package is held while calling tcp.
+// An edge is a state machine on one loop, which owns its peers, connections and timers. It has no goroutine or lock,
+// and takes its time and randomness from its Config, so the simulator replays it exactly. Each device or payload
+// is a peer, and each of its connections a stream, whose steps follow the callback that has caused them.
+// Server (server.go) runs an edge in real time. See journal/edge-loop.md.
 package edge
 
 import (
-	"context"
-	"errors"
+	"math/rand/v2"
 	"net/netip"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// Edge is the running edge of one node.
-type Edge struct {
-	// records is nil on a gateway.
-	records shard.RecordStore
-	service shard.Service
-	policy  policy
-	// limiter is nil on a spacecraft.
-	limiter                   *overload.Limiter
-	ctx                       context.Context
-	cancel                    context.CancelFunc
-	workers                   taskGroup
-	steps                     *stepQueue
-	stopSteps                 func()
-	interfaces                []*netInterface
-	lookupSlots, rebuildSlots *semaphore.Weighted
-
-	counters         [counterCount]atomic.Uint64
-	readAheadBytes   atomic.Int64
-	pendingDatagrams atomic.Int64
-	// isStopping is set by StopDialling. completingCount counts the queued dials that have sent their last ACK.
-	isStopping      atomic.Bool
-	completingCount atomic.Int64
+// Config is what every edge needs.
+type Config struct {
+	Loop loop.Loop
+	// Service must call back on Loop.
+	Service shard.EdgeService
+	// Random also draws the key of the TCP sequence numbers, so it must be unpredictable outside a simulation.
+	Random        *rand.Rand
+	ReadWallClock func() time.Time
+	Timing        *Timing
 }
 
-// policy holds what differs between the ground and a spacecraft.
-type policy struct {
+// Edge is the part that Gateway and Spacecraft share. Their methods run on the loop, unless they say otherwise.
+type Edge struct {
+	lifetime
+	service       shard.EdgeService
+	random        *rand.Rand
+	readWallClock func() time.Time
+	timing        *Timing
+	side          side
+	// limiter is nil on a spacecraft, and readClusterTime on a gateway.
+	limiter         *overload.Limiter
+	readClusterTime func() fleet.Time
+
+	interfaces                []*netInterface
+	lookupSlots, rebuildSlots slotPool
+	// queuedStreams wait for their steps, from nextStreamIndex on. runSteps is posted while there are any.
+	queuedStreams   []*stream
+	nextStreamIndex int
+	runSteps        func()
+
+	counters                      [counterCount]uint64
+	readAheadBytes, pendingFrames int
+	// isStopping is set by StopDialling. completingCount counts the queued dials that have sent their last ACK.
+	isStopping      bool
+	completingCount int
+}
+
+// side is what differs between the ground and a spacecraft.
+type side interface {
 	// isAllowed reports whether a peer may exchange traffic with a remote address.
-	isAllowed func(peer, remote netip.Addr) bool
-	// waitForTransmission, if set, blocks until a packet for a peer would be transmitted. It returns false if the peer ends first.
-	waitForTransmission func(*peer) bool
-	// waitForSession, if set, is waitForTransmission that also returns false if the peer is offline.
-	waitForSession func(*peer) bool
-	// awaitsResetConfirmation keeps a connection's record in custody until the peer has confirmed its RST.
-	awaitsResetConfirmation bool
-	// getTime, if set, answers the queries to fleet.TimeAddress.
-	getTime func() fleet.Time
-	// trickleInterval, if not 0, enables hold-back.
-	trickleInterval time.Duration
-	// After the prefix of a cut stream, the RST waits until the peer has sent
-	// nothing for lingerTimeout, but for no longer than maxLinger.
-	lingerTimeout, maxLinger time.Duration
+	isAllowed(peer, remote netip.Addr) bool
+	// mayTransmitTo reports whether a packet for a peer would be transmitted now.
+	mayTransmitTo(peer netip.Addr) bool
+	// runWhenTransmitting calls callback as soon as that holds, unless the peer ends first.
+	runWhenTransmitting(p *peer, callback func())
+	// isOnline reports whether a datagram can reach a peer. If not, requestSession returns how long to wait for that.
+	isOnline(p *peer) bool
+	requestSession(p *peer) (timeout time.Duration)
+	// listPeers returns the peers in a reproducible order.
+	listPeers() []*peer
 }
 
 type counter int
@@ -111,20 +118,44 @@ type Counters struct {
 	Totals map[string]uint64
 }
 
-func newEdge(service shard.Service, policy policy) *Edge {
-	ctx, cancel := context.WithCancel(context.Background())
-	steps, stopSteps := startStepQueue()
-	return &Edge{
-		service: service, policy: policy, ctx: ctx, cancel: cancel, steps: steps, stopSteps: stopSteps,
-		lookupSlots: semaphore.NewWeighted(maxLookupCount), rebuildSlots: semaphore.NewWeighted(maxPacedRebuilds),
+func newEdge(config Config, side side) (*Edge, error) {
+	e := &Edge{
+		lifetime: lifetime{loop: config.Loop}, service: config.Service, random: config.Random, readWallClock: config.ReadWallClock, timing: config.Timing, side: side,
+		lookupSlots: slotPool{freeCount: maxLookupCount}, rebuildSlots: slotPool{freeCount: maxPacedRebuilds},
 	}
+	e.runSteps = func() {
+		if e.runQueuedSteps(loop.SliceLength) {
+			e.loop.Post(e.runSteps)
+		}
+	}
+	return e, config.Timing.Validate()
+}
+
+// getTime returns the loop's time. The zero time.Time is long before it.
+func (e *Edge) getTime() time.Time { return time.Unix(0, 0).Add(e.loop.Now()) }
+
+func (e *Edge) queueStream(s *stream) {
+	if e.queuedStreams = append(e.queuedStreams, s); len(e.queuedStreams) == 1 {
+		e.loop.Post(e.runSteps)
+	}
+}
+
+func (e *Edge) runQueuedSteps(maxCount int) (hasMore bool) {
+	for ; maxCount > 0 && e.nextStreamIndex < len(e.queuedStreams); maxCount-- {
+		e.queuedStreams[e.nextStreamIndex].runStep()
+		e.nextStreamIndex++
+	}
+	if 2*e.nextStreamIndex >= len(e.queuedStreams) {
+		e.queuedStreams, e.nextStreamIndex = slices.Delete(e.queuedStreams, 0, e.nextStreamIndex), 0
+	}
+	return len(e.queuedStreams) > 0
 }
 
 // GetCounters returns the current counters.
 func (e *Edge) GetCounters() Counters {
-	counters := Counters{BufferedBytes: e.readAheadBytes.Load(), Totals: map[string]uint64{}}
+	counters := Counters{BufferedBytes: int64(e.readAheadBytes), Totals: map[string]uint64{}}
 	for index, name := range counterNames {
-		counters.Totals[name] = e.counters[index].Load()
+		counters.Totals[name] = e.counters[index]
 	}
 	for _, network := range e.interfaces {
 		tcp := network.stack.GetCounters()
@@ -138,16 +169,21 @@ func (e *Edge) GetCounters() Counters {
 	return counters
 }
 
-// Close closes the packet devices and drops all connections silently, leaving them for a successor to rebuild.
-func (e *Edge) Close() (err error) {
-	e.cancel()
-	e.workers.closeAndWait()
-	e.stopSteps()
-	for _, network := range e.interfaces {
-		err = errors.Join(err, network.device.Close())
-		network.stack.Close()
-	}
-	return err
+// StopDialling lets no further handshake complete, so that Stop interrupts none.
+// It reports whether those past their last ACK have left their queues.
+func (e *Edge) StopDialling() (isFinished bool) {
+	e.isStopping = true
+	return e.completingCount == 0
 }
 
-func (e *Edge) incrementCounter(index counter) { e.counters[index].Add(1) }
+// Stop passes custody the progress that is known, and drops all connections silently, leaving them for a successor to rebuild.
+func (e *Edge) Stop() {
+	e.runQueuedSteps(len(e.queuedStreams))
+	e.endLifetime()
+	for _, p := range e.side.listPeers() {
+		p.endPeer(errStopped)
+	}
+	for _, network := range e.interfaces {
+		network.stack.Close()
+	}
+}

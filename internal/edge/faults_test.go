@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -15,51 +14,54 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
-	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// wrappingService passes the result of each Attach through wrap.
-type wrappingService struct {
-	shard.Service
-	wrap func(shard.Attachment) shard.Attachment
-}
-
-func (s wrappingService) Attach(ctx context.Context, id fleet.StreamID, epoch uint64) (shard.Attachment, error) {
-	attachment, err := s.Service.Attach(ctx, id, epoch)
-	return s.wrap(attachment), err
-}
-
 // unreportedAttachment commits no delivery progress, as if its process died first.
-type unreportedAttachment struct{ shard.Attachment }
+type unreportedAttachment struct{ shard.EdgeAttachment }
 
 func (unreportedAttachment) MarkDelivered(uint64, bool) {}
 
-func (unreportedAttachment) Detach(context.Context, shard.Detachment) error { return nil }
+func (unreportedAttachment) Detach(_ shard.Detachment, done func(error)) { done(nil) }
 
 // lateAttachment reads only once delivery progress is committed.
-type lateAttachment struct{ shard.Attachment }
-
-func (a lateAttachment) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error) {
-	for status, changed := a.GetStatus(); status.Delivered == 0 && waitForSignal(ctx, changed); {
-		status, changed = a.GetStatus()
-	}
-	return a.Attachment.Read(ctx, offset, maxBufferedBytes)
+type lateAttachment struct {
+	shard.EdgeAttachment
+	startRead func()
 }
 
-func (f *fixture) restartSpacecraft(wrap func(shard.Attachment) shard.Attachment) {
+func (a *lateAttachment) SetObserver(observer func()) {
+	a.EdgeAttachment.SetObserver(func() {
+		a.startDueRead()
+		observer()
+	})
+}
+
+func (a *lateAttachment) startDueRead() {
+	if start := a.startRead; start != nil && a.PeekStatus().Delivered > 0 {
+		a.startRead = nil
+		start()
+	}
+}
+
+func (a *lateAttachment) Read(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
+	cancelRead := func() { a.startRead = nil }
+	a.startRead = func() { cancelRead = a.EdgeAttachment.Read(offset, maxBufferedBytes, done) }
+	a.startDueRead()
+	return func() { cancelRead() }
+}
+
+func (f *fixture) restartSpacecraft(wrap attachmentWrapper) {
 	_ = f.onBoard.Close()
-	payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
-	f.closeAtEnd(f.onBoard)
+	f.resumeSpacecraft(wrappingService{f.newSpaceService(), wrap}, f.listenOnSocket())
 }
 
 func TestRebuildSkipsBytesThatThePeersACKFreed(t *testing.T) {
-	checkRebuildAfterUnreportedDelivery(t, func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
+	checkRebuildAfterUnreportedDelivery(t, func(inner shard.EdgeAttachment) shard.EdgeAttachment { return &lateAttachment{EdgeAttachment: inner} })
 }
 
-func checkRebuildAfterUnreportedDelivery(t *testing.T, wrap func(shard.Attachment) shard.Attachment) {
+func checkRebuildAfterUnreportedDelivery(t *testing.T, wrap func(shard.EdgeAttachment) shard.EdgeAttachment) {
 	f := startFixture(t, shardtest.NewRecords())
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} })
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return unreportedAttachment{inner} })
 	client, server := f.connectPair()
 	requireValue(client.Write([]byte("first")))
 	f.expectBytes(server, []byte("first"))
@@ -70,18 +72,18 @@ func checkRebuildAfterUnreportedDelivery(t *testing.T, wrap func(shard.Attachmen
 }
 
 // unbufferedAttachment shows no readable byte until delivery progress is committed, like a leader that has lost its buffer.
-type unbufferedAttachment struct{ shard.Attachment }
+type unbufferedAttachment struct{ shard.EdgeAttachment }
 
-func (a unbufferedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	status, changed := a.Attachment.GetStatus()
+func (a unbufferedAttachment) PeekStatus() shard.Status {
+	status := a.EdgeAttachment.PeekStatus()
 	if status.Delivered == 0 {
 		status.Readable, status.ReadEnd = 0, custody.EndNone
 	}
-	return status, changed
+	return status
 }
 
 func TestRebuildCommitsAnACKBeyondTheReadableBytes(t *testing.T) {
-	checkRebuildAfterUnreportedDelivery(t, func(inner shard.Attachment) shard.Attachment { return unbufferedAttachment{inner} })
+	checkRebuildAfterUnreportedDelivery(t, func(inner shard.EdgeAttachment) shard.EdgeAttachment { return unbufferedAttachment{inner} })
 }
 
 func TestLosingAPayloadCutsItsStreams(t *testing.T) {
@@ -136,7 +138,7 @@ func TestOlderRegistryCutsNoStream(t *testing.T) {
 func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.SetContact(true)
 	socket := requireValue(f.payload.DialUDP(netip.AddrPortFrom(deviceAddress, 9000)))
 	f.waitUntil("a datagram to a device without an owner is counted", func() bool {
@@ -147,7 +149,7 @@ func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
 	f.connectPair()
 	_ = f.engineer.Close()
 	_ = f.gateway.Close()
-	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	// The engineer may have answered a late datagram of the first socket with "port unreachable".
 	socket = requireValue(f.payload.DialUDP(netip.AddrPortFrom(deviceAddress, 9000)))
 	f.waitUntil("a datagram to a device without a session is counted", func() bool {
@@ -219,15 +221,15 @@ func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
 	}
 }
 
-type unreadableAttachment struct{ shard.Attachment }
+type unreadableAttachment struct{ shard.EdgeAttachment }
 
-func (unreadableAttachment) Read(context.Context, uint64, uint64) ([]byte, error) {
-	return nil, shard.ErrFreed
+func (a unreadableAttachment) Read(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
+	return a.EdgeAttachment.Read(offset, maxBufferedBytes, func([]byte, error) { done(nil, shard.ErrFreed) })
 }
 
 func TestReadFailureOnBoardIsNotReportedAsExpiry(t *testing.T) {
 	f := startFixture(t, shardtest.NewRecords())
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreadableAttachment{inner} })
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return unreadableAttachment{inner} })
 	client, _ := f.connectPair()
 	sendAndClose(client, []byte("command"))
 	if info := requireValue(f.Ground.WaitForOutcome(f.ctx, f.getNewestStream().ID)); info.State != custody.StateFailed {
@@ -237,27 +239,26 @@ func TestReadFailureOnBoardIsNotReportedAsExpiry(t *testing.T) {
 
 // lateEstablishedAttachment holds the commit of a handshake until proceed is closed, even if its edge has ended.
 type lateEstablishedAttachment struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	reached, proceed chan struct{}
 }
 
-func (a lateEstablishedAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+func (a lateEstablishedAttachment) SaveConnection(request custody.Attach, done func(error)) {
 	if !request.IsEstablished {
-		return a.Attachment.SaveConnection(ctx, request)
+		a.EdgeAttachment.SaveConnection(request, done)
+		return
 	}
 	go func() {
 		close(a.reached)
 		<-a.proceed
-		_ = a.Attachment.SaveConnection(context.Background(), request)
+		a.EdgeAttachment.SaveConnection(request, done)
 	}()
-	<-ctx.Done()
-	return ctx.Err()
 }
 
 func TestHandshakeThatADeadGatewayCommitsLateIsAnnounced(t *testing.T) {
 	f, reached, proceed := startSpaceSegment(t, shardtest.NewRecords()), make(chan struct{}), make(chan struct{})
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.Ground, func(inner shard.Attachment) shard.Attachment {
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.newGroundService(), func(inner shard.EdgeAttachment) shard.EdgeAttachment {
 		return lateEstablishedAttachment{inner, reached, proceed}
 	}})
 	f.startEngineer()

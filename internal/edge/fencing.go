@@ -1,11 +1,9 @@
 package edge
 
 import (
-	"context"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 // This file handles a stream that another gateway may be serving too.
@@ -16,60 +14,43 @@ var (
 )
 
 // replaceAttachment rebuilds a provisional connection after the claim, because another gateway may have advanced it.
-func (s *stream) replaceAttachment() {
-	s.conn.Drop()
-	s.tasks.Wait()
-	s.attachment.Close()
-	s.order.leaveQueue()
-	if waitForSignal(s.peer.ctx, s.peer.claimed) {
-		s.peer.attachStream(s.attachment.GetInfo().ID, nil)
+func (s *stream) replaceAttachment() state {
+	s.freeStream()
+	successor := s.peer.reserveStream(s.id)
+	if s.flow.Local.IsValid() {
+		successor.reserveFlow(s.flow)
 	}
-}
-
-// verifyAttachment returns an error if a read may have failed because a successor delivered the bytes.
-// The status may show the fence only later, and a RST would end the successor's connection.
-func (s *stream) verifyAttachment(ctx context.Context) error {
-	if s.peer.isPayload() || ctx.Err() != nil {
-		return nil
-	}
-	if s.isProvisional {
-		return errProvisional
-	}
-	for ctx.Err() == nil {
-		current, err := s.peer.edge.service.Attach(ctx, s.attachment.GetInfo().ID, s.peer.epoch.Load())
-		switch {
-		case errors.Is(err, shard.ErrFenced):
-			return err
-		case err != nil:
-			_ = sleep.For(ctx, retryInterval)
-		default:
-			if current.Close(); current.GetInfo().IsDetached {
-				return errDetached
-			}
-			return nil
-		}
-	}
+	s.peer.runAfterClaim(func() { successor.attachStream(nil) })
 	return nil
 }
 
-// watchForFence ends the peer if another gateway attaches to the stream before stop is called.
-func (s *stream) watchForFence() (stop func()) {
-	ctx, stop := context.WithCancel(s.peer.ctx)
-	go func() {
-		status, changed := s.attachment.GetStatus()
-		for status.Err == nil && waitForSignal(ctx, changed) {
-			status, changed = s.attachment.GetStatus()
-		}
-		if errors.Is(status.Err, shard.ErrFenced) {
-			s.peer.cancel(status.Err)
-		}
-	}()
-	return stop
+// verifyAttachment passes done an error if a read may have failed because a successor delivered the bytes.
+// The status may show the fence only later, and a RST would end the successor's connection.
+func (s *stream) verifyAttachment(done func(error)) {
+	p := s.peer
+	switch {
+	case p.isPayload(), s.pump == nil:
+		done(nil)
+	case s.isProvisional:
+		done(errProvisional)
+	default:
+		p.edge.service.Attach(s.id, p.epoch, func(current shard.EdgeAttachment, err error) {
+			if err == nil {
+				if current.Close(); current.GetInfo().IsDetached {
+					err = errDetached
+				}
+			} else if !errors.Is(err, shard.ErrFenced) {
+				p.runAfter(p.timing.RetryInterval, func() { s.verifyAttachment(done) })
+				return
+			}
+			done(err)
+		})
+	}
 }
 
 // offerToOwner announces a fenced stream without bytes, which may have been committed after the new owner's lookup.
 func (s *stream) offerToOwner() {
-	if status, _ := s.attachment.GetStatus(); s.peer.isFenced() && s.attachment.GetInfo().IsEstablished && status.Saved == 0 && status.Delivered == 0 {
-		s.peer.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeStream, Stream: s.attachment.GetInfo().ID, Device: s.peer.device})
+	if status := s.attachment.PeekStatus(); s.peer.isFenced() && s.info.IsEstablished && status.Saved == 0 && status.Delivered == 0 {
+		s.peer.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeStream, Stream: s.id, Device: s.peer.device})
 	}
 }

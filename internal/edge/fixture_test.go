@@ -41,14 +41,14 @@ type fixture struct {
 	t                 testing.TB
 	ctx               context.Context
 	socketPath        string
-	gateway, onBoard  *Edge
+	gateway, onBoard  testEdge
 	endpoint          netip.AddrPort
 	client            *tunnel.Client
 	engineer, payload *tunnel.Host
 	firstServer       *tunnel.Server
 	listener          net.Listener
 	offerLog          offerLog
-	handshakeTimeout  time.Duration
+	timing            *Timing
 	limiter           *overload.Limiter
 	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
 	floatingAddress netip.Addr
@@ -91,18 +91,14 @@ func startSpaceSegment(t testing.TB, records fleet.Records) *fixture {
 func startFixture(t testing.TB, records fleet.Records) *fixture {
 	f := startSpaceSegment(t, records)
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	return f
 }
 
 func (f *fixture) closeAtEnd(closer io.Closer) { f.t.Cleanup(func() { _ = closer.Close() }) }
 
-func (f *fixture) startSpacecraft() {
-	payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: payloads}))
-	f.closeAtEnd(f.onBoard)
-}
+func (f *fixture) startSpacecraft() { f.resumeSpacecraft(f.newSpaceService(), f.listenOnSocket()) }
 
 func (f *fixture) startPayload() {
 	// The listener must exist before the socket connects, or a waiting SYN would be refused.
@@ -116,7 +112,7 @@ func (f *fixture) startPayload() {
 	}
 }
 
-func (f *fixture) startGateway(name string, service shard.Service) (*Edge, netip.AddrPort) {
+func (f *fixture) startGateway(name string, service testService) (testEdge, netip.AddrPort) {
 	private, _ := deriveKeys(0)
 	config := tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load, FloatingAddress: f.floatingAddress}
 	if f.floatingAddress.IsValid() {
@@ -126,13 +122,21 @@ func (f *fixture) startGateway(name string, service shard.Service) (*Edge, netip
 	if f.firstServer == nil {
 		f.firstServer = server
 	}
-	edge := requireValue(NewGateway(GatewayConfig{
-		Name: name, Service: service, Registry: f.Registry.Load, Server: server, HoldsFloatingAddress: func() bool { return f.floatingHolder.Load() == name },
-		HandshakeTimeout: f.handshakeTimeout, Limiter: f.limiter,
-	}))
+	holder := holdingTunnel{server, func() bool { return f.floatingHolder.Load() == name }}
+	edge := testEdge{requireValue(ServeGateway(testCustody{service}, server, GatewayConfig{
+		Config: Config{Timing: f.timing}, Name: name, Registry: f.Registry.Load, Tunnel: holder, Limiter: f.limiter,
+	}))}
 	f.closeAtEnd(edge)
 	return edge, netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 }
+
+// holdingTunnel holds the floating address while isHolder returns true.
+type holdingTunnel struct {
+	*tunnel.Server
+	isHolder func() bool
+}
+
+func (t holdingTunnel) HoldsFloatingAddress() bool { return t.isHolder() }
 
 func (f *fixture) buildClientConfig(id fleet.DeviceID) tunnel.ClientConfig {
 	config := tunnel.ClientConfig{Endpoint: f.endpoint, ListenAddress: loopback}

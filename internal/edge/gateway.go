@@ -1,209 +1,217 @@
 package edge
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // GatewayConfig configures the edge of a gateway.
 type GatewayConfig struct {
+	Config
 	// Name is this gateway's name in the registry.
-	Name    string
-	Service shard.Service
+	Name string
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
+	Tunnel   Tunnel
 	// Limiter, if set, admits the devices' traffic.
 	Limiter *overload.Limiter
-	// Server becomes the property of the edge.
-	Server *tunnel.Server
-	// HoldsFloatingAddress defaults to that of Server.
-	HoldsFloatingAddress func() bool
-	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none.
-	CheckHealth func(context.Context) error
-	// HandshakeTimeout defaults to defaultHandshakeTimeout.
-	HandshakeTimeout time.Duration
+	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none, and must not block.
+	CheckHealth func() error
 }
 
-type gateway struct {
+// Tunnel has the methods of tunnel.Server that a gateway's edge calls. Its Send retains no packet.
+type Tunnel interface {
+	Device
+	GetEndpoint(address netip.Addr) netip.AddrPort
+	HasActiveSession(address netip.Addr, maxSilence time.Duration) bool
+	AwaitsConfirmation(address netip.Addr) bool
+	HasUnverifiedPeers() bool
+	Connect(address netip.Addr, endpoint netip.AddrPort)
+	RenewSession(address netip.Addr, alternative netip.AddrPort)
+	Disconnect(address netip.Addr)
+
+	HoldsFloatingAddress() bool
+	UsesFloatingAddress(address netip.Addr) bool
+	ConnectFromFloatingAddress(address netip.Addr, endpoint netip.AddrPort)
+
+	TakeNewSessions() []tunnel.SharedSession
+	ListSessions() []tunnel.SharedSession
+	ImportSession(shared tunnel.SharedSession)
+	VerifyMessage(message []byte) (sender fleet.DeviceID, gateway string, isFresh bool)
+}
+
+// Gateway is the edge for engineers' devices. It implements tunnel.SessionHandler, whose methods any goroutine may call.
+type Gateway struct {
 	*Edge
-	config        GatewayConfig
-	network       *netInterface
-	gate          transmitGate
-	withheld      withheldTable
-	verification  verification
-	adoptionSlots *semaphore.Weighted
+	config  GatewayConfig
+	tunnel  Tunnel
+	network *netInterface
+	devices map[netip.Addr]*ownedDevice
+	gate    transmitGate
+	// deviceGates has the *deviceGate of each of devices, for MayTransmit.
+	deviceGates sync.Map
+	// withheld has the devices with withheld output.
+	withheld      []*ownedDevice
+	monitor       ownershipMonitor
+	adoptionSlots slotPool
 	// idleHandshakes limits the initiations to devices without a connection, most of which are offline.
 	idleHandshakes *rate.Limiter
-
-	mutex   sync.RWMutex
-	devices map[netip.Addr]*ownedDevice
-	// trials has, by device address, the start time of the latest tryHandshake.
-	trials      sync.Map
-	misdirected misdirectedSet
-	// freeTimes has, by device ID, the transmitGate time of the latest freeSession.
-	freeTimes sync.Map
-	// loads has a gatewayLoad by gateway name.
-	loads sync.Map
-	// holderSeenAt is the latest transmitGate time at which any gateway held the floating address.
-	holderSeenAt atomic.Int64
-	isHolder     atomic.Bool
-	// offerMutex is held by offerDevicesToHolder.
-	offerMutex sync.Mutex
+	// trials has, by device address, the start of the latest tryHandshake.
+	trials      map[netip.Addr]time.Time
+	misdirected misdirectedDevices
+	// sharingGateways are those that were live at the last shareSessions.
+	sharingGateways []string
+	loads           map[string]gatewayLoad
+	unhealthyAt     time.Time
+	// holderSeenAt is the latest time at which any gateway held the floating address.
+	holderSeenAt         time.Time
+	isHolder, isOffering bool
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
 type ownedDevice struct {
 	*peer
-	// lastReceive is the transmitGate time of the latest authenticated message.
-	lastReceive atomic.Int64
-	// verifiedSuspension is the start of the latest suspension in which custody has confirmed the ownership.
-	verifiedSuspension atomic.Int64
-	// committedEndpoint is nil until the claim is committed.
-	committedEndpoint atomic.Pointer[netip.AddrPort]
-	// isFloating is the committed custody.DeviceOwner.IsFloating.
-	isFloating atomic.Bool
-	// activity is signalled by each authenticated message that differs from committedEndpoint or isFloating.
-	activity chan struct{}
-	// adoptions gets the listed owner from a takeover or verification that found the device here already.
-	adoptions chan *custody.DeviceOwner
+	deviceGate
+	claim    claim
+	withheld withheldOutput
 	// moveStartedAt belongs to balanceDevices, and offeredAt to offerDevicesToHolder.
 	moveStartedAt, offeredAt time.Time
 }
 
-// NewGateway starts the edge of a gateway. It does not block.
-func NewGateway(config GatewayConfig) (*Edge, error) {
-	if config.HoldsFloatingAddress == nil {
-		config.HoldsFloatingAddress = config.Server.HoldsFloatingAddress
+// NewGateway starts an edge. It runs on the loop, or before that starts.
+func NewGateway(config GatewayConfig) (g *Gateway, err error) {
+	g = &Gateway{
+		config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]gatewayLoad{},
+		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate, idleHandshakeBurst),
 	}
-	g := &gateway{config: config, devices: map[netip.Addr]*ownedDevice{}, idleHandshakes: rate.NewLimiter(idleHandshakeRate, idleHandshakeBurst)}
-	g.adoptionSlots = semaphore.NewWeighted(maxPendingAdoptions)
-	g.gate.start, g.withheld.byPeer = time.Now(), map[*peer]*withheldOutput{}
-	g.Edge = newEdge(config.Service, policy{
-		isAllowed: func(device, payload netip.Addr) bool {
-			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
-			return isAllowed
-		},
-		waitForTransmission: g.waitForTransmission, waitForSession: g.waitForSession, awaitsResetConfirmation: true,
-		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
-		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
-	})
-	g.limiter = config.Limiter
-	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers}
-	g.network.handshakeTimeout = config.HandshakeTimeout
+	if g.Edge, err = newEdge(config.Config, g); err != nil {
+		return nil, err
+	}
+	g.limiter, g.unhealthyAt, g.holderSeenAt = config.Limiter, g.getTime(), g.getTime()
+	g.gate.startGate(config.Loop.Now, config.Timing)
+	g.network = &netInterface{device: g.tunnel, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: g.tunnel.HasUnverifiedPeers}
 	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true}); err != nil {
-		return nil, errors.Join(err, g.Close(), config.Server.Close())
+		return nil, err
 	}
-	config.Server.SetSessionHandler(g)
-	config.Server.SetReceiver(g.network.receivePackets)
-	config.Service.SetNoticeHandler(g.handleNotice)
-	g.workers.startTask(g.monitorOwnership)
-	g.workers.startTask(g.releaseWithheldOutput)
-	g.workers.startTask(g.shareSessions)
-	g.workers.startTask(g.recoverMisdirectedDevices)
-	g.workers.startTask(g.announceFloatingAddress)
+	g.startMonitor()
+	g.startRecoveringMisdirected()
+	g.startTicker(g.timing.HolderNoticeInterval, g.announceFloatingAddress)
 	if config.CheckHealth != nil {
-		g.workers.startTask(g.balanceDevices)
+		g.startTicker(g.timing.BalanceInterval, g.balanceDevices)
 	}
-	return g.Edge, nil
+	config.Service.SetNoticeHandler(g.handleNotice)
+	return g, nil
 }
 
+// ReceivePackets handles authenticated packets from the tunnel, and retains none.
+func (g *Gateway) ReceivePackets(packets [][]byte) { g.network.receivePackets(packets) }
+
 // HandleKeepalive implements tunnel.SessionHandler.
-func (g *gateway) HandleKeepalive(address netip.Addr) { g.recordActivity(address) }
+func (g *Gateway) HandleKeepalive(address netip.Addr) {
+	g.post(func() { g.recordActivity(address) })
+}
+
+func (g *Gateway) isAllowed(device, payload netip.Addr) bool {
+	_, isAllowed := g.config.Registry().AuthorizeFlow(device, payload)
+	return isAllowed
+}
+
+func (g *Gateway) isOnline(p *peer) bool {
+	return g.tunnel.HasActiveSession(p.address, g.timing.DeviceSilenceTimeout)
+}
+
+func (g *Gateway) requestSession(p *peer) time.Duration {
+	p.startHandshake()
+	g.tunnel.RenewSession(p.address, netip.AddrPort{})
+	return g.timing.DeviceAnswerTimeout
+}
+
+// listDevices sorts by ID.
+func (g *Gateway) listDevices() []*ownedDevice {
+	return slices.SortedFunc(maps.Values(g.devices), func(a, b *ownedDevice) int { return cmp.Compare(a.device, b.device) })
+}
+
+func (g *Gateway) listPeers() (peers []*peer) {
+	for _, device := range g.listDevices() {
+		peers = append(peers, device.peer)
+	}
+	return peers
+}
 
 // findDeviceAddress returns the zero address if the registry is not current, or lacks the device.
-func (g *gateway) findDeviceAddress(id fleet.DeviceID) netip.Addr {
+func (g *Gateway) findDeviceAddress(id fleet.DeviceID) netip.Addr {
 	if registry := g.config.Registry(); registry != nil && registry.GetDevice(id) != nil {
 		return registry.GetDevice(id).Address
 	}
 	return netip.Addr{}
 }
 
-func (g *gateway) getDevice(address netip.Addr) *ownedDevice {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	return g.devices[address]
-}
-
-func (g *gateway) getPeer(address netip.Addr) *peer {
-	if device := g.getDevice(address); device != nil && device.ctx.Err() == nil {
+func (g *Gateway) getPeer(address netip.Addr) *peer {
+	if device := g.devices[address]; device != nil {
 		return device.peer
 	}
 	return nil
 }
 
 // recordActivity returns the peer that sent an authenticated message, and claims it if it is new.
-func (g *gateway) recordActivity(address netip.Addr) *peer {
-	device := g.getDevice(address)
+func (g *Gateway) recordActivity(address netip.Addr) *peer {
+	device := g.devices[address]
+	// A message that was opened before its session was freed claims nothing: only a new handshake can.
+	if device == nil && !g.tunnel.HasUnverifiedPeers() && g.tunnel.GetEndpoint(address).IsValid() {
+		device = g.addDevice(g.config.Registry().GetDeviceByAddress(address), nil)
+	}
 	if device == nil {
-		if g.config.Server.HasUnverifiedPeers() {
-			return nil
-		}
-		if device = g.addDevice(g.config.Registry().GetDeviceByAddress(address), nil); device == nil {
-			return nil
-		}
+		return nil
 	}
 	device.lastReceive.Store(g.gate.getTime())
-	if committed := device.committedEndpoint.Load(); committed == nil || *committed != g.config.Server.GetEndpoint(address) ||
-		device.isFloating.Load() != g.config.Server.UsesFloatingAddress(address) {
-		sendSignal(device.activity)
+	if !device.isClaimed() || g.hasNewPath(device) {
+		device.claim.hasActivity = true
+		g.advanceClaim(device)
 	}
 	device.sendDeferredResets()
 	return device.peer
 }
 
-// addDevice starts serving a device unless it is served already. It returns nil if record is nil or revoked.
+// addDevice starts one period of ownership, unless the device is served already. It returns nil if record is nil or revoked.
 // adopted is the listed owner of a device that is taken over, and nil for one that sent traffic here.
-func (g *gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) *ownedDevice {
+func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) *ownedDevice {
 	if record == nil || record.IsRevoked {
 		return nil
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.devices[record.Address] == nil {
-		device := &ownedDevice{peer: newPeer(g.network, record.Address, record.ID), activity: make(chan struct{}, 1)}
-		if engineer := g.config.Registry().GetEngineer(record.Engineer); engineer != nil {
-			device.customer = engineer.Customer
-		}
-		device.adoptions = make(chan *custody.DeviceOwner, 1)
-		g.devices[record.Address] = device
-		g.workers.startTask(func() { g.serveDevice(device, adopted) })
-	} else if adopted != nil {
-		select {
-		case g.devices[record.Address].adoptions <- adopted:
-		default:
-		}
+	if device := g.devices[record.Address]; device != nil {
+		device.claim.nextAdoption = cmp.Or(device.claim.nextAdoption, adopted)
+		g.advanceClaim(device)
+		return device
 	}
-	return g.devices[record.Address]
+	device := &ownedDevice{peer: newPeer(g.network, record.Address, record.ID)}
+	if engineer := g.config.Registry().GetEngineer(record.Engineer); engineer != nil {
+		device.customer = engineer.Customer
+	}
+	g.devices[record.Address] = device
+	g.deviceGates.Store(record.Address, &device.deviceGate)
+	device.onEnd = append(device.onEnd, func() { g.removeDevice(device) })
+	g.startClaim(device, adopted)
+	return device
 }
 
-// serveDevice runs one period of ownership. The device stays in g.devices until its
-// session and connections are gone, so only a new handshake can claim it again.
-func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner) {
-	endpoint, err := g.claimDevice(device, adopted)
-	if err == nil {
-		err = g.followEndpoint(device, endpoint)
+func (g *Gateway) removeDevice(device *ownedDevice) {
+	if device.isFenced() {
+		g.counters[fencedDevices]++
 	}
-	device.cancel(err)
-	if errors.Is(context.Cause(device.ctx), shard.ErrFenced) {
-		g.incrementCounter(fencedDevices)
-	}
-	g.freeSession(device)
-	device.waitForEnd()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.misdirected.freeTimes[device.device] = g.getTime()
+	g.tunnel.Disconnect(device.address)
+	g.deviceGates.Delete(device.address)
 	delete(g.devices, device.address)
 }

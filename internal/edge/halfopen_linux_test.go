@@ -66,8 +66,8 @@ func TestRestartWhileALinuxServerIsStalledFailsNoStream(t *testing.T) {
 			t.Fatalf("the reply to command %d gave %v, expected io.EOF", index, err)
 		}
 	}
-	time.Sleep(10 * maxAcceptTimeout)
-	f.restartSpacecraftOnTUN(f.Space[1])
+	time.Sleep(10 * timing.MaxAcceptTimeout)
+	f.restartSpacecraftOnTUN(f.newSpaceService())
 	f.serveCommands(listener, servedCount, commandCount, 0)
 	f.expectAllDelivered()
 }

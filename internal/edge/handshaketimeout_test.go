@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,35 +14,39 @@ import (
 
 // observedDetachments fences the detachment of each opened stream if hasSuccessor is set, without showing that in its status.
 type observedDetachments struct {
-	shard.Service
+	testService
 	hasSuccessor bool
 	hasEnded     atomic.Bool
 }
 
 type observedAttachment struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	service *observedDetachments
 }
 
-func (s *observedDetachments) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	attachment, err := s.Service.OpenStream(ctx, request)
-	return observedAttachment{attachment, s}, err
+func (s *observedDetachments) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.testService.OpenStream(request, wrapResult(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return observedAttachment{inner, s} }, done))
 }
 
-func (a observedAttachment) Detach(ctx context.Context, request shard.Detachment) error {
-	defer a.service.hasEnded.Store(true)
-	if a.service.hasSuccessor {
-		return shard.ErrFenced
+func (a observedAttachment) Detach(request shard.Detachment, done func(error)) {
+	finish := func(err error) {
+		done(err)
+		a.service.hasEnded.Store(true)
 	}
-	return a.Attachment.Detach(ctx, request)
+	if a.service.hasSuccessor {
+		finish(shard.ErrFenced)
+	} else {
+		a.EdgeAttachment.Detach(request, finish)
+	}
 }
 
 // timeOutHandshake returns a client that is established, but whose ACKs the gateway has not heard in time.
 func timeOutHandshake(t *testing.T, hasSuccessor bool) (*fixture, *tunnel.TCPConn) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	service := &observedDetachments{Service: f.Ground, hasSuccessor: hasSuccessor}
-	f.handshakeTimeout = 3 * time.Second
+	service := &observedDetachments{testService: f.newGroundService(), hasSuccessor: hasSuccessor}
+	f.timing = NewTiming()
+	f.timing.HandshakeTimeout = 3 * time.Second
 	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, service)
 	f.client = requireValue(tunnel.NewClient(f.buildClientConfig(1)))
 	device := &firstFlowDropper{Device: f.client}
@@ -54,7 +57,7 @@ func timeOutHandshake(t *testing.T, hasSuccessor bool) (*fixture, *tunnel.TCPCon
 	socket := requireValue(f.engineer.DialUDP(payloadService))
 	for range 5 { // The gateway hears the device.
 		requireValue(socket.Write([]byte("datagram")))
-		time.Sleep(retryInterval)
+		time.Sleep(timing.RetryInterval)
 	}
 	device.isStopped.Store(true)
 	return f, client

@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"sync/atomic"
-
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -17,8 +15,7 @@ type savedLogin struct {
 	record        tcp.Record
 	exchangeCount int
 	// isSSH is false until the port or a banner has shown the protocol.
-	isSSH    bool
-	isSaving atomic.Bool
+	isSSH, isSaving bool
 }
 
 func (l *savedLogin) encodeConnection() []byte {
@@ -38,13 +35,13 @@ func (s *stream) encodeAcceptedConnection(record tcp.Record) []byte {
 
 // adoptLogin has the pacer count a connection that an earlier process dialled.
 func (s *stream) adoptLogin() {
-	info := s.attachment.GetInfo()
+	info := s.info
 	var record tcp.Record
 	if suffix, err := wire.Decode(info.Connection, &record); err == nil && len(suffix) > 0 {
 		s.login = &savedLogin{record: record, exchangeCount: int(suffix[0]), isSSH: true}
 	}
 	port := info.Spec.PayloadAddress.Port()
-	if status, _ := s.attachment.GetStatus(); s.login == nil {
+	if status := &s.status; s.login == nil {
 		s.ticket = s.peer.pacer.AdoptLogin(port, status.Delivered, status.Saved)
 	} else {
 		s.ticket = s.peer.pacer.AdoptCountedLogin(port, status.Delivered, status.Saved, s.login.exchangeCount)
@@ -54,7 +51,7 @@ func (s *stream) adoptLogin() {
 // saveLogin starts the commit of a higher exchange count, unless one is in progress.
 func (p *pump) saveLogin() {
 	login := p.login
-	if login == nil || login.exchangeCount >= dialpace.MaxSavedExchangeCount || login.isSaving.Load() {
+	if login == nil || login.exchangeCount >= dialpace.MaxSavedExchangeCount || login.isSaving {
 		return
 	}
 	if !login.isSSH && !p.peer.pacer.IsSSHPort(login.record.Flow.Peer.Port()) {
@@ -69,10 +66,9 @@ func (p *pump) saveLogin() {
 	}
 	login.exchangeCount, login.isSSH = count, true
 	request := custody.Attach{Connection: login.encodeConnection(), IsEstablished: true}
-	login.isSaving.Store(true)
-	p.tasks.Go(func() {
-		_ = p.attachment.SaveConnection(p.peer.ctx, request) // After an error, the next process counts the login as stalled.
-		login.isSaving.Store(false)
-		p.requestStep()
+	login.isSaving = true
+	p.attachment.SaveConnection(request, func(error) { // After an error, the next process counts the login as stalled.
+		login.isSaving = false
+		p.queueStep()
 	})
 }

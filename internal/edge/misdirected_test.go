@@ -26,7 +26,7 @@ func TestGatewaysAnswerNoCorruptOrReplayedMessage(t *testing.T) {
 		requireValue(sender.WriteToUDPAddrPort(corrupt, endpoint))
 		requireValue(sender.WriteToUDPAddrPort(replayed, endpoint))
 	}
-	_ = sender.SetReadDeadline(time.Now().Add(20 * recoveryInterval))
+	_ = sender.SetReadDeadline(time.Now().Add(20 * timing.RecoveryInterval))
 	if length, source, err := sender.ReadFrom(make([]byte, 2048)); err == nil {
 		t.Errorf("%s answered with %d bytes, expected no answer", source, length)
 	}
@@ -37,9 +37,9 @@ func TestRestartedGatewayRecoversADeviceWithAnOlderSession(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	floating := f.moveClientToFloatingAddress(group.endpoints[0])
 	f.saveBytes([]byte("first"))
-	time.Sleep(4 * monitorInterval) // The session is announced to the earlier process.
+	time.Sleep(4 * timing.MonitorInterval) // The session is announced to the earlier process.
 	_ = group.edges[1].Close()
-	_, endpoint := f.startGateway(gatewayNames[1], groupMember{f.Ground, group, gatewayNames[1]})
+	_, endpoint := f.startGateway(gatewayNames[1], groupMember{f.newGroundService(), group, gatewayNames[1]})
 	floating.dropsInitiations.Store(true)
 	floating.holder.Store(&endpoint)
 	f.saveBytes([]byte("second"))

@@ -1,23 +1,25 @@
 package edge
 
 import (
-	"cmp"
+	"encoding/binary"
 	"net/netip"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
-	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// inputBatchCount packets are handled without an allocation.
-const inputBatchCount = 64
+// Device is the sending side of a tunnel.Device.
+type Device interface {
+	Send(packets [][]byte)
+	GetMTU() int
+	CountDrops() uint64
+}
 
 // netInterface is a packet device with its TCP stack.
 type netInterface struct {
 	edge   *Edge
-	device tunnel.Device
+	device Device
 	stack  *tcp.Stack
 	// findPeer returns the peer that may send from source, or nil.
 	findPeer func(source netip.Addr) *peer
@@ -27,54 +29,58 @@ type netInterface struct {
 	serveLocally func(header.IPv4) bool
 	// refusesAll, if set, returns true while findPeer admits nobody, and senders must be told so.
 	refusesAll func() bool
-	// handshakeTimeout ends an accepted connection whose peer has never answered.
-	handshakeTimeout time.Duration
+	// segments is the scratch space of receivePackets.
+	segments [][]byte
 }
 
-// addInterface completes network. The caller then sets receivePackets as its device's receiver.
+// addInterface completes network.
 func (e *Edge) addInterface(network *netInterface, config tcp.Config) (err error) {
-	dispatchTo := func(handle func(*peer, *tcp.Request) bool) func(*tcp.Request) {
+	dispatchTo := func(handle func(*peer, *tcp.Request)) func(*tcp.Request) {
 		return func(request *tcp.Request) {
-			if peer := network.findPeer(request.Flow.Peer.Addr()); peer == nil || !handle(peer, request) {
+			if peer := network.findPeer(request.Flow.Peer.Addr()); peer != nil {
+				handle(peer, request)
+			} else {
 				request.Ignore()
 			}
 		}
 	}
-	config.MTU, config.Output = network.device.GetMTU(), network.sendPackets
 	dispatchSYN := dispatchTo((*peer).handleSYN)
-	config.OnUnknownFlow = dispatchTo((*peer).handleUnknownFlow)
-	config.OnSYN = func(request *tcp.Request) {
+	handlers := tcp.Handlers{OnUnknownFlow: dispatchTo((*peer).handleUnknownFlow), OnSYN: func(request *tcp.Request) {
 		if network.isRefusing() {
 			network.refuseSYN(request)
 		} else {
 			dispatchSYN(request)
 		}
-	}
-	network.edge, network.handshakeTimeout = e, cmp.Or(network.handshakeTimeout, defaultHandshakeTimeout)
-	if network.stack, err = tcp.New(config); err == nil {
+	}}
+	network.edge, config.MTU, config.Output, config.ReadWallClock = e, network.device.GetMTU(), network.sendPackets, e.readWallClock
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(config.ISNKey[:0], e.random.Uint64()), e.random.Uint64())
+	if network.stack, err = tcp.New(config, e.loop, handlers); err == nil {
 		e.interfaces = append(e.interfaces, network)
 	}
 	return err
 }
 
+// receivePackets retains no packet.
 func (n *netInterface) receivePackets(packets [][]byte) {
-	segments := make([][]byte, 0, inputBatchCount)
+	if n.edge.isEnded {
+		return
+	}
 	var sender *peer
 	for _, packet := range packets {
 		ip := header.IPv4(packet)
 		if !ip.IsValid(len(packet)) || !getDestination(ip).IsGlobalUnicast() {
-			n.edge.incrementCounter(malformedPackets)
+			n.edge.counters[malformedPackets]++
 			continue
 		}
 		if source := getSource(ip); sender == nil || sender.address != source {
 			sender = n.findPeer(source)
 		}
-		switch {
-		case n.stack.InputICMP(packet): // Its source may be a router.
+		switch isTCP := ip.TransportProtocol() == header.TCPProtocolNumber; {
+		case !isTCP && n.stack.InputICMP(packet): // Its source may be a router.
 		case sender == nil && !n.isRefusing():
-			n.edge.incrementCounter(forbiddenPackets)
-		case ip.TransportProtocol() == header.TCPProtocolNumber:
-			segments = append(segments, packet)
+			n.edge.counters[forbiddenPackets]++
+		case isTCP:
+			n.segments = append(n.segments, packet)
 		case sender == nil:
 			n.refuseDatagram(ip[:ip.TotalLength()])
 		case n.serveLocally != nil && n.serveLocally(ip):
@@ -82,5 +88,7 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 			sender.forwardDatagram(ip[:ip.TotalLength()])
 		}
 	}
-	n.stack.Input(segments)
+	n.stack.Input(n.segments)
+	clear(n.segments)
+	n.segments = n.segments[:0]
 }

@@ -3,22 +3,20 @@ package edge
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
 const (
-	// maxActiveDialCount limits the dials of one orderClass to one target, each of which holds goroutines and a half-open connection.
+	// maxActiveDialCount limits the dials of one orderClass to one target, each of which holds an attachment and a half-open connection.
 	maxActiveDialCount = 128
 	// While a class has maxClassDialCount dials, only a target without any gets one.
 	maxClassDialCount = 16 * maxActiveDialCount
-	// dialStallTimeout is how long a class's dials may all wait before probes of another offer's target test whether their port is silent.
-	dialStallTimeout = time.Second
-	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each dialStallTimeout in which all of them are silent,
+	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each Timing.DialStallTimeout in which all of them are silent,
 	// up to maxTargetLimit. Further targets then get probes (targetprobe.go).
 	minTargetLimit = 2 * maxRedialledTargetCount
 	maxTargetLimit = 8 * minTargetLimit
@@ -35,7 +33,7 @@ type offer struct {
 type targetCounts struct {
 	key        dialorder.Target
 	offerCount int
-	dialCount  atomic.Int64
+	dialCount  int
 	// dials has the target's dials in order, and some that have ended. The streams in suspended follow them.
 	dials     []*startedDial
 	suspended []offer
@@ -51,24 +49,27 @@ type startedDial struct {
 	startSequence uint64
 	// isInOrder says that requeueDial has let the dial commit.
 	isInOrder bool
-	hasEnded  atomic.Bool
+	hasEnded  bool
 }
 
-// dialStarter starts a dial, which calls onLeave when it has ended.
+// dialStarter starts a dial, which calls onLeave once when it has ended.
 type dialStarter = func(id fleet.StreamID, class orderClass, onLeave func())
 
 // offerQueue holds one peer's offers until they may dial. It drops none, since a repeated
 // offer would follow later ones. It has each stream once, so custody's stream limit bounds it.
 type offerQueue struct {
+	timing *Timing
+	// onChange says that startDials must be called again. It must not use the queue.
+	onChange func()
 	// isOfDevice lifts maxActiveDialCount, which would limit the rate of connections over a long path.
 	isOfDevice bool
 	// findSilentTargets returns the targets of a class that later streams to other targets may overtake.
 	findSilentTargets func(orderClass) map[dialorder.Target]bool
 
-	mutex    sync.Mutex
 	classes  map[orderClass]*classOffers
 	isQueued map[fleet.StreamID]bool
-	changed  chan struct{}
+	// classOrder has the keys of classes, oldest first.
+	classOrder []orderClass
 }
 
 type classOffers struct {
@@ -77,9 +78,9 @@ type classOffers struct {
 	// startedAt is the start of the latest dial.
 	startedAt time.Time
 	// activeTargetCount counts the targets that have a dial.
-	activeTargetCount atomic.Int64
-	dialCount         atomic.Int64
-	targetLimit       int64
+	activeTargetCount int
+	dialCount         int
+	targetLimit       int
 	// isBlocked says that an offer waits behind one for another target, which is full but not proven silent.
 	isBlocked bool
 	// blockedAt is the time since which isBlocked has held without a commit. A dial that expires is no progress, although it renews startedAt.
@@ -97,16 +98,14 @@ type classOffers struct {
 	lastProbeRank int64
 }
 
-func newOfferQueue() *offerQueue {
+func newOfferQueue(timing *Timing, onChange func()) *offerQueue {
 	return &offerQueue{
-		classes: map[orderClass]*classOffers{}, isQueued: map[fleet.StreamID]bool{}, changed: make(chan struct{}, 1),
+		classes: map[orderClass]*classOffers{}, isQueued: map[fleet.StreamID]bool{}, timing: timing, onChange: onChange,
 		findSilentTargets: func(orderClass) map[dialorder.Target]bool { return nil },
 	}
 }
 
 func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if q.isQueued[id] {
 		return
 	}
@@ -115,7 +114,7 @@ func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
 	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{stream: id, target: target, sequence: waiting.lastSequence})
 	target.offerCount++
 	waiting.prioritizeProbe(target)
-	sendSignal(q.changed)
+	q.onChange()
 }
 
 // findTarget adds the class and the target of a stream if they are new.
@@ -126,6 +125,7 @@ func (q *offerQueue) findTarget(spec *custody.Spec) (*classOffers, *targetCounts
 	}
 	if q.classes[class] == nil {
 		q.classes[class] = &classOffers{targets: map[dialorder.Target]*targetCounts{}, targetLimit: minTargetLimit}
+		q.classOrder = append(q.classOrder, class)
 	}
 	waiting := q.classes[class]
 	if waiting.targets[target] == nil {
@@ -136,11 +136,10 @@ func (q *offerQueue) findTarget(spec *custody.Spec) (*classOffers, *targetCounts
 
 // startDials passes start the offers that may dial now, in order, and reports whether others remain.
 func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for class, waiting := range q.classes {
-		isStalled := now.Sub(waiting.startedAt) >= dialStallTimeout
-		switch activeCount := waiting.activeTargetCount.Load(); {
+	for _, class := range q.classOrder {
+		waiting := q.classes[class]
+		isStalled := now.Sub(waiting.startedAt) >= q.timing.DialStallTimeout
+		switch activeCount := waiting.activeTargetCount; {
 		case waiting.isProbing && waiting.targetLimit == maxTargetLimit && len(waiting.offers) > 0: // Offers replace the suspended dials at once.
 		case activeCount < minTargetLimit:
 			waiting.targetLimit = minTargetLimit
@@ -158,17 +157,17 @@ func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool)
 
 // isFull reports whether a target's next offer must wait for the end of a dial.
 func (q *offerQueue) isFull(waiting *classOffers, target *targetCounts) bool {
-	dialCount := target.dialCount.Load()
-	return !q.isOfDevice && (dialCount >= maxActiveDialCount || dialCount > 0 && waiting.dialCount.Load() >= maxClassDialCount)
+	dialCount := target.dialCount
+	return !q.isOfDevice && (dialCount >= maxActiveDialCount || dialCount > 0 && waiting.dialCount >= maxClassDialCount)
 }
 
 // startOffers starts a class's offers in order. It skips only those of a target that is both full and silent.
 func (q *offerQueue) startOffers(now time.Time, class orderClass, start dialStarter) {
 	waiting := q.classes[class]
 	findSilentTargets := sync.OnceValue(func() map[dialorder.Target]bool { return q.findSilentTargets(class) })
-	// Dials end concurrently, so isSkipped keeps a target's later offers behind a skipped one.
+	// isSkipped keeps a target's later offers behind a skipped one.
 	isSkipped, remainingCount := map[*targetCounts]bool{}, len(waiting.offers)
-	waiting.hasSkippedOffers = waiting.hasSkippedOffers && (waiting.dialCount.Load() > 0 || len(waiting.suspended) > 0)
+	waiting.hasSkippedOffers = waiting.hasSkippedOffers && (waiting.dialCount > 0 || len(waiting.suspended) > 0)
 	var index, keptCount int
 	for waiting.isBlocked = false; remainingCount > 0; index++ {
 		next := waiting.offers[index]
@@ -183,7 +182,7 @@ func (q *offerQueue) startOffers(now time.Time, class orderClass, start dialStar
 			waiting.offers[keptCount], keptCount = next, keptCount+1
 			continue
 		}
-		if next.target.dialCount.Load() == 0 && waiting.activeTargetCount.Load() >= waiting.targetLimit {
+		if next.target.dialCount == 0 && waiting.activeTargetCount >= waiting.targetLimit {
 			break
 		}
 		waiting.startedAt, waiting.hasSkippedOffers, remainingCount = now, waiting.hasSkippedOffers || keptCount > 0, remainingCount-1
@@ -203,44 +202,31 @@ func (q *offerQueue) startOffer(class orderClass, next offer, start dialStarter)
 	waiting.lastSequence++
 	dial := &startedDial{offer: next, startSequence: waiting.lastSequence}
 	delete(q.isQueued, next.stream)
-	dialCount := target.dialCount.Add(1)
-	if waiting.dialCount.Add(1); dialCount == 1 {
-		waiting.activeTargetCount.Add(1)
+	if waiting.dialCount, target.dialCount = waiting.dialCount+1, target.dialCount+1; target.dialCount == 1 {
+		waiting.activeTargetCount++
 	}
-	if int64(len(target.dials)) >= 2*dialCount {
+	if len(target.dials) >= 2*target.dialCount {
 		target.removeEndedDials()
 	}
 	target.dials = append(target.dials, dial)
-	start(next.stream, class, sync.OnceFunc(func() {
-		waiting.dialCount.Add(-1)
-		if dial.hasEnded.Store(true); target.dialCount.Add(-1) == 0 {
-			waiting.activeTargetCount.Add(-1)
+	start(next.stream, class, func() {
+		if dial.hasEnded, waiting.dialCount, target.dialCount = true, waiting.dialCount-1, target.dialCount-1; target.dialCount == 0 {
+			waiting.activeTargetCount--
 		}
-		sendSignal(q.changed)
-	}))
-}
-
-// queueOffer has a stream that the far side opened connected in its turn. It does not block.
-func (p *peer) queueOffer(id fleet.StreamID, spec *custody.Spec) {
-	p.offers.addOffer(id, spec)
-	p.startRouting.Do(func() { p.workers.startTask(p.routeOffers) })
+		q.onChange()
+	})
 }
 
 // routeOffers dials the offered streams once the connections of an earlier process are listed.
 func (p *peer) routeOffers() {
-	queue := p.offers
-	for waitForSignal(p.ctx, p.listed) && p.ctx.Err() == nil {
-		var stallCheck <-chan time.Time
-		if queue.startDials(time.Now(), p.startDial) {
-			stallCheck = time.After(dialStallTimeout)
-		}
-		for _, class := range queue.startProbing(time.Now()) {
-			p.workers.startTask(func() { p.probeTargets(class) })
-		}
-		select {
-		case <-queue.changed:
-		case <-stallCheck:
-		case <-p.ctx.Done():
-		}
+	if p.isEnded || !p.isListed {
+		return
+	}
+	now := p.edge.getTime()
+	if p.offers.startDials(now, p.startDial) {
+		loop.ArmTimer(p.routeTimer, p.timing.DialStallTimeout)
+	}
+	for _, class := range p.offers.startProbing(now) {
+		p.probeTargets(class)
 	}
 }

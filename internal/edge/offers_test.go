@@ -13,7 +13,7 @@ import (
 
 func TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort(t *testing.T) {
 	const offerCount = 4 * maxActiveDialCount
-	queue, now := newOfferQueue(), time.Now()
+	queue, now := newOfferQueue(timing, func() {}), time.Now()
 	var endLastDial func()
 	var started []uint64
 	addOffer := func(number uint64, port uint16) {
@@ -38,7 +38,7 @@ func TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort(t *testing.T) {
 	requireStarted(0, maxActiveDialCount+1)
 	addOffer(offerCount, 8)
 	requireStarted(0, maxActiveDialCount+1)
-	requireStarted(dialStallTimeout, maxActiveDialCount+1)
+	requireStarted(timing.DialStallTimeout, maxActiveDialCount+1)
 	if len(queue.startProbing(now)) != 1 {
 		t.Fatal("the blocked offer starts no probes")
 	}
@@ -50,7 +50,7 @@ func TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort(t *testing.T) {
 
 func TestRefusedDialsToManyPortsAreSuspendedInOrder(t *testing.T) {
 	const portCount = 5000
-	queue, now := newOfferQueue(), time.Now()
+	queue, now := newOfferQueue(timing, func() {}), time.Now()
 	buildSpec := func(number uint64) *custody.Spec {
 		return &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(number%portCount))}
 	}
@@ -85,21 +85,21 @@ func TestRefusedDialsToManyPortsAreSuspendedInOrder(t *testing.T) {
 	if started := startDials(); startedCount != portCount || !slices.Equal(started, []uint64{suspended, successor}) || refuseDial(suspended) {
 		t.Fatalf("%v followed %d dials, expected the suspended stream and its successor, in lasting order", started, startedCount)
 	}
-	if now = now.Add(minSuspension); len(startDials()) != resumedTargetCount {
+	if now = now.Add(timing.MinSuspension); len(startDials()) != resumedTargetCount {
 		t.Errorf("%d dials are active after minSuspension, expected %d more", len(active), resumedTargetCount)
 	}
 }
 
 func TestDialsToSilentPortsAreBoundedForEachClass(t *testing.T) {
 	const portCount = 20_000
-	queue, now := newOfferQueue(), time.Now()
+	queue, now := newOfferQueue(timing, func() {}), time.Now()
 	for number := range uint64(portCount + 1) {
 		spec := &custody.Spec{Engineer: fleet.EngineerID(number / portCount), PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(number))}
 		queue.addOffer(fleet.StreamID{Number: number}, spec)
 	}
 	var dialCounts [2]int
 	for range 20 {
-		now = now.Add(dialStallTimeout)
+		now = now.Add(timing.DialStallTimeout)
 		queue.startDials(now, func(_ fleet.StreamID, class orderClass, _ func()) { dialCounts[class.engineer]++ })
 	}
 	if expected := [2]int{maxTargetLimit, 1}; dialCounts != expected {
@@ -109,7 +109,7 @@ func TestDialsToSilentPortsAreBoundedForEachClass(t *testing.T) {
 
 func TestDialsToSeveralFullSilentPortsAreBounded(t *testing.T) {
 	const portCount = 100
-	queue, isSilent := newOfferQueue(), map[dialorder.Target]bool{}
+	queue, isSilent := newOfferQueue(timing, func() {}), map[dialorder.Target]bool{}
 	queue.findSilentTargets = func(orderClass) map[dialorder.Target]bool { return isSilent }
 	for number := range uint64(portCount * maxActiveDialCount) {
 		port := uint16(number / maxActiveDialCount)
@@ -125,7 +125,7 @@ func TestDialsToSeveralFullSilentPortsAreBounded(t *testing.T) {
 
 func TestBlockedOfferGetsProbesBehindExpiringDialsButNotBehindConnectingOnes(t *testing.T) {
 	for _, isConnecting := range []bool{false, true} {
-		queue, now := newOfferQueue(), time.Now()
+		queue, now := newOfferQueue(timing, func() {}), time.Now()
 		fullSpec := &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), 7)}
 		for number := range uint64(2 * maxActiveDialCount) {
 			queue.addOffer(fleet.StreamID{Number: number}, fullSpec)
@@ -142,7 +142,7 @@ func TestBlockedOfferGetsProbesBehindExpiringDialsButNotBehindConnectingOnes(t *
 				queue.requeueDial(fleet.StreamID{Number: step}, fullSpec, nil)
 			}
 			endDials[step]()
-			now = now.Add(dialStallTimeout / stepsPerTimeout)
+			now = now.Add(timing.DialStallTimeout / stepsPerTimeout)
 			queue.startDials(now, startDial)
 			if isStarted, expected := len(queue.startProbing(now)) > 0, !isConnecting && step == blockedStep+stepsPerTimeout; isStarted != expected {
 				t.Fatalf("isConnecting=%t, step %d: probes start: %t, expected %t", isConnecting, step, isStarted, expected)

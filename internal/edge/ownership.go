@@ -1,195 +1,175 @@
 package edge
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-const (
-	monitorInterval = 25 * time.Millisecond
-	// A gateway that starts, resumes or regains quorum reconnects to the others one by one, so it adopts none of their devices during settleDuration.
-	settleDuration      = time.Second
-	maxPendingAdoptions = 256
-	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
-	verifyInterval = 30 * time.Second
-)
+// This file reconciles ownership after each pause or change of the live gateways, and periodically.
 
-// monitorOwnership reconciles ownership after each pause or change of the live gateways, and periodically.
-func (g *gateway) monitorOwnership() {
-	var (
-		registry                 *fleet.Registry
-		live, presumed           []string
-		nextReconcile, settledAt time.Time
-		hadQuorum                bool
-	)
+const maxPendingAdoptions = 256
+
+type ownershipMonitor struct {
+	ticker   loop.Timer
+	registry *fleet.Registry
 	// known also keeps gateways that have left the registry, since they may still own devices.
-	known, stopReconciling := map[string]bool{}, func() {}
-	suspicions := suspicionTable{absentSince: map[string]time.Time{}}
-	for ticks := time.Tick(monitorInterval); waitForSignal(g.ctx, ticks); {
-		if g.gate.recordTick() {
-			nextReconcile, settledAt = time.Time{}, time.Now().Add(settleDuration)
+	known                    map[string]bool
+	live, presumed           []string
+	suspicions               suspicionTable
+	nextReconcile, settledAt time.Time
+	hadQuorum                bool
+	// takeover and verification are those of the latest runs, or nil. verifiedSuspension is the suspension that the latter ends.
+	takeover, verification *lifetime
+	verifiedSuspension     int64
+}
+
+func (g *Gateway) startMonitor() {
+	m := &g.monitor
+	m.known, m.suspicions = map[string]bool{}, newSuspicionTable(g.timing)
+	m.ticker = g.startTicker(g.timing.MonitorInterval, func() {
+		g.monitorOwnership()
+		g.releaseWithheldOutput()
+		g.shareSessions()
+	})
+	g.onEnd = append(g.onEnd, m.stopRuns)
+}
+
+func (m *ownershipMonitor) stopRuns() {
+	m.takeover.endLifetime()
+	m.verification.endLifetime()
+}
+
+func (g *Gateway) monitorOwnership() {
+	m, now := &g.monitor, g.getTime()
+	if g.gate.recordTick() {
+		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)
+	}
+	if current := g.config.Registry(); current == nil {
+		return
+	} else if current != m.registry {
+		m.registry = current
+		g.removeRevokedDevices(current)
+		for _, record := range current.Gateways {
+			m.known[record.Name] = true
 		}
-		if current := g.config.Registry(); current == nil {
-			continue
-		} else if current != registry {
-			registry = current
-			g.removeRevokedDevices()
-			for _, record := range registry.Gateways {
-				known[record.Name] = true
-			}
+	}
+	previousLive, previousPresumed := m.live, m.presumed
+	m.live = g.service.ListLiveGateways()
+	m.presumed = m.suspicions.listPresumedLive(now, m.live)
+	hasQuorum := m.registry.CountShards() > 0 && m.registry.HasQuorum(m.live)
+	if !m.hadQuorum {
+		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)
+	}
+	switch {
+	case !hasQuorum && m.hadQuorum:
+		m.stopRuns()
+		g.gate.suspendTransmission()
+	case !hasQuorum, slices.Equal(m.live, previousLive) && slices.Equal(m.presumed, previousPresumed) && now.Before(m.nextReconcile):
+	case now.Before(m.settledAt):
+		m.takeover.endLifetime()
+		m.nextReconcile = m.settledAt
+		g.startVerification()
+	default:
+		m.nextReconcile = now.Add(g.timing.VerifyInterval)
+		g.startVerification()
+		g.startTakeover()
+	}
+	m.hadQuorum = hasQuorum
+}
+
+// startTakeover adopts this gateway's share of the devices of the known gateways that are not presumed live.
+func (g *Gateway) startTakeover() {
+	m, run := &g.monitor, &lifetime{loop: g.loop}
+	m.takeover.endLifetime()
+	m.takeover = run
+	for _, name := range slices.Sorted(maps.Keys(m.known)) {
+		if live := m.live; !slices.Contains(m.presumed, name) {
+			run.repeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.takeOverDevices(run, name, live, done) })
 		}
-		previousLive, previousPresumed := live, presumed
-		live = g.service.ListLiveGateways()
-		presumed = suspicions.listPresumedLive(time.Now(), live)
-		hasQuorum := registry.CountShards() > 0 && registry.HasQuorum(live)
-		if !hadQuorum {
-			nextReconcile, settledAt = time.Time{}, time.Now().Add(settleDuration)
-		}
-		switch now := time.Now(); {
-		case !hasQuorum && hadQuorum:
-			stopReconciling()
-			g.verification.stopRun()
-			g.gate.suspendTransmission()
-		case !hasQuorum, slices.Equal(live, previousLive) && slices.Equal(presumed, previousPresumed) && now.Before(nextReconcile):
-		case now.Before(settledAt):
-			stopReconciling()
-			stopReconciling, nextReconcile = g.startReconciling(nil, presumed, live), settledAt
-		default:
-			stopReconciling()
-			stopReconciling, nextReconcile = g.startReconciling(known, presumed, live), now.Add(verifyInterval)
-		}
-		hadQuorum = hasQuorum
 	}
 }
 
-// startReconciling verifies this gateway's devices, and takes over its share of those of the known gateways that are not presumed live.
-func (g *gateway) startReconciling(known map[string]bool, presumed, live []string) context.CancelFunc {
-	ctx, cancel := context.WithCancel(g.ctx)
-	g.verification.requestRun(g, g.gate.suspendedAt.Load())
-	for name := range known {
-		if slices.Contains(presumed, name) {
-			continue
-		}
-		g.workers.startTask(func() { repeatUntilSuccess(ctx, func() error { return g.takeOverDevices(ctx, name, live) }) })
+func (g *Gateway) takeOverDevices(run *lifetime, absent string, live []string, done func(error)) {
+	var share []custody.DeviceOwner
+	selectShare := func(owners []custody.DeviceOwner) {
+		share = append(share, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool { return live[int(owner.Device)%len(live)] != g.config.Name })...)
 	}
-	return cancel
-}
-
-func repeatUntilSuccess(ctx context.Context, attempt func() error) {
-	for attempt() != nil {
-		if sleep.For(ctx, retryInterval) != nil {
-			return
-		}
-	}
-}
-
-func (g *gateway) takeOverDevices(ctx context.Context, absent string, live []string) error {
 	// A shard's leader needs the fewest round trips. The complete list, which waits for the slowest shard, covers what it misses.
-	_ = g.service.VisitDevices(ctx, absent, false, func(owners []custody.DeviceOwner) { g.adoptDevices(ctx, owners) })
-	owners, err := g.service.ListDevices(ctx, absent)
-	g.adoptDevices(ctx, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
-		return live[int(owner.Device)%len(live)] != g.config.Name
-	}))
-	return err
+	g.service.VisitDevices(absent, false, func(owners []custody.DeviceOwner) { g.adoptDevices(run, owners, func() {}) }, func(error) {
+		g.adoptDevices(run, nil, func() {
+			g.service.VisitDevices(absent, true, selectShare, func(err error) { g.adoptDevices(run, share, func() { done(err) }) })
+		})
+	})
 }
 
-// verification is the latest run of verifyOwnership. It belongs to monitorOwnership.
-type verification struct {
-	cancel      context.CancelFunc
-	suspendedAt int64
-}
-
-// requestRun replaces the run in progress, unless that will end the current suspension. Otherwise
+// startVerification replaces the run in progress, unless that will end the current suspension. Otherwise
 // gateways that keep leaving and returning would keep this one suspended.
-func (v *verification) requestRun(g *gateway, suspendedAt int64) {
-	if suspendedAt != 0 && suspendedAt == v.suspendedAt {
+func (g *Gateway) startVerification() {
+	m, suspendedAt := &g.monitor, g.gate.suspendedAt.Load()
+	if suspendedAt != 0 && suspendedAt == m.verifiedSuspension {
 		return
 	}
-	v.stopRun()
-	ctx, cancel := context.WithCancel(g.ctx)
-	v.cancel, v.suspendedAt = cancel, suspendedAt
-	g.workers.startTask(func() { repeatUntilSuccess(ctx, func() error { return g.verifyOwnership(ctx, suspendedAt) }) })
-}
-
-func (v *verification) stopRun() {
-	if v.cancel != nil {
-		v.cancel()
-	}
+	run := &lifetime{loop: g.loop}
+	m.verification.endLifetime()
+	m.verification, m.verifiedSuspension = run, suspendedAt
+	run.repeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.verifyOwnership(run, suspendedAt, done) })
 }
 
 // verifyOwnership fences the devices that have moved, ends the suspension that
 // began at suspendedAt, and adopts the devices that an earlier process of this gateway owned.
-func (g *gateway) verifyOwnership(ctx context.Context, suspendedAt int64) error {
+func (g *Gateway) verifyOwnership(run *lifetime, suspendedAt int64, done func(error)) {
 	unverified := map[fleet.DeviceID]*ownedDevice{}
-	for _, device := range g.listDevices() {
-		if device.epoch.Load() != 0 {
+	for _, device := range g.devices {
+		if device.isClaimed() {
 			unverified[device.device] = device
 		}
 	}
 	var owners []custody.DeviceOwner
-	err := g.service.VisitDevices(ctx, g.config.Name, true, func(listed []custody.DeviceOwner) {
+	g.service.VisitDevices(g.config.Name, true, func(listed []custody.DeviceOwner) {
 		owners = append(owners, listed...)
 		for _, owner := range listed {
-			if device := unverified[owner.Device]; device != nil && device.epoch.Load() == owner.Epoch {
+			if device := unverified[owner.Device]; device != nil && device.epoch == owner.Epoch && !run.isEnded {
 				device.verifiedSuspension.Store(suspendedAt)
 				delete(unverified, owner.Device)
 			}
 		}
+	}, func(err error) {
+		if err == nil && !run.isEnded {
+			for _, id := range slices.Sorted(maps.Keys(unverified)) {
+				unverified[id].endPeer(shard.ErrFenced)
+			}
+			g.gate.suspendedAt.CompareAndSwap(suspendedAt, 0)
+		}
+		g.adoptDevices(run, owners, func() { done(err) })
 	})
-	if err == nil {
-		for _, device := range unverified {
-			if device.ctx.Err() == nil {
-				g.freeSession(device)
-				device.cancel(shard.ErrFenced)
-			}
-		}
-		g.gate.suspendedAt.CompareAndSwap(suspendedAt, 0)
-	}
-	g.adoptDevices(ctx, owners)
-	return err
 }
 
-// adoptDevices limits the claims in flight, so that a slow takeover ends with ctx if the owner returns.
-func (g *gateway) adoptDevices(ctx context.Context, owners []custody.DeviceOwner) {
+// adoptDevices limits the claims in flight, so that a slow takeover ends with run if the owner returns.
+// Unless run ends first, it calls done once these and all earlier adoptions have started.
+func (g *Gateway) adoptDevices(run *lifetime, owners []custody.DeviceOwner, done func()) {
 	for _, owner := range owners {
-		if g.adoptionSlots.Acquire(ctx, 1) != nil {
-			return
-		}
-		device := g.addDevice(g.config.Registry().GetDevice(owner.Device), &owner)
-		if device == nil || device.epoch.Load() != 0 {
-			g.adoptionSlots.Release(1)
-			continue
-		}
-		go func() {
-			defer g.adoptionSlots.Release(1)
-			select {
-			case <-device.claimed:
-			case <-device.ctx.Done():
-			case <-ctx.Done():
+		g.adoptionSlots.acquireSlots(run, 1, func(free func()) {
+			device := g.addDevice(g.config.Registry().GetDevice(owner.Device), &owner)
+			if device == nil || device.isClaimed() {
+				free()
+				return
 			}
-		}()
+			device.onClaim, device.onEnd, run.onEnd = append(device.onClaim, free), append(device.onEnd, free), append(run.onEnd, free)
+		})
 	}
+	g.adoptionSlots.acquireSlots(run, 0, func(func()) { done() })
 }
 
-func (g *gateway) listDevices() []*ownedDevice {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	return slices.Collect(maps.Values(g.devices))
-}
-
-func (g *gateway) removeRevokedDevices() {
-	devices := g.listDevices()
-	registry := g.config.Registry() // Read second, so that it is no older than any of the devices.
-	for _, device := range devices {
+func (g *Gateway) removeRevokedDevices(registry *fleet.Registry) {
+	for _, device := range g.listDevices() {
 		if record := registry.GetDevice(device.device); record == nil || record.IsRevoked || record.Address != device.address {
-			device.cancel(shard.ErrRevoked)
+			device.endPeer(shard.ErrRevoked)
 		}
 	}
 }

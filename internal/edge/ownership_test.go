@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"errors"
 	"io"
 	"maps"
@@ -27,11 +26,10 @@ type gatewayGroup struct {
 	mutex     sync.Mutex
 	owners    map[fleet.DeviceID]custody.DeviceOwner
 	handlers  sync.Map // The notice handlers, by gateway name.
-	edges     [3]*Edge
+	edges     [3]testEdge
 	endpoints [3]netip.AddrPort
-	// isFirstAbsent hides gateway-1 from the others. pause blocks its ownership monitor.
+	// isFirstAbsent hides gateway-1 from the others.
 	isFirstAbsent atomic.Bool
-	pause         sync.RWMutex
 	// Without isSecondLeading, VisitDevices finds nothing, as when the leadership moves during it.
 	isSecondLeading atomic.Bool
 	// isClaimReplyLost makes each claim time out after its commit.
@@ -39,7 +37,7 @@ type gatewayGroup struct {
 }
 
 type groupMember struct {
-	shard.Service
+	testService
 	group *gatewayGroup
 	name  string
 }
@@ -53,7 +51,7 @@ func startGatewayGroup(t testing.TB, records fleet.Records, modifiers ...func(*f
 	}
 	f.startPayload()
 	for index, name := range gatewayNames {
-		group.edges[index], group.endpoints[index] = f.startGateway(name, groupMember{f.Ground, group, name})
+		group.edges[index], group.endpoints[index] = f.startGateway(name, groupMember{f.newGroundService(), group, name})
 	}
 	f.gateway, f.endpoint = group.edges[0], group.endpoints[0]
 	f.startEngineer()
@@ -71,10 +69,6 @@ func (m groupMember) isAbsent() bool {
 }
 
 func (m groupMember) ListLiveGateways() []string {
-	if m.name == gatewayNames[0] {
-		m.group.pause.RLock()
-		defer m.group.pause.RUnlock()
-	}
 	switch {
 	case m.isAbsent():
 		return gatewayNames[:1]
@@ -86,8 +80,8 @@ func (m groupMember) ListLiveGateways() []string {
 }
 
 func (m groupMember) SetNoticeHandler(handler func(shard.Notice)) {
-	m.group.handlers.Store(m.name, handler)
-	m.Service.SetNoticeHandler(handler)
+	m.group.handlers.Store(m.name, func(notice shard.Notice) { m.post(func() { handler(notice) }) })
+	m.testService.SetNoticeHandler(handler)
 }
 
 func (m groupMember) NotifyGateway(gateway string, notice shard.Notice) {
@@ -96,14 +90,19 @@ func (m groupMember) NotifyGateway(gateway string, notice shard.Notice) {
 	}
 }
 
-func (m groupMember) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+func (m groupMember) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
 	if m.isAbsent() {
-		return nil, &shard.RefusalError{Reason: shard.ReasonNoQuorum}
+		m.post(func() { done(nil, &shard.RefusalError{Reason: shard.ReasonNoQuorum}) })
+	} else {
+		m.testService.OpenStream(request, done)
 	}
-	return m.Service.OpenStream(ctx, request)
 }
 
-func (m groupMember) ClaimDevice(_ context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
+func (m groupMember) ClaimDevice(claim shard.DeviceClaim, done func(custody.DeviceOwner, error)) {
+	m.post(func() { done(m.commitClaim(claim)) })
+}
+
+func (m groupMember) commitClaim(claim shard.DeviceClaim) (custody.DeviceOwner, error) {
 	device, endpoint, expectedEpoch := claim.Device, claim.Endpoint, claim.ExpectedEpoch
 	m.group.mutex.Lock()
 	defer m.group.mutex.Unlock()
@@ -125,7 +124,7 @@ func (m groupMember) ClaimDevice(_ context.Context, claim shard.DeviceClaim) (cu
 	return owner, nil
 }
 
-func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.DeviceOwner, error) {
+func (m groupMember) listDevices(gateway string) ([]custody.DeviceOwner, error) {
 	if m.isAbsent() {
 		return nil, shard.ErrUnavailable
 	}
@@ -134,12 +133,14 @@ func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.D
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.group.owners)), func(owner custody.DeviceOwner) bool { return owner.Gateway != gateway }), nil
 }
 
-func (m groupMember) VisitDevices(ctx context.Context, gateway string, isLinearizable bool, visit func([]custody.DeviceOwner)) error {
-	owners, err := m.ListDevices(ctx, gateway)
-	if isLinearizable || m.name == gatewayNames[1] && m.group.isSecondLeading.Load() {
-		visit(owners)
-	}
-	return err
+func (m groupMember) VisitDevices(gateway string, isLinearizable bool, visit func([]custody.DeviceOwner), done func(error)) {
+	m.post(func() {
+		owners, err := m.listDevices(gateway)
+		if isLinearizable || m.name == gatewayNames[1] && m.group.isSecondLeading.Load() {
+			visit(owners)
+		}
+		done(err)
+	})
 }
 
 func TestSilentClientIsServedAfterItsClaimTimedOut(t *testing.T) {
@@ -149,7 +150,7 @@ func TestSilentClientIsServedAfterItsClaimTimedOut(t *testing.T) {
 	group.isClaimReplyLost.Store(true)
 	f.client.SetEndpoint(group.endpoints[1])
 	f.waitUntil("the claim is committed", func() bool { return group.getOwner(1).Gateway == gatewayNames[1] })
-	time.Sleep(5 * retryInterval)
+	time.Sleep(5 * timing.RetryInterval)
 	group.isClaimReplyLost.Store(false)
 	group.isFirstAbsent.Store(true) // A change of the live gateways starts a verification at once.
 	data := generateBytes(100)
@@ -178,13 +179,13 @@ type blockedPath struct{}
 
 func (blockedPath) HandleKeepalive(netip.Addr)                         {}
 func (blockedPath) HandleMisdirectedMessage(tunnel.MisdirectedMessage) {}
-func (blockedPath) IsPacketExpired([]byte) bool                        { return false }
+func (blockedPath) ResendPackets([][]byte)                             {}
 func (blockedPath) MayTransmit(netip.Addr, bool) bool                  { return false }
 
 func TestSilentClientMovesToTheOnlyGatewayThatReachesIt(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client, server := f.connectPair()
-	group.edges[2].interfaces[0].device.(*tunnel.Server).SetSessionHandler(blockedPath{})
+	group.edges[2].getTunnel().SetSessionHandler(blockedPath{})
 	_ = f.gateway.Close()
 	group.isFirstAbsent.Store(true)
 	sendAndClose(server, []byte("reply"))
@@ -210,17 +211,17 @@ func TestClientThatChangesGatewayFencesTheOldOne(t *testing.T) {
 func TestPausedGatewayVerifiesOwnershipBeforeSending(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
-	group.pause.Lock()
-	time.Sleep(stallTimeout + 2*monitorInterval)
+	f.gateway.pauseMonitor()
+	time.Sleep(timing.StallTimeout + 2*timing.MonitorInterval)
 	group.isFirstAbsent.Store(true)
 	f.waitUntil("the client roams", func() bool { return f.client.GetEndpoint() == group.endpoints[2] })
-	f.gateway.interfaces[0].sendPackets([][]byte{buildPacket(payloadService.Addr(), deviceAddress, 100, 0)})
+	f.gateway.sendPacket(buildPacket(payloadService.Addr(), deviceAddress, 100, 0))
 	if count := f.gateway.GetCounters().Totals["suspended_packets"]; count != 1 {
 		t.Errorf("the paused gateway suppressed %d packets, expected 1", count)
 	}
 	group.isFirstAbsent.Store(false)
-	group.pause.Unlock()
-	f.waitUntil("the session is removed", func() bool { return f.gateway.interfaces[0].device.(*tunnel.Server).CountSessions() == 0 })
+	f.gateway.resumeMonitor()
+	f.waitUntil("the session is removed", func() bool { return f.gateway.getTunnel().CountSessions() == 0 })
 	if endpoint := f.client.GetEndpoint(); endpoint != group.endpoints[2] {
 		t.Errorf("the client roamed back to %s", endpoint)
 	}
@@ -229,37 +230,39 @@ func TestPausedGatewayVerifiesOwnershipBeforeSending(t *testing.T) {
 func TestStreamCutDuringASuspensionIsResetByTheSuccessor(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client := f.saveBytes([]byte("command"))
-	group.pause.Lock()
-	time.Sleep(stallTimeout + 2*monitorInterval)
+	f.gateway.pauseMonitor()
+	time.Sleep(timing.StallTimeout + 2*timing.MonitorInterval)
 	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
 	time.Sleep(1500 * time.Millisecond) // An edge that ignored the suspension would detach within this time.
 	group.isFirstAbsent.Store(true)
-	group.pause.Unlock()
+	f.gateway.resumeMonitor()
 	f.expectEnd(client, syscall.ECONNRESET)
 }
 
 func TestUnansweredResetIsRepeatedByTheSuccessor(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client := f.saveBytes([]byte("command"))
-	f.gateway.interfaces[0].device.(*tunnel.Server).SetSessionHandler(blockedPath{})
+	f.gateway.getTunnel().SetSessionHandler(blockedPath{})
 	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
-	time.Sleep(2 * cutACKTimeout)
+	time.Sleep(2 * timing.CutACKTimeout)
 	f.client.SetEndpoint(group.endpoints[1])
 	f.expectEnd(client, syscall.ECONNRESET)
 }
 
 func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
-	g := &gateway{gate: transmitGate{start: time.Now().Add(-time.Minute)}}
-	if !g.gate.recordTick() || g.MayTransmit(deviceAddress, false) {
+	var now time.Duration
+	g := &Gateway{tunnel: &tunnel.Server{}}
+	g.gate.startGate(func() time.Duration { return now }, timing)
+	if now += time.Minute; !g.gate.recordTick() || g.MayTransmit(deviceAddress, false) {
 		t.Error("the tunnel may transmit before ownership is verified")
 	}
 }
 
 func TestSuspendedGatewayStopsSendingToADeviceThatLeftLate(t *testing.T) {
-	gate := transmitGate{start: time.Now().Add(-time.Minute)}
+	gate := startGate(new(time.Minute))
 	gate.suspendedAt.Store(1)
 	gate.lastTick.Store(int64(time.Hour))
-	if isOpenForSilent, isOpenForSending := gate.isOpenFor(int64(2*takeoverTimeout)), gate.isOpenFor(gate.getTime()); isOpenForSilent || !isOpenForSending {
+	if isOpenForSilent, isOpenForSending := gate.isOpenFor(int64(2*timing.TakeoverTimeout)), gate.isOpenFor(gate.getTime()); isOpenForSilent || !isOpenForSending {
 		t.Errorf("isOpenFor is %t for a silent device and %t for a sending one, expected false and true", isOpenForSilent, isOpenForSending)
 	}
 }
@@ -269,7 +272,7 @@ func TestGatewayWithoutQuorumRefuses(t *testing.T) {
 	client, server := f.connectPair()
 	_, _ = group.edges[1].Close(), group.edges[2].Close()
 	group.isFirstAbsent.Store(true)
-	time.Sleep(4 * monitorInterval)
+	time.Sleep(4 * timing.MonitorInterval)
 	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Fatalf("dialling gave %v, expected a refusal", err)
 	}
@@ -279,31 +282,30 @@ func TestGatewayWithoutQuorumRefuses(t *testing.T) {
 }
 
 type unavailableLookups struct {
-	shard.Service
+	testService
 	failureCount *atomic.Int64
 }
 
-func (s unavailableLookups) VisitConnections(_ context.Context, _ fleet.DeviceID, isLinearizable bool, _ func([]custody.StreamInfo)) error {
+func (s unavailableLookups) VisitConnections(_ fleet.DeviceID, isLinearizable bool, _ func([]custody.StreamInfo), done func(error)) {
+	err := shard.ErrUnavailable
 	if !isLinearizable || s.failureCount.Add(1) == 1 {
-		return nil // Recovery finds nothing, so the client's segments are of an unknown flow.
+		err = nil // Recovery finds nothing, so the client's segments are of an unknown flow.
 	}
-	return shard.ErrUnavailable
+	s.post(func() { done(err) })
 }
 
 // stalledLookups has one more shard, which never answers.
-type stalledLookups struct{ shard.Service }
+type stalledLookups struct{ testService }
 
-func (s stalledLookups) VisitConnections(ctx context.Context, device fleet.DeviceID, isLinearizable bool, visit func([]custody.StreamInfo)) error {
-	err := s.Service.VisitConnections(ctx, device, isLinearizable, visit)
-	<-ctx.Done()
-	return errors.Join(err, ctx.Err())
+func (s stalledLookups) VisitConnections(device fleet.DeviceID, isLinearizable bool, visit func([]custody.StreamInfo), _ func(error)) {
+	s.testService.VisitConnections(device, isLinearizable, visit, func(error) {})
 }
 
 func TestStalledShardDelaysNoRebuildOnAnother(t *testing.T) {
 	f := startFixture(t, shardtest.NewRecords())
 	f.saveBytes([]byte("command"))
 	_ = f.gateway.Close()
-	f.gateway, _ = f.startGateway(shardtest.GatewayName, stalledLookups{f.Ground})
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, stalledLookups{f.newGroundService()})
 	f.waitUntil("the connection is rebuilt", func() bool { return f.gateway.GetCounters().OpenConnections == 1 })
 }
 
@@ -311,19 +313,19 @@ func TestUnknownFlowIsResetOnlyOnCustodysAnswer(t *testing.T) {
 	f := startFixture(t, shardtest.NewRecords())
 	client, server := f.connectPair()
 	_ = f.gateway.Close()
-	service := unavailableLookups{f.Ground, new(atomic.Int64)}
+	service := unavailableLookups{f.newGroundService(), new(atomic.Int64)}
 	f.gateway, _ = f.startGateway(shardtest.GatewayName, service)
 	requireValue(client.Write([]byte("first")))
 	f.waitUntil("two lookups have failed", func() bool { return service.failureCount.Load() >= 3 })
 	_ = f.gateway.Close()
-	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.expectBytes(server, []byte("first"))
 
 	_ = f.gateway.Close()
 	if err := requireValue(f.Ground.Attach(f.ctx, f.getNewestStream().ID, 1)).Detach(f.ctx, shard.Detachment{Stop: custody.StopUnreachable}); err != nil {
 		t.Fatal(err)
 	}
-	f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startGateway(shardtest.GatewayName, f.newGroundService())
 	requireValue(client.Write([]byte("second")))
 	f.expectEnd(client, syscall.ECONNRESET)
 }

@@ -1,100 +1,146 @@
 package edge
 
 import (
-	"context"
+	"cmp"
+	"errors"
+	"maps"
 	"net/netip"
-	"sync"
-	"sync/atomic"
-	"time"
+	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/edge/reassembly"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-const (
-	// retryInterval separates the lookups of one peer, and the attempts of a failed call.
-	retryInterval = 100 * time.Millisecond
-	// claimTimeout is how long a SYN waits for its device's owner epoch.
-	claimTimeout = 2 * time.Second
-)
+var errStopped = errors.New("the edge has stopped")
 
 // peer is one local IP host: a payload, or a device for as long as this gateway owns it.
 type peer struct {
-	edge    *Edge
-	network *netInterface
-	address netip.Addr
+	lifetime
+	endCause error
+	edge     *Edge
+	timing   *Timing
+	network  *netInterface
+	address  netip.Addr
 	// device and customer are 0 for a payload.
 	device   fleet.DeviceID
 	customer fleet.CustomerID
 
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers taskGroup
-	// claimed is closed once epoch is set, and listed once the flows of existing connections are reserved.
-	claimed, listed chan struct{}
-	epoch           atomic.Uint64
-	// connect, if set, starts the peer's WireGuard handshake unless that has begun. It may block.
-	connect atomic.Pointer[func()]
-	// deferredFlows has, by flow, each recordedConnection that rebuildPacedConnections will reserve. No dial may use those flows.
-	deferredFlows sync.Map
-	// awaitedOffers has, by stream, the channel on which resumeHandshake waits for an offer.
-	awaitedOffers sync.Map
-	pacer         dialpace.Pacer
-	confirmations confirmationQueues
-	offers        *offerQueue
-	startRouting  sync.Once
+	// epoch is 0 for a payload, and before the claim. isListed says that the flows of existing connections are reserved.
+	epoch              uint64
+	isListed           bool
+	onClaim, onListing []func()
+	// connect, if not nil, starts the peer's WireGuard handshake.
+	connect func()
 
-	hasDeferredResets atomic.Bool
+	streams map[fleet.StreamID]*stream
+	// flows and probes have the reserved flows.
+	flows       map[tcp.Flow]*stream
+	probes      map[tcp.Flow]*tcp.Conn
+	openings    map[tcp.Record]*opening
+	lastOpening uint64
+	recovery    recovery
+
+	offers *offerQueue
+	// routeTimer runs routeOffers.
+	routeTimer    loop.Timer
+	dials         map[orderClass]*dialQueue
+	pacer         dialpace.Pacer
+	confirmations map[confirmationClass][]*pump
+	// resets has the connections that repeat a RST for no stream.
+	resets         map[*tcp.Conn]bool
+	deferredResets []pendingReset
 
 	// fragments are those from the peer, and outputFragments those for it.
 	fragments, outputFragments reassembly.Reassembler
 	output                     datagramOutput
-	// pendingFrames is the peer's part of Edge.pendingDatagrams.
-	pendingFrames atomic.Int64
-
-	mutex sync.Mutex
-	dials map[orderClass]*dialQueue
-	// streams has the streams that a goroutine serves, each with its flow once that is known.
-	streams map[fleet.StreamID]tcp.Flow
-	flows   map[tcp.Flow]fleet.StreamID
-	// opening has the records of SYNs whose OpenStream call is in progress.
-	opening         map[tcp.Record]bool
-	unknownFlows    []*tcp.Request
-	isLookupRunning bool
-	deferredResets  []pendingReset
+	// pendingFrames is the peer's part of Edge.pendingFrames.
+	pendingFrames int
 }
 
 func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {
+	e := network.edge
 	p := &peer{
-		edge: network.edge, network: network, address: address, device: device,
-		claimed: make(chan struct{}), listed: make(chan struct{}), dials: map[orderClass]*dialQueue{},
-		streams: map[fleet.StreamID]tcp.Flow{}, flows: map[tcp.Flow]fleet.StreamID{}, opening: map[tcp.Record]bool{},
-		isLookupRunning: true, // by recoverConnections
+		lifetime: lifetime{loop: e.loop}, edge: e, timing: e.timing, network: network, address: address, device: device,
+		streams: map[fleet.StreamID]*stream{}, flows: map[tcp.Flow]*stream{}, probes: map[tcp.Flow]*tcp.Conn{}, openings: map[tcp.Record]*opening{},
+		dials: map[orderClass]*dialQueue{}, confirmations: map[confirmationClass][]*pump{}, resets: map[*tcp.Conn]bool{},
+		pacer:     dialpace.Pacer{Loop: e.loop, IsDistant: device != 0},
+		fragments: reassembly.Reassembler{Loop: e.loop}, outputFragments: reassembly.Reassembler{Loop: e.loop, IsOfLink: true},
+		recovery: recovery{isLookupRunning: true, deferredFlows: map[tcp.Flow]bool{}}, // by recoverConnections
 	}
-	p.offers, p.outputFragments.IsOfLink = newOfferQueue(), true
-	p.pacer.IsDistant, p.offers.isOfDevice = !p.isPayload(), !p.isPayload()
-	p.offers.findSilentTargets = p.findSilentTargets
-	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
+	p.routeTimer, p.output.timer = e.loop.NewTimer(p.routeOffers), e.loop.NewTimer(p.sendOutput)
+	p.offers = newOfferQueue(e.timing, func() { p.routeTimer.Reset(0) })
+	p.offers.isOfDevice = !p.isPayload()
+	p.offers.findSilentTargets = func(class orderClass) map[dialorder.Target]bool { return p.getDialQueue(class).FindSilentTargets() }
 	return p
 }
 
-// waitForEnd returns once the peer has ended and holds no flow in the TCP stack.
-func (p *peer) waitForEnd() {
-	<-p.ctx.Done()
-	p.workers.closeAndWait()
-	for _, request := range p.takeUnknownFlows() {
+// endPeer frees all that the peer holds, and sends it nothing. Further calls do nothing.
+func (p *peer) endPeer(cause error) {
+	if p.isEnded {
+		return
+	}
+	p.endCause, p.onClaim, p.onListing = cause, nil, nil
+	p.endLifetime()
+	p.routeTimer.Stop()
+	for _, o := range slices.SortedFunc(maps.Values(p.openings), func(a, b *opening) int { return cmp.Compare(a.sequence, b.sequence) }) {
+		o.abandonOpening()
+	}
+	for _, s := range slices.SortedFunc(maps.Values(p.streams), compareStreams) {
+		s.abandonStream()
+	}
+	for _, conn := range p.probes {
+		conn.SetObserver(nil)
+		conn.Drop()
+	}
+	for conn := range p.resets {
+		conn.SetObserver(nil)
+		conn.Drop()
+	}
+	for _, request := range p.recovery.unknownFlows {
 		request.Ignore()
 	}
+	p.discardOutput(len(p.output.packets))
+}
+
+func compareStreams(a, b *stream) int {
+	return cmp.Or(cmp.Compare(a.id.Spacecraft, b.id.Spacecraft), cmp.Compare(a.id.Number, b.id.Number))
 }
 
 func (p *peer) isPayload() bool { return p.device == 0 }
+func (p *peer) isClaimed() bool { return p.epoch != 0 || p.isPayload() }
+func (p *peer) isFenced() bool  { return errors.Is(p.endCause, shard.ErrFenced) }
 
-func (p *peer) hasStreams() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.streams) > 0
+// runAfterClaim calls callback once the epoch is known, unless the peer ends first.
+func (p *peer) runAfterClaim(callback func()) { p.runIfOrAfter(p.isClaimed(), &p.onClaim, callback) }
+
+// runAfterListing calls callback once isListed is set, unless the peer ends first.
+func (p *peer) runAfterListing(callback func()) { p.runIfOrAfter(p.isListed, &p.onListing, callback) }
+
+func (p *peer) runIfOrAfter(isDue bool, waiting *[]func(), callback func()) {
+	switch {
+	case p.isEnded:
+	case isDue:
+		callback()
+	default:
+		*waiting = append(*waiting, func() {
+			if !p.isEnded {
+				callback()
+			}
+		})
+	}
+}
+
+// startHandshake makes a device that has changed its owner roam here, unless that has begun.
+func (p *peer) startHandshake() {
+	if connect := p.connect; connect != nil {
+		p.connect = nil
+		connect()
+	}
 }
 
 // orderAddresses says which of the peer's own address and a remote one is the device's.
@@ -105,32 +151,24 @@ func (p *peer) orderAddresses(own, remote netip.AddrPort) (device, payload netip
 	return own, remote
 }
 
-// reserveStream returns false if another goroutine serves the stream.
-func (p *peer) reserveStream(id fleet.StreamID) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	_, isServed := p.streams[id]
-	if !isServed {
-		p.streams[id] = tcp.Flow{}
+// reserveStream returns nil if the stream is served already.
+func (p *peer) reserveStream(id fleet.StreamID) *stream {
+	if p.streams[id] != nil {
+		return nil
 	}
-	return !isServed
+	p.streams[id] = &stream{peer: p, id: id}
+	return p.streams[id]
 }
 
-// reserveFlow replaces the flow of a reserved stream. It returns false if another stream has that flow.
-func (p *peer) reserveFlow(id fleet.StreamID, flow tcp.Flow) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if owner, isTaken := p.flows[flow]; isTaken {
-		return owner == id
+// reserveFlow replaces the stream's flow. It returns false if another stream or a probe has that flow.
+func (s *stream) reserveFlow(flow tcp.Flow) bool {
+	p := s.peer
+	if p.isReserved(flow) {
+		return p.flows[flow] == s
 	}
-	delete(p.flows, p.streams[id])
-	p.streams[id], p.flows[flow] = flow, id
+	delete(p.flows, s.flow)
+	s.flow, p.flows[flow] = flow, s
 	return true
 }
 
-func (p *peer) freeStream(id fleet.StreamID) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delete(p.flows, p.streams[id])
-	delete(p.streams, id)
-}
+func (p *peer) isReserved(flow tcp.Flow) bool { return p.flows[flow] != nil || p.probes[flow] != nil }

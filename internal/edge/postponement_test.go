@@ -4,8 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
+
+func newPayloadPump() *pump {
+	return &pump{stream: &stream{peer: &peer{timing: timing}, info: &custody.StreamInfo{}, now: time.Now()}}
+}
 
 func TestPostponedUploadIsOnlyTrickled(t *testing.T) {
 	const offset = 10_000
@@ -21,13 +26,13 @@ func TestPostponedUploadIsOnlyTrickled(t *testing.T) {
 		"first request":     {shard.Status{MayTrickle: true, HasMore: true, Readable: requestHeaderBytes}, 0, 0},
 		"past its deadline": {shard.Status{HasMore: true, Readable: 2 * offset}, offset, 0},
 	} {
-		p := &pump{stream: &stream{peer: &peer{edge: &Edge{policy: policy{trickleInterval: time.Hour}}}}}
-		p.delivery.offset, test.status.IsReadPostponed = test.offset, true
-		if limit, _ := p.computeDeliveryLimit(&test.status); limit != test.offset+test.expectedBytes {
+		p := newPayloadPump()
+		p.delivery.offset, p.status, p.status.IsReadPostponed = test.offset, test.status, true
+		if limit, _ := p.computeDeliveryLimit(); limit != test.offset+test.expectedBytes {
 			t.Errorf("%s: the limit is %d, expected %d", name, limit, test.offset+test.expectedBytes)
 		}
-		p.delivery.lastWrite = time.Now()
-		if limit, trickleAt := p.computeDeliveryLimit(&test.status); limit != test.offset || trickleAt.IsZero() != (test.expectedBytes == 0) {
+		p.delivery.lastWrite = p.now
+		if limit, trickleAt := p.computeDeliveryLimit(); limit != test.offset || trickleAt.IsZero() != (test.expectedBytes == 0) {
 			t.Errorf("%s: after a write, the limit is %d and trickleAt is %s", name, limit, trickleAt)
 		}
 	}
@@ -42,13 +47,13 @@ func TestHeldBytesOutlastMissedPasses(t *testing.T) {
 		{1 << 20, 10 * time.Hour, 10 * time.Hour},
 		{1 << 30, 720 * time.Hour, 72 * time.Hour},
 		{17 << 10, 72 * time.Hour, 72 * time.Hour},
-		{8192, 72 * time.Hour, (8192 - requestHeaderBytes) * defaultTrickleInterval},
-		{4096, 72 * time.Hour, holdBackBytes * defaultTrickleInterval},
+		{8192, 72 * time.Hour, (8192 - requestHeaderBytes) * timing.TrickleInterval},
+		{4096, 72 * time.Hour, holdBackBytes * timing.TrickleInterval},
 	} {
-		p := &pump{stream: &stream{peer: &peer{edge: &Edge{policy: policy{trickleInterval: time.Hour}}}}}
-		p.delivery.lifetime, p.delivery.lastWrite = test.lifetime, time.Now()
-		limit, _ := p.computeDeliveryLimit(&shard.Status{HasMore: true, Readable: test.receivedBytes})
-		if duration := time.Duration(test.receivedBytes-limit) * defaultTrickleInterval; duration != test.expected {
+		p := newPayloadPump()
+		p.info.Spec.Lifetime, p.delivery.lastWrite, p.status = test.lifetime, p.now, shard.Status{HasMore: true, Readable: test.receivedBytes}
+		limit, _ := p.computeDeliveryLimit()
+		if duration := time.Duration(test.receivedBytes-limit) * timing.TrickleInterval; duration != test.expected {
 			t.Errorf("%+v: the held bytes last for %s", test, duration)
 		}
 	}

@@ -1,9 +1,7 @@
 package edge
 
 import (
-	"bytes"
 	"io"
-	"runtime/pprof"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,11 +12,19 @@ import (
 )
 
 func (f *fixture) waitUntilIdle() {
-	f.waitUntil("no stream has a goroutine", func() bool {
-		var stacks bytes.Buffer
-		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1)
-		return !bytes.Contains(stacks.Bytes(), []byte("edge.(*stream)")) && !bytes.Contains(stacks.Bytes(), []byte("edge.(*pump)"))
-	})
+	for _, server := range []testEdge{f.gateway, f.onBoard} {
+		f.waitUntil("no stream has a step or a call in progress", func() (isIdle bool) {
+			server.run(func() {
+				isIdle = true
+				for _, p := range server.edge.side.listPeers() {
+					for _, s := range p.streams {
+						isIdle = isIdle && s.pump != nil && !s.isQueued && s.cancelRead == nil
+					}
+				}
+			})
+			return isIdle
+		})
+	}
 }
 
 func TestIdleStreamResumesForBytesAndFINs(t *testing.T) {
@@ -51,7 +57,7 @@ func TestIdleStreamResumesForAReset(t *testing.T) {
 }
 
 type unsavedFINAttachment struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	callCount *atomic.Int64
 }
 
@@ -61,7 +67,7 @@ func TestSlowCommitOfAFINIsNotRepeated(t *testing.T) {
 	f, data := startFixture(t, shardtest.NewRecords()), generateBytes(10)
 	client, server := f.connectPair()
 	var callCount atomic.Int64
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unsavedFINAttachment{inner, &callCount} })
+	f.restartSpacecraft(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return unsavedFINAttachment{inner, &callCount} })
 	_ = server.CloseWrite()
 	f.waitUntil("the FIN is proposed", func() bool { return callCount.Load() > 0 })
 	f.waitUntilIdle()

@@ -10,7 +10,7 @@ import (
 func TestStalledReaderHoldsNoBytesBeyondTheBudget(t *testing.T) {
 	const otherBytes, maxIdleBytes = readAheadBudgetBytes + 1, 8 << 10
 	f, data := startFixture(t, shardtest.NewRecords()), generateBytes(16<<20)
-	f.gateway.readAheadBytes.Add(otherBytes)
+	f.gateway.run(func() { f.gateway.edge.readAheadBytes += otherBytes })
 	client, server := f.connectPair()
 	requireValue(server.Write(data))
 	f.waitUntil("the reply is on the ground", func() bool { return f.getNewestStream().ReplySavedBytes == uint64(len(data)) })

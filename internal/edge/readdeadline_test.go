@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"errors"
 	"math"
 	"os"
@@ -17,23 +16,23 @@ import (
 
 // expiringAttachment gives the first 5 bytes the deadline 2, and later ones the deadline 3. Its leader orders no cut.
 type expiringAttachment struct {
-	shard.Attachment
+	shard.EdgeAttachment
 	clusterTime *atomic.Int64
 }
 
 func (a expiringAttachment) GetClusterTime() fleet.Time { return fleet.Time(a.clusterTime.Load()) }
 
-func (a expiringAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	status, changed := a.Attachment.GetStatus()
+func (a expiringAttachment) PeekStatus() shard.Status {
+	status := a.EdgeAttachment.PeekStatus()
 	status.ReadDeadlines = custody.ReadDeadlines{{End: 5, Deadline: 2}, {End: math.MaxUint64, Deadline: 3}}
-	return status, changed
+	return status
 }
 
 func TestGatewayTransmitsNoOverdueBytesWithoutACut(t *testing.T) {
 	f, clusterTime := startSpaceSegment(t, shardtest.NewRecords()), &atomic.Int64{}
 	clusterTime.Store(2)
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.Ground, func(inner shard.Attachment) shard.Attachment {
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.newGroundService(), func(inner shard.EdgeAttachment) shard.EdgeAttachment {
 		return expiringAttachment{inner, clusterTime}
 	}})
 	f.startEngineer()
@@ -55,7 +54,7 @@ func TestGatewayTransmitsTimelyBytesAfterTheDeadlineOfAcknowledgedOnes(t *testin
 	f, clusterTime := startSpaceSegment(t, shardtest.NewRecords()), &atomic.Int64{}
 	clusterTime.Store(1)
 	f.startPayload()
-	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{f.Ground, clusterTime})
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{f.newGroundService(), clusterTime})
 	f.startEngineer()
 	client, server := f.connectPair()
 	requireValue(server.Write([]byte("alarm")))
@@ -67,13 +66,12 @@ func TestGatewayTransmitsTimelyBytesAfterTheDeadlineOfAcknowledgedOnes(t *testin
 
 // expiringService opens each stream with an expiringAttachment.
 type expiringService struct {
-	shard.Service
+	testService
 	clusterTime *atomic.Int64
 }
 
-func (s expiringService) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	inner, err := s.Service.OpenStream(ctx, request)
-	return expiringAttachment{inner, s.clusterTime}, err
+func (s expiringService) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.testService.OpenStream(request, wrapResult(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return expiringAttachment{inner, s.clusterTime} }, done))
 }
 
 func TestWithheldBytesAreNotSentAfterTheirDeadline(t *testing.T) {
@@ -82,18 +80,18 @@ func TestWithheldBytesAreNotSentAfterTheirDeadline(t *testing.T) {
 	clusterTime := &atomic.Int64{}
 	clusterTime.Store(1)
 	_ = f.gateway.Close()
-	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{wrappingService{groupMember{f.Ground, group, gatewayNames[0]}, func(inner shard.Attachment) shard.Attachment {
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{wrappingService{groupMember{f.newGroundService(), group, gatewayNames[0]}, func(inner shard.EdgeAttachment) shard.EdgeAttachment {
 		return expiringAttachment{inner, clusterTime}
 	}}, clusterTime})
 	f.client.SetEndpoint(f.endpoint)
 	client, server := f.connectPair()
 	func() {
-		group.pause.Lock()
-		defer group.pause.Unlock()
-		time.Sleep(stallTimeout + 2*monitorInterval)
-		initialCount := f.gateway.counters[suspendedPackets].Load()
+		f.gateway.pauseMonitor()
+		defer f.gateway.resumeMonitor()
+		time.Sleep(timing.StallTimeout + 2*timing.MonitorInterval)
+		initialCount := f.gateway.GetCounters().Totals["suspended_packets"]
 		requireValue(server.Write([]byte("alarm")))
-		f.waitUntil("a packet is withheld", func() bool { return f.gateway.counters[suspendedPackets].Load() > initialCount })
+		f.waitUntil("a packet is withheld", func() bool { return f.gateway.GetCounters().Totals["suspended_packets"] > initialCount })
 		clusterTime.Store(2)
 	}()
 	_ = client.SetReadDeadline(time.Now().Add(2 * time.Second))

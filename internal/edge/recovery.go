@@ -1,150 +1,30 @@
 package edge
 
 import (
-	"cmp"
-	"context"
 	"log/slog"
-	"maps"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/overload"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
+
+// This file finds a peer's connections in custody: all of them for a new peer, and again for each segment that has none.
 
 const (
 	maxPacedRebuilds = 128
 	maxLookupCount   = 256
-	maxSlotDuration  = 200 * time.Millisecond
 )
 
-// prefetchDelay exceeds the duration of a claim within one site.
-const prefetchDelay = 20 * time.Millisecond
-
-func (p *peer) handleUnknownFlow(request *tcp.Request) bool {
-	if p.resolveListedFlow(request) {
-		return true
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.ctx.Err() != nil {
-		return false
-	}
-	p.unknownFlows = append(p.unknownFlows, request) // tcp bounds the unresolved requests.
-	if !p.isLookupRunning {
-		p.isLookupRunning = p.workers.startTask(p.resolveUnknownFlows)
-	}
-	return true
-}
-
-func (p *peer) hasUnknownFlows() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.unknownFlows) > 0
-}
-
-func (p *peer) takeUnknownFlows() []*tcp.Request {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	requests := p.unknownFlows
-	p.unknownFlows, p.isLookupRunning = nil, requests != nil
-	return requests
-}
-
-// acquireSlots waits for count of slots. They are freed after maxSlotDuration at the latest,
-// so that an unavailable shard does not delay the others.
-func (p *peer) acquireSlots(slots *semaphore.Weighted, count int) (slotContext context.Context, free func(), err error) {
-	if err := slots.Acquire(p.ctx, int64(count)); err != nil {
-		return nil, nil, err
-	}
-	slotContext, free = context.WithTimeout(p.ctx, maxSlotDuration)
-	context.AfterFunc(slotContext, func() { slots.Release(int64(count)) })
-	return slotContext, free, nil
-}
-
-// lookUpConnections passes visit the peer's connections. A device's come as each shard answers, so that a slow shard delays only its own.
-func (p *peer) lookUpConnections(visit func([]custody.StreamInfo)) error {
-	_, free, err := p.acquireSlots(p.edge.lookupSlots, 1)
-	if err != nil {
-		return err
-	}
-	defer free()
-	return p.edge.service.VisitConnections(p.ctx, p.device, true, visit)
-}
-
-// prefetchConnections overlaps a lookup with a slow claim, which saves a commit's duration between distant gateways.
-func (p *peer) prefetchConnections() {
-	select {
-	case <-p.claimed:
-	case <-p.ctx.Done():
-	case <-time.After(prefetchDelay):
-		if p.edge.lookupSlots.TryAcquire(maxLookupCount / 2) {
-			p.edge.lookupSlots.Release(maxLookupCount / 2)
-		} else {
-			return // The claim is slow because of the load, which a second lookup would raise.
-		}
-		// recoverConnections repeats the lookup, and paces the streams that wait for a pass.
-		isWaiting := func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }
-		_ = p.edge.service.VisitConnections(p.ctx, p.device, false, func(infos []custody.StreamInfo) {
-			if waitForSignal(p.ctx, p.claimed) {
-				p.rebuildConnections(slices.DeleteFunc(slices.Clone(infos), isWaiting), false)
-			}
-		})
-	}
-}
-
-// recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
-func (p *peer) recoverConnections() {
-	rebuild := func(infos []custody.StreamInfo) { p.rebuildConnections(infos, !p.isPayload() && !p.hasUnknownFlows()) }
-	err := p.lookUpConnections(rebuild)
-	for err != nil && p.isPayload() && sleep.For(p.ctx, retryInterval) == nil { // Its committed handshakes precede all new dials.
-		err = p.lookUpConnections(rebuild)
-	}
-	close(p.listed)
-	for err != nil && sleep.For(p.ctx, retryInterval) == nil {
-		err = p.lookUpConnections(rebuild)
-	}
-	p.resolveUnknownFlows()
-}
-
-// resolveUnknownFlows answers all waiting requests with one lookup at a time.
-func (p *peer) resolveUnknownFlows() {
-	for requests := p.takeUnknownFlows(); requests != nil; requests = p.takeUnknownFlows() {
-		if requests = slices.DeleteFunc(requests, p.resolveListedFlow); len(requests) == 0 {
-			continue
-		}
-		isRecorded := map[tcp.Flow]bool{}
-		err := p.lookUpConnections(func(infos []custody.StreamInfo) { maps.Copy(isRecorded, p.rebuildConnections(infos, false)) })
-		for _, request := range requests {
-			if err == nil && !isRecorded[request.Flow] {
-				p.edge.incrementCounter(unknownFlowResets)
-				request.Reset()
-			}
-			request.Ignore()
-		}
-		_ = sleep.For(p.ctx, retryInterval)
-	}
-}
-
-// resolveListedFlow returns true if an earlier lookup has found the request's flow. The peer is active, so none of its rebuilds stays deferred.
-func (p *peer) resolveListedFlow(request *tcp.Request) bool {
-	if _, isDeferred := p.deferredFlows.Load(request.Flow); isDeferred {
-		for _, connection := range p.deferredFlows.Range {
-			p.startRebuild(connection.(recordedConnection))
-		}
-	}
-	p.mutex.Lock()
-	_, isReserved := p.flows[request.Flow]
-	p.mutex.Unlock()
-	if isReserved {
-		request.Ignore()
-	}
-	return isReserved
+// recovery is a peer's state of lookups and rebuilds.
+type recovery struct {
+	// unknownFlows wait for a lookup. tcp bounds their number.
+	unknownFlows    []*tcp.Request
+	isLookupRunning bool
+	// deferred has the connections that rebuildDeferred will serve. No dial may use their flows.
+	deferred      []recordedConnection
+	deferredFlows map[tcp.Flow]bool
+	isPacing      bool
 }
 
 // recordedConnection is an established connection that custody has listed.
@@ -156,18 +36,122 @@ type recordedConnection struct {
 	class         orderClass
 }
 
-// rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
-// If isPaced is set, the streams that wait for a pass follow in the background.
-func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[tcp.Flow]bool {
+func (p *peer) isDeferred(flow tcp.Flow) bool { return p.recovery.deferredFlows[flow] }
+
+func (p *peer) handleUnknownFlow(request *tcp.Request) {
+	if r := &p.recovery; !p.resolveListedFlow(request) {
+		if r.unknownFlows = append(r.unknownFlows, request); !r.isLookupRunning {
+			r.isLookupRunning = true
+			p.runAfter(0, p.resolveUnknownFlows)
+		}
+	}
+}
+
+// acquireSlots is that of slots, which are freed after Timing.MaxSlotDuration at the latest.
+func (p *peer) acquireSlots(slots *slotPool, count int, start func(free func())) {
+	slots.acquireSlots(&p.lifetime, count, func(free func()) {
+		timer := p.loop.NewTimer(free)
+		timer.Reset(p.timing.MaxSlotDuration)
+		start(func() {
+			timer.Stop()
+			free()
+		})
+	})
+}
+
+// lookUpConnections passes visit the peer's connections. A device's come as each shard answers, so that a slow shard delays only its own.
+// Neither callback runs after the end of the peer.
+func (p *peer) lookUpConnections(visit func([]custody.StreamInfo), done func(error)) {
+	p.acquireSlots(&p.edge.lookupSlots, 1, func(free func()) {
+		p.edge.service.VisitConnections(p.device, true, func(infos []custody.StreamInfo) {
+			if !p.isEnded {
+				visit(infos)
+			}
+		}, func(err error) {
+			if free(); !p.isEnded {
+				done(err)
+			}
+		})
+	})
+}
+
+// prefetchConnections overlaps a lookup with a slow claim, which saves a commit's duration between distant gateways.
+func (p *peer) prefetchConnections() {
+	// If the claim is slow because of the load, a second lookup would raise that.
+	if slots := &p.edge.lookupSlots; p.isClaimed() || slots.freeCount < maxLookupCount/2 {
+		return
+	}
+	// recoverConnections repeats the lookup, and paces the streams that wait for a pass.
+	isWaiting := func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }
+	p.edge.service.VisitConnections(p.device, false, func(infos []custody.StreamInfo) {
+		p.runAfterClaim(func() { p.rebuildConnections(slices.DeleteFunc(infos, isWaiting), false, nil) })
+	}, func(error) {})
+}
+
+// recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
+func (p *peer) recoverConnections() {
+	rebuild := func(infos []custody.StreamInfo) {
+		p.rebuildConnections(infos, !p.isPayload() && len(p.recovery.unknownFlows) == 0, nil)
+	}
+	p.repeatUntilSuccess(p.timing.RetryInterval, func(done func(error)) {
+		p.lookUpConnections(rebuild, func(err error) {
+			if err == nil || !p.isPayload() { // A payload's committed handshakes precede all new dials.
+				p.isListed = true
+				runCallbacks(&p.onListing)
+				p.routeOffers()
+			}
+			if done(err); err == nil {
+				p.resolveUnknownFlows()
+			}
+		})
+	})
+}
+
+// resolveUnknownFlows answers all waiting requests with one lookup at a time.
+func (p *peer) resolveUnknownFlows() {
+	r := &p.recovery
+	r.unknownFlows = slices.DeleteFunc(r.unknownFlows, p.resolveListedFlow)
+	coveredCount := len(r.unknownFlows) // A later request may belong to a connection that the lookup misses.
+	if r.isLookupRunning = coveredCount > 0; !r.isLookupRunning {
+		return
+	}
 	isRecorded := map[tcp.Flow]bool{}
-	var queued []recordedConnection
-	if p.isPayload() {
-		slices.SortFunc(infos, func(a, b custody.StreamInfo) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
+	p.lookUpConnections(func(infos []custody.StreamInfo) { p.rebuildConnections(infos, false, isRecorded) }, func(err error) {
+		for _, request := range r.unknownFlows[:coveredCount] {
+			if err == nil && !isRecorded[request.Flow] {
+				p.edge.counters[unknownFlowResets]++
+				request.Reset()
+			}
+			request.Ignore()
+		}
+		r.unknownFlows = slices.Delete(r.unknownFlows, 0, coveredCount)
+		p.runAfter(p.timing.RetryInterval, p.resolveUnknownFlows)
+	})
+}
+
+// resolveListedFlow returns true if an earlier lookup has found the request's flow. The peer is active, so none of its rebuilds stays deferred.
+func (p *peer) resolveListedFlow(request *tcp.Request) bool {
+	if p.isDeferred(request.Flow) {
+		for _, connection := range p.takeDeferred(len(p.recovery.deferred)) {
+			p.startRebuild(connection, nil)
+		}
 	}
-	if connect := p.connect.Load(); connect != nil && len(infos) > 0 {
-		p.workers.startTask(*connect)
+	isReserved := p.isReserved(request.Flow)
+	if isReserved {
+		request.Ignore()
 	}
-	for _, info := range infos {
+	return isReserved
+}
+
+// rebuildConnections serves the peer's established connections among infos, and adds all of its recorded flows to isRecorded,
+// unless that is nil. If isPaced is set, the streams that wait for a pass follow later.
+func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool, isRecorded map[tcp.Flow]bool) {
+	if len(infos) > 0 {
+		p.startHandshake()
+	}
+	r := &p.recovery
+	for index := range infos {
+		info := &infos[index]
 		record, err := tcp.DecodeRecord(info.Connection)
 		if err != nil {
 			slog.Warn("cannot decode connection record", "stream", info.ID, "error", err)
@@ -175,69 +159,70 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 		if err != nil || record.Flow.Peer.Addr() != p.address {
 			continue
 		}
-		switch isRecorded[record.Flow] = true; {
+		if isRecorded != nil {
+			isRecorded[record.Flow] = true
+		}
+		switch {
 		case !info.IsEstablished:
 		case isPaced && info.State == custody.StateQueued:
-			queued = append(queued, recordedConnection{stream: info.ID, record: record})
-			p.deferredFlows.Store(record.Flow, queued[len(queued)-1])
+			r.deferred, r.deferredFlows[record.Flow] = append(r.deferred, recordedConnection{stream: info.ID, record: record}), true
 		default:
 			mayBeHalfOpen := p.isPayload() && record.IsActive && info.SavedBytes == 0 && info.ReplyDeliveredBytes == 0
-			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen, buildOrderClass(&info.Spec)})
+			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen, buildOrderClass(&info.Spec)}, nil)
 		}
 	}
-	if len(queued) > 0 {
-		p.workers.startTask(func() { p.rebuildPacedConnections(queued) })
+	if !r.isPacing {
+		p.rebuildDeferred()
 	}
-	return isRecorded
 }
 
-// rebuildPacedConnections limits the commits in flight for all peers together, so that a takeover of
+func (p *peer) takeDeferred(maxCount int) (taken []recordedConnection) {
+	r := &p.recovery
+	count := min(len(r.deferred), maxCount)
+	if taken, r.deferred = r.deferred[:count], r.deferred[count:]; len(r.deferred) == 0 {
+		r.deferred = nil
+	}
+	return taken
+}
+
+// rebuildDeferred limits the commits in flight for all peers together, so that a takeover of
 // thousands of idle connections does not delay live passes. A segment from the peer bypasses it.
-func (p *peer) rebuildPacedConnections(connections []recordedConnection) {
-	for batch := range slices.Chunk(connections, maxPacedRebuilds/4) {
-		slotContext, free, err := p.acquireSlots(p.edge.rebuildSlots, len(batch))
-		if err != nil {
-			return
-		}
-		var attempts []<-chan struct{}
-		for _, connection := range batch {
-			attempts = append(attempts, p.startRebuild(connection))
-		}
-		for _, finished := range attempts {
-			waitForSignal(slotContext, finished)
-		}
-		free()
+func (p *peer) rebuildDeferred() {
+	count := min(len(p.recovery.deferred), maxPacedRebuilds/4)
+	if p.recovery.isPacing = count > 0; count == 0 {
+		return
 	}
+	p.acquireSlots(&p.edge.rebuildSlots, count, func(free func()) {
+		batch, next := p.takeDeferred(count), p.loop.NewTimer(p.rebuildDeferred)
+		next.Reset(p.timing.MaxSlotDuration)
+		pendingCount := len(batch) + 1
+		finishCommit := func() {
+			if pendingCount--; pendingCount == 0 && next.IsArmed() {
+				free()
+				next.Reset(0)
+			}
+		}
+		for _, connection := range batch {
+			p.startRebuild(connection, finishCommit)
+		}
+		finishCommit()
+	})
 }
 
-// startRebuild serves a connection unless another goroutine does. The result is closed once no commit is pending for that.
-func (p *peer) startRebuild(connection recordedConnection) <-chan struct{} {
-	defer p.deferredFlows.Delete(connection.record.Flow)
-	p.mutex.Lock()
-	isOpening := p.opening[connection.record]
-	p.mutex.Unlock()
-	finished := make(chan struct{})
-	if isOpening || !p.reserveStream(connection.stream) {
-		close(finished)
-		return finished
-	}
-	p.reserveFlow(connection.stream, connection.record.Flow)
-	var order *queuedDial
-	select {
-	case <-p.listed: // New dials have begun, and none of them precedes this connection.
-	default:
-		if connection.mayBeHalfOpen {
-			order = p.getDialQueue(connection.class).appendCommitted(connection.stream, connection.record.Flow)
+// startRebuild serves a connection unless that is done already. It calls onCommit, unless that is nil, once no commit is pending for that.
+func (p *peer) startRebuild(connection recordedConnection, onCommit func()) {
+	delete(p.recovery.deferredFlows, connection.record.Flow)
+	o := p.openings[connection.record]
+	if o != nil && !o.isRefused || p.streams[connection.stream] != nil {
+		if onCommit != nil {
+			onCommit()
 		}
+		return
 	}
-	p.submitRequest(overload.KindRebuild, overload.RebuildCost, func(admission *overload.Request, _ bool) {
-		p.startAdmittedTask(admission, func() {
-			s := p.commitAttachment(connection.stream, order)
-			p.edge.limiter.Finish(admission)
-			if close(finished); s != nil {
-				s.serveAttachment()
-			}
-		})
-	})
-	return finished
+	s := p.reserveStream(connection.stream)
+	// Once the peer is listed, new dials have begun, and none of them precedes this connection.
+	if s.reserveFlow(connection.record.Flow); connection.mayBeHalfOpen && !p.isListed {
+		p.getDialQueue(connection.class).appendCommitted(s, connection.record.Flow)
+	}
+	p.admitRebuild(s, onCommit)
 }

@@ -1,57 +1,93 @@
 package edge
 
 import (
-	"context"
 	"errors"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-// This file dials again after a refused SYN, or a handshake that was not accepted. Neither has delivered anything.
+// This file starts a handshake again: one that has waited too long, was refused, or was not accepted. None has delivered anything.
 
-const (
-	minRedialDelay, maxRedialDelay = 200 * time.Millisecond, time.Second
-	// redialSpacing is added to maxRedialDelay for each dial to the port, which limits their SYNs to 1,000 a second.
-	redialSpacing = time.Millisecond
-)
+// restartHandshake follows a wait in which the peer may have dropped its half-open connection, or tests whether the host is on.
+func (d *dialer) restartHandshake() state {
+	d.sendNewSYN()
+	d.ticket.FreeSlot()
+	return d.awaitAnswer
+}
 
-// repeatRefusedHandshake is completeHandshake that returns tcp.ErrRefused only if the stream has a live client.
-func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcp.Flow) error {
-	startedAt, isReported := time.Now(), false
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay+time.Duration(s.ticket.CountDials())*redialSpacing) {
-		err := s.completeHandshake(ctx)
-		isRefused := errors.Is(err, tcp.ErrRefused)
-		switch {
-		case isRefused:
-			s.ticket.FreeSlot()
-			s.order.recordRefusal()
-		case errors.Is(err, errNotAccepted):
-			s.ticket.Close()
-			s.ticket, s.commitDuration = s.peer.pacer.NewTicket(flow.Peer.Port(), s.order.dial.Wake), 0
-		default:
-			return err
-		}
-		switch status, _ := s.attachment.GetStatus(); {
-		case isReported, !isRefused:
-		case status.IsUnattended, time.Since(startedAt) > custody.MaxLiveDelay:
-			if err := s.attachment.SaveConnection(ctx, custody.Attach{IsPortClosed: true}); err != nil {
-				return err
-			}
-			isReported = true
-		case s.peer.isPayload(), delay > minRedialDelay: // A payload's FIN, which makes its stream unattended, gets one delay to arrive.
-			return err
-		}
-		if isRefused && isReported && s.suspendDial() {
-			return errSuspended
-		}
-		if err := sleep.For(ctx, delay); err != nil {
-			return err
-		}
-		if err := s.dialRecord(s.peer.network.stack.NewDialRecord(flow)); err != nil && !errors.Is(err, tcp.ErrFlowInUse) {
-			return err
-		}
+func (d *dialer) sendNewSYN() {
+	d.restartCount++
+	if awaited := d.findAwaitedConn(); awaited != nil { // Without SYN cookies, this half-open connection may fill the listener's queue.
+		d.conn.ResetHalfOpen()
+		awaited.RepeatHandshake()
 	}
+	d.recordSYN()
+	d.ticket.RecordSYN()
+	d.conn.RestartHandshake()
+}
+
+// pollAcceptQueue keeps the dial's slot, and repeats a new SYN, because only its answer can show that the accept queue has room.
+func (d *dialer) pollAcceptQueue() state {
+	timing := d.peer.timing
+	var deadline, repeatAt time.Time
+	delay := timing.MinRepeatDelay
+	poll := func() state {
+		_, isFinished, err := d.conn.GetHandshake()
+		if !isFinished && d.hasReached(repeatAt) {
+			d.conn.RepeatHandshake()
+			delay = min(2*delay, timing.MaxRepeatDelay)
+			repeatAt = d.now.Add(delay)
+			d.hasReached(repeatAt)
+		}
+		if !isFinished && !d.hasReached(deadline) {
+			return nil
+		}
+		if !isFinished || err != nil {
+			d.ticket.FreeSlot()
+		}
+		return d.awaitAnswer
+	}
+	start := func() state {
+		d.sendNewSYN()
+		deadline, repeatAt = d.now.Add(timing.MaxPollDuration), d.now.Add(delay)
+		return poll
+	}
+	if d.restartCount > 1 { // No SYN can show room until an earlier handshake is established, which takes a commit.
+		return d.sleepFor(timing.MinRepeatDelay, start)
+	}
+	return start
+}
+
+// redialRefused ends the connection only if the stream has a live client.
+func (d *dialer) redialRefused() state {
+	d.ticket.FreeSlot()
+	d.order.queue.RecordRefusal(&d.order.Dial)
+	switch {
+	case d.isClosedReported:
+		if d.suspendDial() {
+			return nil
+		}
+	case d.status.IsUnattended, d.now.Sub(d.firstSYNAt) > custody.MaxLiveDelay:
+		d.isClosedReported = true
+		return d.saveConnection(custody.Attach{IsPortClosed: true}, d.redialRefused)
+	case d.peer.isPayload(), d.redialDelay > d.peer.timing.MinRedialDelay: // A payload's FIN, which makes its stream unattended, gets one delay to arrive.
+		return d.endConnection(tcp.ErrRefused, nil)
+	}
+	return d.sleepFor(d.redialDelay, d.dialAgain)
+}
+
+func (d *dialer) redialUnaccepted() state {
+	d.renewTicket()
+	return d.sleepFor(d.redialDelay, d.dialAgain)
+}
+
+func (d *dialer) dialAgain() state {
+	if err := d.dialRecord(d.peer.network.stack.NewDialRecord(d.record.Flow)); err != nil && !errors.Is(err, tcp.ErrFlowInUse) {
+		return d.endConnection(err, nil)
+	}
+	timing := d.peer.timing
+	d.restartCount, d.redialDelay = 0, min(2*d.redialDelay, timing.MaxRedialDelay+time.Duration(d.ticket.CountDials())*timing.RedialSpacing)
+	return d.awaitAnswer
 }

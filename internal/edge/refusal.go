@@ -19,6 +19,6 @@ func (n *netInterface) refuseDatagram(packet header.IPv4) {
 }
 
 func (n *netInterface) refuseSYN(request *tcp.Request) {
-	n.edge.incrementCounter(refusedConnections)
+	n.edge.counters[refusedConnections]++
 	request.Reset()
 }

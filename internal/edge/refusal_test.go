@@ -17,7 +17,7 @@ func TestGatewayWithAStaleRegistryRefusesUntilItIsCurrent(t *testing.T) {
 	var current atomic.Pointer[fleet.Registry]
 	private, _ := deriveKeys(0)
 	server := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: current.Load, GetStaleRegistry: f.Registry.Load}))
-	f.closeAtEnd(requireValue(NewGateway(GatewayConfig{Name: shardtest.GatewayName, Service: f.Ground, Registry: current.Load, Server: server})))
+	f.closeAtEnd(requireValue(ServeGateway(f.Ground, server, GatewayConfig{Name: shardtest.GatewayName, Registry: current.Load})))
 	f.endpoint = netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 	f.startEngineer()
 	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {

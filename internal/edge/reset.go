@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -15,11 +13,7 @@ import (
 // This file repeats a RST that its peer has not confirmed when custody forgets the connection.
 
 const (
-	// resetConfirmationTimeout is how long a payload's unconfirmed RST delays the stream's outcome.
-	resetConfirmationTimeout = 250 * time.Millisecond
-	// A RST that took longer than unconfirmedResetDuration may have timed out, and is sent again when the peer is next heard.
-	unconfirmedResetDuration = time.Minute
-	maxDeferredResetCount    = 4096
+	maxDeferredResetCount = 4096
 
 	resetRecordKind       = "reset"
 	resetRecordLimitBytes = 256 << 10
@@ -34,104 +28,135 @@ type pendingReset struct {
 }
 
 // endWithReset is endConnection for an established connection.
-func (p *pump) endWithReset(err error) {
-	state, startedAt := p.conn.PeekState(), time.Now()
-	reset := pendingReset{Saved: p.committed.saved, IsFINSaved: p.committed.isFINSaved, Delivered: state.Acked, Sent: state.Sent}
-	hasTimedOut := errors.Is(state.Err, tcp.ErrTimeout)
-	isUnconfirmed := p.peer.isPayload() && p.peer.ctx.Err() == nil && !state.IsComplete && state.Err == nil && !errors.Is(err, shard.ErrFenced) && !p.tryReset()
-	info := p.attachment.GetInfo()
-	if !info.IsEstablished && (hasTimedOut || isUnconfirmed) {
-		if current, err := p.peer.edge.service.GetStream(p.peer.ctx, info.ID); err == nil {
-			info = current
+func (p *pump) endWithReset(err error) state {
+	p.stopPump()
+	s, last, startedAt, timing := p.stream, p.conn.GetState(), p.now, p.peer.timing
+	reset := pendingReset{Saved: p.committed.saved, IsFINSaved: p.committed.isFINSaved, Delivered: last.Acked, Sent: last.Sent}
+	info, hasTimedOut, isUnconfirmed := s.info, errors.Is(last.Err, tcp.ErrTimeout), false
+	s.stop = classifyEnd(err)
+
+	end := func() state {
+		return s.endConnection(err, func() {
+			if info.IsEstablished && (hasTimedOut || s.peer.edge.getTime().Sub(startedAt) > timing.UnconfirmedResetDuration) {
+				s.peer.deferReset(reset)
+			}
+		})
+	}
+	saveUnconfirmed := func() state {
+		if reset.Connection = info.Connection; isUnconfirmed && info.IsEstablished {
+			return s.startCall(func(done func(error)) { s.peer.saveReset(info, reset, done) }, end)
 		}
+		return end
 	}
-	if reset.Connection = info.Connection; isUnconfirmed && info.IsEstablished {
-		p.peer.saveReset(&info, reset)
+	findConnection := func() state {
+		if info.IsEstablished || !hasTimedOut && !isUnconfirmed {
+			return saveUnconfirmed
+		}
+		return s.startCall(func(done func(error)) {
+			s.peer.edge.service.GetStream(s.id, func(current custody.StreamInfo, err error) {
+				if err == nil {
+					info = &current
+				}
+				done(err)
+			})
+		}, saveUnconfirmed)
 	}
-	if p.endConnection(err) && info.IsEstablished && (hasTimedOut || time.Since(startedAt) > unconfirmedResetDuration) {
-		p.peer.deferReset(reset)
+	if !s.peer.isPayload() || last.IsComplete || last.Err != nil || errors.Is(err, shard.ErrFenced) {
+		return findConnection
 	}
+	s.conn.AbortUntilConfirmed()
+	deadline := startedAt.Add(timing.ResetConfirmationTimeout)
+	return s.waitUntil(func() bool { return s.conn.IsClosed() || s.hasReached(deadline) }, func() state {
+		isUnconfirmed = !s.conn.IsClosed()
+		s.conn.Drop()
+		return findConnection
+	})
 }
 
-// tryReset reports whether the peer has confirmed the RST within resetConfirmationTimeout.
-func (p *pump) tryReset() bool {
-	ctx, cancel := context.WithTimeout(p.peer.ctx, resetConfirmationTimeout)
-	defer cancel()
-	p.conn.AbortAndWait(ctx)
-	return ctx.Err() == nil
-}
-
-// saveReset repeats a payload's RST, and records that for the next process.
-func (p *peer) saveReset(info *custody.StreamInfo, reset pendingReset) {
+// saveReset records a payload's RST for the next process, and repeats it.
+func (p *peer) saveReset(info *custody.StreamInfo, reset pendingReset, done func(error)) {
 	record := custody.Record{
 		RecordScope: custody.RecordScope{Kind: resetRecordKind, Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft},
 		Key:         p.getResetKeyPrefix() + info.ID.String() + "/", IsPending: true, Value: wire.Encode(&reset),
 	}
-	if p.edge.records == nil || p.edge.records.PutRecord(p.ctx, custody.PutRecord{Record: record, LimitBytes: resetRecordLimitBytes}) != nil {
-		p.workers.startTask(func() { p.repeatReset(reset) })
-		return
-	}
-	p.workers.startTask(func() { p.resumeResets(record.Key) })
+	p.edge.service.PutRecord(custody.PutRecord{Record: record, LimitBytes: resetRecordLimitBytes}, func(err error) {
+		if done(err); err == nil {
+			p.resumeResets(record.Key)
+		} else {
+			p.repeatReset(reset, func() {})
+		}
+	})
 }
 
 func (p *peer) getResetKeyPrefix() string { return p.address.String() + "/" }
 
 // resumeResets repeats the recorded RSTs whose keys have keyPrefix.
 func (p *peer) resumeResets(keyPrefix string) {
-	if p.edge.records == nil {
-		return
-	}
-	records, err := p.edge.records.ListRecords(p.ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: resetRecordKind}, KeyPrefix: keyPrefix})
-	if err != nil && p.ctx.Err() == nil {
-		slog.Warn("cannot list pending RSTs", "payload", p.address, "error", err)
-	}
-	for _, record := range records {
-		var reset pendingReset
-		if _, err := wire.Decode(record.Value, &reset); err != nil || !record.IsPending {
-			continue
-		}
-		p.workers.startTask(func() {
-			if p.repeatReset(reset); p.ctx.Err() == nil {
-				record.IsPending, record.Value = false, nil
-				_ = p.edge.records.PutRecord(p.ctx, custody.PutRecord{Record: record}) // After an error, the next process repeats the RST.
+	filter := custody.RecordFilter{RecordScope: custody.RecordScope{Kind: resetRecordKind}, KeyPrefix: keyPrefix}
+	p.edge.service.VisitRecords(filter, func(records []custody.Record) {
+		for _, record := range records {
+			var reset pendingReset
+			if _, err := wire.Decode(record.Value, &reset); err != nil || !record.IsPending {
+				continue
 			}
-		})
-	}
+			p.repeatReset(reset, func() {
+				record.IsPending, record.Value = false, nil
+				p.edge.service.PutRecord(custody.PutRecord{Record: record}, func(error) {}) // After an error, the next process repeats the RST.
+			})
+		}
+	}, func(err error) {
+		if err != nil {
+			slog.Warn("cannot list pending RSTs", "payload", p.address, "error", err)
+		}
+	})
 }
 
-// repeatReset returns once the peer has confirmed the RST, or counts as gone.
-func (p *peer) repeatReset(reset pendingReset) {
-	record, err := tcp.DecodeRecord(reset.Connection)
-	if err != nil || p.ctx.Err() != nil {
+// repeatReset calls done once the peer has confirmed the RST, or counts as gone, unless it ends first.
+func (p *peer) repeatReset(reset pendingReset, done func()) {
+	if p.isEnded {
 		return
 	}
-	progress, startedAt := tcp.Progress{Saved: reset.Saved, IsFINSaved: reset.IsFINSaved, Credit: reset.Saved, Delivered: reset.Delivered, Sent: reset.Sent}, time.Now()
-	_ = p.network.stack.Reset(p.ctx, record, progress, false) // If the flow is in use, the peer has replaced this connection.
-	if time.Since(startedAt) > unconfirmedResetDuration && !reset.wasDeferred {
-		p.deferReset(reset)
+	var conn *tcp.Conn
+	record, err := tcp.DecodeRecord(reset.Connection)
+	if err == nil {
+		progress := tcp.Progress{Saved: reset.Saved, IsFINSaved: reset.IsFINSaved, Credit: reset.Saved, Delivered: reset.Delivered, Sent: reset.Sent}
+		conn, err = p.network.stack.Reset(record, progress, false) // If the flow is in use, the peer has replaced this connection.
 	}
+	if err != nil {
+		done()
+		return
+	}
+	startedAt := p.edge.getTime()
+	p.resets[conn] = true
+	conn.SetObserver(func(tcp.Events) {
+		if !conn.IsClosed() {
+			return
+		}
+		delete(p.resets, conn)
+		p.runAfter(0, func() {
+			if p.edge.getTime().Sub(startedAt) > p.timing.UnconfirmedResetDuration && !reset.wasDeferred {
+				p.deferReset(reset)
+			}
+			done()
+		})
+	})
 }
 
 // deferReset has sendDeferredResets repeat a RST, for one more period.
 func (p *peer) deferReset(reset pendingReset) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if reset.wasDeferred = true; len(p.deferredResets) < maxDeferredResetCount {
 		p.deferredResets = append(p.deferredResets, reset)
-		p.hasDeferredResets.Store(true)
 	}
 }
 
-// sendDeferredResets follows each message from the peer. It does not block.
+// sendDeferredResets follows each message from the peer.
 func (p *peer) sendDeferredResets() {
-	if !p.hasDeferredResets.Load() {
-		return
+	if resets := p.deferredResets; resets != nil {
+		p.deferredResets = nil
+		p.runAfter(0, func() {
+			for _, reset := range resets {
+				p.repeatReset(reset, func() {})
+			}
+		})
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, reset := range p.deferredResets {
-		p.workers.startTask(func() { p.repeatReset(reset) })
-	}
-	p.deferredResets = nil
-	p.hasDeferredResets.Store(false)
 }

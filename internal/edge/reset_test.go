@@ -42,10 +42,10 @@ func (d *lossyDevice) Send(packets [][]byte) {
 	}))
 }
 
-func startLossyFixture(t *testing.T, wrap func(shard.Service) shard.Service) (*fixture, *lossyDevice) {
+func startLossyFixture(t *testing.T, wrap func(testService) testService) (*fixture, *lossyDevice) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, wrap(f.Ground))
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, wrap(f.newGroundService()))
 	return f, f.startLossyEngineer()
 }
 
@@ -67,19 +67,19 @@ func (f *fixture) startDial() <-chan error {
 }
 
 func TestLostResetIsRepeatedByTheSuccessorAlthoughTheDeviceWasHeard(t *testing.T) {
-	f, device := startLossyFixture(t, func(service shard.Service) shard.Service { return service })
+	f, device := startLossyFixture(t, func(service testService) testService { return service })
 	client := f.saveBytes([]byte("command"))
 	device.dropsInput.Store(true)
 	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
 	socket := requireValue(f.engineer.DialUDP(payloadService))
 	for range 15 {
 		requireValue(socket.Write([]byte("datagram")))
-		time.Sleep(retryInterval)
+		time.Sleep(timing.RetryInterval)
 	}
 	_ = f.gateway.Close()
-	time.Sleep(retryInterval) // for packets in flight
+	time.Sleep(timing.RetryInterval) // for packets in flight
 	device.dropsInput.Store(false)
-	f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.expectEnd(client, syscall.ECONNRESET)
 	f.waitForDetachment()
 }
@@ -91,25 +91,28 @@ func TestSuccessorResetsAConnectionThatBecameForbidden(t *testing.T) {
 	_ = f.gateway.Close()
 	records.Payloads[0].Customer, records.Payloads[1].Customer, records.Devices = 2, 1, f.Registry.Load().Devices
 	f.SetRecords(records)
-	f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.expectEnd(client, syscall.ECONNRESET)
 	f.waitForDetachment()
 }
 
 // abandonedOpens commits each stream after its caller has given it up, and never returns a refusal.
-type abandonedOpens struct{ shard.Service }
+type abandonedOpens struct {
+	testService
+	ground shard.Service
+}
 
-func (s abandonedOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	cancelled, cancel := context.WithCancel(ctx)
+func (s abandonedOpens) OpenStream(request shard.OpenRequest, _ func(shard.EdgeAttachment, error)) {
+	cancelled, cancel := context.WithCancel(context.Background())
 	cancel()
 	request.Key = "" // The stream is then ended as after a no_quorum refusal.
-	_, _ = s.Service.OpenStream(cancelled, request)
-	<-ctx.Done()
-	return nil, ctx.Err()
+	_, _ = s.ground.OpenStream(cancelled, request)
 }
 
 func TestOwnerDeliversARefusalWithoutARepeatOfTheSYN(t *testing.T) {
-	f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return abandonedOpens{service} })
+	f, _ := startLossyFixture(t, func(service testService) testService {
+		return abandonedOpens{service, service.(*hostService).host.(shard.Service)}
+	})
 	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Fatalf("dialling gave %v, expected a refusal", err)
 	}
@@ -118,19 +121,18 @@ func TestOwnerDeliversARefusalWithoutARepeatOfTheSYN(t *testing.T) {
 }
 
 // slowlyRejectedClaims rejects each claim after the client's first SYN has had time to arrive.
-type slowlyRejectedClaims struct{ shard.Service }
+type slowlyRejectedClaims struct{ testService }
 
-func (slowlyRejectedClaims) ClaimDevice(context.Context, shard.DeviceClaim) (custody.DeviceOwner, error) {
-	time.Sleep(claimTimeout / 2)
-	return custody.DeviceOwner{}, shard.ErrFenced
+func (s slowlyRejectedClaims) ClaimDevice(_ shard.DeviceClaim, done func(custody.DeviceOwner, error)) {
+	s.runAfterWait(func() { time.Sleep(timing.ClaimTimeout / 2) }, func() { done(custody.DeviceOwner{}, shard.ErrFenced) })
 }
 
 func TestSYNAtAFencedGatewayIsAnsweredByTheOwner(t *testing.T) {
-	f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return slowlyRejectedClaims{service} })
+	f, _ := startLossyFixture(t, func(service testService) testService { return slowlyRejectedClaims{service} })
 	result := f.startDial()
 	f.waitUntil("the gateway is fenced", func() bool { return f.gateway.GetCounters().Totals["fenced_devices"] > 0 })
 	_ = f.gateway.Close()
-	_, endpoint := f.startGateway(shardtest.GatewayName, f.Ground)
+	_, endpoint := f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.client.SetEndpoint(endpoint)
 	if err := <-result; err != nil {
 		t.Fatal(err)
@@ -139,14 +141,15 @@ func TestSYNAtAFencedGatewayIsAnsweredByTheOwner(t *testing.T) {
 
 // suspendedRefusals refuses each stream once suspend has closed its gateway's transmit gate.
 type suspendedRefusals struct {
-	shard.Service
+	testService
 	suspend func()
 }
 
-func (s suspendedRefusals) OpenStream(context.Context, shard.OpenRequest) (shard.Attachment, error) {
-	s.suspend()
-	time.Sleep(stallTimeout + 2*monitorInterval)
-	return nil, &shard.RefusalError{Reason: shard.ReasonQueueFull}
+func (s suspendedRefusals) OpenStream(_ shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.runAfterWait(func() {
+		s.suspend()
+		time.Sleep(timing.StallTimeout + 2*timing.MonitorInterval)
+	}, func() { done(nil, &shard.RefusalError{Reason: shard.ReasonQueueFull}) })
 }
 
 func (m groupMember) NotifyOwner(notice shard.Notice) {
@@ -157,24 +160,23 @@ func (m groupMember) NotifyOwner(notice shard.Notice) {
 
 // lateOpens commits each stream after delay has returned, even if its peer has ended.
 type lateOpens struct {
-	shard.Service
-	delay func(context.Context)
+	testService
+	delay func()
 }
 
-func (s lateOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	s.delay(ctx)
-	return s.Service.OpenStream(context.WithoutCancel(ctx), request)
+func (s lateOpens) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.runAfterWait(s.delay, func() { s.testService.OpenStream(request, done) })
 }
 
 func TestSYNThatIsCommittedAfterTheNewOwnersLookupIsOfferedToIt(t *testing.T) {
 	t.Parallel()
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	_, _ = f.engineer.Close(), f.gateway.Close()
-	started := make(chan struct{})
-	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], lateOpens{groupMember{f.Ground, group, gatewayNames[0]}, func(ctx context.Context) {
+	started, fenced := make(chan struct{}), make(chan struct{})
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], lateOpens{groupMember{f.newGroundService(), group, gatewayNames[0]}, func() {
 		close(started)
-		<-ctx.Done()
-		time.Sleep(2 * retryInterval) // for the new owner's lookup
+		<-fenced
+		time.Sleep(2 * timing.RetryInterval) // for the new owner's lookup
 	}})
 	f.startLossyEngineer()
 	result := f.startDial()
@@ -182,6 +184,8 @@ func TestSYNThatIsCommittedAfterTheNewOwnersLookupIsOfferedToIt(t *testing.T) {
 	f.client.SetEndpoint(group.endpoints[1])
 	f.waitUntil("the device has moved", func() bool { return group.getOwner(1).Gateway == gatewayNames[1] })
 	groupMember{group: group}.NotifyGateway(gatewayNames[0], shard.Notice{Kind: shard.NoticeDeviceLost, Device: 1, OwnerEpoch: group.getOwner(1).Epoch})
+	f.waitUntil("the first gateway is fenced", func() bool { return f.gateway.GetCounters().Totals["fenced_devices"] > 0 })
+	close(fenced)
 	if err := <-result; err != nil {
 		t.Fatal(err)
 	}
@@ -193,7 +197,10 @@ func TestSYNThatIsRefusedDuringASuspensionIsAnsweredAfterIt(t *testing.T) {
 			t.Parallel()
 			f, group := startGatewayGroup(t, shardtest.NewRecords())
 			_, _ = f.engineer.Close(), f.gateway.Close()
-			f.gateway, f.endpoint = f.startGateway(gatewayNames[0], suspendedRefusals{groupMember{f.Ground, group, gatewayNames[0]}, group.pause.Lock})
+			var first atomic.Pointer[testEdge]
+			suspend := func() { first.Load().pauseMonitor() }
+			f.gateway, f.endpoint = f.startGateway(gatewayNames[0], suspendedRefusals{groupMember{f.newGroundService(), group, gatewayNames[0]}, suspend})
+			first.Store(new(f.gateway))
 			f.startLossyEngineer()
 			result := f.startDial()
 			f.waitUntil("the SYN is refused", func() bool { return f.gateway.GetCounters().Totals["refused_connections"] == 1 })
@@ -202,7 +209,7 @@ func TestSYNThatIsRefusedDuringASuspensionIsAnsweredAfterIt(t *testing.T) {
 				f.waitUntil("the device has moved", func() bool { return group.getOwner(1).Gateway != gatewayNames[0] })
 				group.isFirstAbsent.Store(false)
 			}
-			group.pause.Unlock()
+			f.gateway.resumeMonitor()
 			if err := <-result; !errors.Is(err, expected) {
 				t.Fatalf("dialling gave %v, expected %v", err, expected)
 			}
@@ -216,7 +223,7 @@ func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T
 	_, _, _ = f.engineer.Close(), group.edges[0].Close(), group.edges[1].Close()
 	var claims [2]delayedClaims
 	for index := range claims {
-		claims[index] = delayedClaims{groupMember{f.Ground, group, gatewayNames[index]}, make(chan struct{}), make(chan struct{})}
+		claims[index] = delayedClaims{groupMember{f.newGroundService(), group, gatewayNames[index]}, make(chan struct{}), make(chan struct{})}
 		group.edges[index], group.endpoints[index] = f.startGateway(gatewayNames[index], claims[index])
 	}
 	releaseSecondClaim := sync.OnceFunc(func() { close(claims[1].released) })
@@ -227,7 +234,7 @@ func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T
 	client, server := f.connectPair()
 	// This forbidden datagram follows the handshake's last ACK. At the second gateway, that ACK would block its flow until the claim.
 	requireValue(requireValue(f.engineer.DialUDP(netip.MustParseAddrPort("10.128.99.2:7"))).Write([]byte("barrier")))
-	f.waitUntil("the first gateway has the last ACK", func() bool { return group.edges[0].counters[forbiddenPackets].Load() > 0 })
+	f.waitUntil("the first gateway has the last ACK", func() bool { return group.edges[0].GetCounters().Totals["forbidden_packets"] > 0 })
 	f.waitUntil("the second gateway serves the connection", func() bool {
 		if f.client.GetEndpoint() != group.endpoints[1] { // Any packet of the first gateway makes the client roam back.
 			f.client.SetEndpoint(group.endpoints[1])
@@ -245,36 +252,31 @@ func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T
 
 // staleOpens returns attachments that learn of no fence, and read only once proceed is closed.
 type staleOpens struct {
-	shard.Service
+	testService
 	proceed chan struct{}
 }
 
-func (s staleOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
-	attachment, err := s.Service.OpenStream(ctx, request)
-	return staleAttachment{attachment, s.proceed}, err
+func (s staleOpens) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	s.testService.OpenStream(request, wrapResult(func(inner shard.EdgeAttachment) shard.EdgeAttachment { return staleAttachment{inner, s} }, done))
 }
 
 type staleAttachment struct {
-	shard.Attachment
-	proceed chan struct{}
+	shard.EdgeAttachment
+	opens staleOpens
 }
 
-func (a staleAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	return shard.Status{Credit: 1000, Readable: 1}, nil
-}
+func (staleAttachment) PeekStatus() shard.Status { return shard.Status{Credit: 1000, Readable: 1} }
 
-func (staleAttachment) AfterChange(<-chan struct{}, func()) {}
-
-func (a staleAttachment) Read(ctx context.Context, _, _ uint64) ([]byte, error) {
-	waitForSignal(ctx, a.proceed)
-	return nil, shard.ErrFreed
+func (a staleAttachment) Read(_, _ uint64, done func([]byte, error)) (cancel func()) {
+	a.opens.runAfterWait(func() { <-a.opens.proceed }, func() { done(nil, shard.ErrFreed) })
+	return func() {}
 }
 
 func TestFormerOwnerDoesNotResetAConnectionWhoseBytesItsSuccessorFreed(t *testing.T) {
 	for name, isDetached := range map[string]bool{"in progress": false, "complete": true} {
 		t.Run(name, func(t *testing.T) {
 			proceed := make(chan struct{})
-			f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return staleOpens{service, proceed} })
+			f, _ := startLossyFixture(t, func(service testService) testService { return staleOpens{service, proceed} })
 			client := f.dialFrom(f.engineer, payloadService)
 			successor := requireValue(f.Ground.Attach(f.ctx, f.getNewestStream().ID, 2))
 			if isDetached {
@@ -282,7 +284,7 @@ func TestFormerOwnerDoesNotResetAConnectionWhoseBytesItsSuccessorFreed(t *testin
 			}
 			close(proceed)
 			f.waitUntil("the connection is dropped", func() bool { return f.gateway.GetCounters().OpenConnections == 0 })
-			_ = client.SetDeadline(time.Now().Add(2 * retryInterval))
+			_ = client.SetDeadline(time.Now().Add(2 * timing.RetryInterval))
 			if _, err := client.Read(make([]byte, 1)); errors.Is(err, syscall.ECONNRESET) {
 				t.Error("the former owner reset the connection")
 			}

@@ -26,7 +26,7 @@ import (
 // startLinuxPayload moves the test's goroutine to a new network namespace, whose kernel TCP is the payload.
 func startLinuxPayload(t testing.TB) *fixture {
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	runtime.LockOSThread() // never unlocked, so the thread and its namespace end with the goroutine
 	if err := unix.Unshare(unix.CLONE_NEWNET); errors.Is(err, os.ErrPermission) && os.Getenv("CI") != "true" {
@@ -34,11 +34,11 @@ func startLinuxPayload(t testing.TB) *fixture {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	f.restartSpacecraftOnTUN(f.Space[1])
+	f.restartSpacecraftOnTUN(f.newSpaceService())
 	return f
 }
 
-func (f *fixture) restartSpacecraftOnTUN(service shard.Service) {
+func (f *fixture) restartSpacecraftOnTUN(service testService) {
 	_ = f.onBoard.Close()
 	// Until its exec, a child process of a parallel test keeps the closed interface open.
 	f.waitUntil("the previous interface is removed", func() bool {
@@ -49,8 +49,7 @@ func (f *fixture) restartSpacecraftOnTUN(service shard.Service) {
 	if err := device.Configure(payloadService.Addr(), []netip.Prefix{netip.PrefixFrom(deviceAddress, 32)}); err != nil {
 		f.t.Fatal(err)
 	}
-	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: service, Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): device}}))
-	f.closeAtEnd(f.onBoard)
+	f.resumeSpacecraft(service, device)
 }
 
 func (f *fixture) listenWithBacklog(backlog int) net.Listener {

@@ -1,10 +1,10 @@
 package edge
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -13,66 +13,90 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// gapTimeout exceeds the longest retransmission timeout of Linux, 120 s.
-const gapTimeout = 130 * time.Second
-
 // SpacecraftConfig configures the edge of a spacecraft.
 type SpacecraftConfig struct {
-	Service shard.Service
-	// Records, unless nil, keeps unconfirmed RSTs for the next process.
-	Records shard.RecordStore
-	// GetClusterTime, unless nil, answers the payloads' queries to fleet.TimeAddress. It must not block.
+	Config
+	// GetClusterTime, unless nil, answers the payloads' queries to fleet.TimeAddress.
 	GetClusterTime func() fleet.Time
-	// Payloads has each payload's own device, by address. The edge takes ownership of the devices.
-	Payloads map[netip.Addr]tunnel.Device
-	// TrickleInterval is the time between held-back bytes of a paused upload. The default is 20 s.
-	TrickleInterval time.Duration
+	// Payloads has each payload's own device, by address. Its Send takes ownership of the packets.
+	Payloads map[netip.Addr]Device
 }
 
-// NewSpacecraft starts the edge of a spacecraft, which rebuilds the connections of an earlier process. It does not block.
-func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
-	edge := newEdge(config.Service, policy{
-		// Only the ground knows the devices, so it authorizes the remote address.
-		isAllowed:       func(_, remote netip.Addr) bool { return config.Payloads[remote] == nil },
-		trickleInterval: cmp.Or(config.TrickleInterval, defaultTrickleInterval),
-		getTime:         config.GetClusterTime,
-		waitForSession:  waitForAttachment,
-		lingerTimeout:   2 * time.Second, maxLinger: 10 * time.Second,
-	})
-	edge.records = config.Records
-	peers := map[netip.Addr]*peer{}
-	for address, device := range config.Payloads {
-		sendPackets := func(packets [][]byte) { device.Send(tunnel.ClonePackets(packets)) }
-		network := &netInterface{device: device, sendPackets: sendPackets, findPeer: func(source netip.Addr) *peer {
-			if source != address {
-				return nil
-			}
-			peers[address].sendDeferredResets()
-			return peers[address]
-		}}
-		if err := edge.addInterface(network, tcp.Config{GapTimeout: gapTimeout}); err != nil {
-			return nil, errors.Join(fmt.Errorf("attach payload %s: %w", address, err), edge.Close())
-		}
-		peers[address] = newPeer(network, address, 0)
+// Spacecraft is the edge for a spacecraft's payloads.
+type Spacecraft struct {
+	*Edge
+	payloads map[netip.Addr]*peer
+}
+
+// NewSpacecraft starts an edge, which rebuilds the connections of an earlier process. It runs on the loop, or before that starts.
+func NewSpacecraft(config SpacecraftConfig) (s *Spacecraft, err error) {
+	s = &Spacecraft{payloads: map[netip.Addr]*peer{}}
+	if s.Edge, err = newEdge(config.Config, s); err != nil {
+		return nil, err
 	}
-	for _, payload := range peers {
-		close(payload.claimed)
-		payload.network.device.SetReceiver(payload.network.receivePackets)
-		edge.workers.startTask(func() {
-			payload.recoverConnections()
-			payload.resumeResets(payload.getResetKeyPrefix())
-			payload.waitForEnd()
-		})
-	}
-	config.Service.SetNoticeHandler(func(notice shard.Notice) {
-		switch {
-		case notice.Kind != shard.NoticeStream:
-			edge.handleDatagramNotice(notice, func(address netip.Addr) *peer { return peers[address] })
-		case notice.Spec == nil || peers[notice.Spec.PayloadAddress.Addr()] == nil:
-			edge.incrementCounter(undeliverableNotices)
-		case !peers[notice.Spec.PayloadAddress.Addr()].signalOffer(notice.Stream):
-			peers[notice.Spec.PayloadAddress.Addr()].queueOffer(notice.Stream, notice.Spec)
+	s.readClusterTime = config.GetClusterTime
+	for _, address := range slices.SortedFunc(maps.Keys(config.Payloads), netip.Addr.Compare) {
+		if err := s.addPayload(address, config.Payloads[address]); err != nil {
+			return nil, fmt.Errorf("attach payload %s: %w", address, err)
 		}
-	})
-	return edge, nil
+	}
+	for _, payload := range s.listPeers() {
+		payload.runAfterListing(func() { payload.resumeResets(payload.getResetKeyPrefix()) })
+		payload.recoverConnections()
+	}
+	config.Service.SetNoticeHandler(s.handleNotice)
+	return s, nil
+}
+
+func (s *Spacecraft) addPayload(address netip.Addr, device Device) error {
+	var payload *peer
+	network := &netInterface{device: device, sendPackets: func(packets [][]byte) { device.Send(tunnel.ClonePackets(packets)) }}
+	network.findPeer = func(source netip.Addr) *peer {
+		if source != address {
+			return nil
+		}
+		payload.sendDeferredResets()
+		return payload
+	}
+	if err := s.addInterface(network, tcp.Config{GapTimeout: s.timing.GapTimeout}); err != nil {
+		return err
+	}
+	payload = newPeer(network, address, 0)
+	s.payloads[address] = payload
+	return nil
+}
+
+// ReceivePackets handles packets from the device of the payload at address, and retains none.
+func (s *Spacecraft) ReceivePackets(address netip.Addr, packets [][]byte) {
+	s.payloads[address].network.receivePackets(packets)
+}
+
+func (s *Spacecraft) handleNotice(notice shard.Notice) {
+	switch {
+	case notice.Kind != shard.NoticeStream:
+		s.handleDatagramNotice(notice, func(address netip.Addr) *peer { return s.payloads[address] })
+	case notice.Spec == nil || s.payloads[notice.Spec.PayloadAddress.Addr()] == nil:
+		s.counters[undeliverableNotices]++
+	default:
+		if payload := s.payloads[notice.Spec.PayloadAddress.Addr()]; !payload.signalOffer(notice.Stream) {
+			payload.offers.addOffer(notice.Stream, notice.Spec)
+		}
+	}
+}
+
+// isAllowed leaves the remote address to the ground, which alone knows the devices.
+func (s *Spacecraft) isAllowed(_, remote netip.Addr) bool { return s.payloads[remote] == nil }
+
+func (*Spacecraft) mayTransmitTo(netip.Addr) bool                { return true }
+func (*Spacecraft) runWhenTransmitting(_ *peer, callback func()) { callback() }
+func (s *Spacecraft) requestSession(*peer) time.Duration         { return s.timing.PayloadAttachTimeout }
+
+// isOnline is always true for a TUN interface, which cannot tell whether its payload is on.
+func (*Spacecraft) isOnline(p *peer) bool {
+	socket, isSocket := p.network.device.(interface{ IsConnected() bool })
+	return !isSocket || socket.IsConnected()
+}
+
+func (s *Spacecraft) listPeers() []*peer {
+	return slices.SortedFunc(maps.Values(s.payloads), func(a, b *peer) int { return a.address.Compare(b.address) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // offerLog has a spacecraft's offers in their first order. A real spacecraft restarts custody with its edge, and
@@ -30,7 +31,7 @@ func (l *offerLog) handleNotice(notice shard.Notice) {
 
 // replayingService passes a new handler the logged offers, except those of connected, before any other notice.
 type replayingService struct {
-	shard.Service
+	testService
 	log       *offerLog
 	connected map[uint64]bool
 }
@@ -44,11 +45,11 @@ func (s replayingService) SetNoticeHandler(handler func(shard.Notice)) {
 			handler(offer)
 		}
 	}
-	s.Service.SetNoticeHandler(s.log.handleNotice)
+	s.testService.SetNoticeHandler(s.log.handleNotice)
 }
 
-// newSpacecraft is NewSpacecraft for an edge that gets the offers of a restarted spacecraft. The previous edge must be closed.
-func (f *fixture) newSpacecraft(config SpacecraftConfig) (*Edge, error) {
+// resumeSpacecraft is serveSpacecraft for an edge that gets the offers of a restarted spacecraft. The previous edge must be closed.
+func (f *fixture) resumeSpacecraft(service testService, device tunnel.Device) {
 	f.offerLog.mutex.Lock()
 	offers := slices.Clone(f.offerLog.offers)
 	f.offerLog.mutex.Unlock()
@@ -57,8 +58,7 @@ func (f *fixture) newSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		info, err := f.Space[1].GetStream(f.ctx, offer.Stream)
 		connected[offer.Stream.Number] = err != nil || info.IsEstablished || info.IsDetached
 	}
-	config.Service = replayingService{config.Service, &f.offerLog, connected}
-	return NewSpacecraft(config)
+	f.serveSpacecraft(replayingService{service, &f.offerLog, connected}, device)
 }
 
 // Custody repeats each offer every second, so the restart falls between the repeats of the two offers.

@@ -1,128 +1,237 @@
 package edge
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-// stream joins a custody stream to a TCP connection.
+// state is one state of a stream. It runs after each change, and returns the next state, or nil to wait for another change.
+type state func() state
+
+// stream joins a custody stream to a TCP connection. It is a state machine:
+//
+//	accept.go ---------------------------\
+//	attach.go --> rebuild ----------------+--> pump.go --> reset.go --> ending.go
+//	          \-> dial.go, acceptance.go -/
 type stream struct {
-	peer       *peer
-	attachment shard.Attachment
+	peer *peer
+	id   fleet.StreamID
+	// flow is zero until it is reserved.
+	flow tcp.Flow
+	// attachment and info are nil until the attachment is committed.
+	attachment shard.EdgeAttachment
+	info       *custody.StreamInfo
 	conn       *tcp.Conn
-	// tasks has the goroutines that the pump has started.
-	tasks sync.WaitGroup
+	// request, if not nil, is the SYN that conn will answer.
+	request *tcp.Request
+	// dialer and pump are nil outside their states.
+	dialer *dialer
+	pump   *pump
+
+	state state
+	// now and status are those at the start of the step.
+	now    time.Time
+	status shard.Status
+	// wakeAt is the earliest time that the step has waited for. timer fires at timerDeadline. Both may be zero.
+	wakeAt, timerDeadline time.Time
+	timer                 loop.Timer
+	// While isCalling is set, no step runs. callErr is the result of the latest call.
+	isQueued, isCalling, isEnded bool
+	callErr                      error
+
 	// order is nil unless the peer has yet to accept the connection.
 	order *queuedDial
-	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login. commitDuration is that of the latest commit of its handshake, or 0 before the first.
-	ticket         *dialpace.Ticket
-	commitDuration time.Duration
+	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login.
+	ticket *dialpace.Ticket
 	// login is nil unless the connection may be an SSH session with a payload.
 	login *savedLogin
-	// isHalfOpenReset says that the latest answer to a SYN was reset, and must not be committed.
-	isHalfOpenReset bool
 	// firstBytes, if not empty, is the start of the stream, which has yet to be written to conn.
 	firstBytes []byte
+	// cancelRead is nil unless a read is in progress.
+	cancelRead func()
 	// startOffset is the offset of the first byte that the pump writes to conn.
 	startOffset uint64
 	// isProvisional says that the attachment preceded the claim, so it fences no other gateway.
 	isProvisional bool
+
+	// stop is set once the connection is ending. resetting, if not nil, repeats its RST.
+	stop        custody.Stop
+	resetting   *tcp.Conn
+	isDetaching bool
 }
 
-func (p *peer) newStream(attachment shard.Attachment, epoch uint64, order *queuedDial) *stream {
-	return &stream{peer: p, attachment: attachment, order: order, isProvisional: epoch == 0 && !p.isPayload()}
+// setAttachment starts the state machine.
+func (s *stream) setAttachment(attachment shard.EdgeAttachment, epoch uint64, first state) {
+	s.attachment, s.info, s.state, s.isProvisional = attachment, attachment.GetInfo(), first, epoch == 0 && !s.peer.isPayload()
+	attachment.SetObserver(s.queueStep)
+	s.queueStep()
 }
 
-func (s *stream) freeAttachment() {
-	s.attachment.Close()
-	s.peer.freeStream(s.attachment.GetInfo().ID)
+// setConn accepts the result of a call that may have failed.
+func (s *stream) setConn(conn *tcp.Conn, err error) error {
+	if err == nil {
+		s.conn = conn
+		conn.SetObserver(s.handleConnEvents)
+	}
+	return err
+}
+
+func (s *stream) handleConnEvents(changes tcp.Events) {
+	if changes != tcp.EventWritable || s.pump != nil && len(s.pump.delivery.parts) > 0 {
+		s.queueStep()
+	}
+}
+
+// queueStep has the current state run after the callback in progress. The changes of one turn so share a step.
+func (s *stream) queueStep() {
+	if !s.isQueued && !s.isEnded {
+		s.isQueued = true
+		s.peer.edge.queueStream(s)
+	}
+}
+
+func (s *stream) runStep() {
+	if s.isQueued = false; s.isEnded || s.isCalling || s.state == nil {
+		return
+	}
+	s.now, s.status, s.wakeAt = s.peer.edge.getTime(), s.attachment.PeekStatus(), time.Time{}
+	for !s.isEnded && !s.isCalling {
+		next := s.endCutDial()
+		if next == nil {
+			next = s.state()
+		}
+		if next == nil {
+			break
+		}
+		s.state = next
+	}
+	if !s.isEnded {
+		s.setTimer(s.wakeAt)
+	}
+}
+
+// hasReached reports whether deadline has come. If not, it has another step run then. A zero deadline never comes.
+func (s *stream) hasReached(deadline time.Time) bool {
+	if deadline.After(s.now) && (s.wakeAt.IsZero() || deadline.Before(s.wakeAt)) {
+		s.wakeAt = deadline
+	}
+	return !deadline.IsZero() && !deadline.After(s.now)
+}
+
+func (s *stream) setTimer(deadline time.Time) {
+	if deadline.Equal(s.timerDeadline) {
+		return
+	}
+	if s.timer == nil {
+		s.timer = s.peer.loop.NewTimer(func() {
+			s.timerDeadline = time.Time{}
+			s.queueStep()
+		})
+	}
+	if s.timerDeadline = deadline; deadline.IsZero() {
+		s.timer.Stop()
+	} else {
+		s.timer.Reset(deadline.Sub(s.now))
+	}
+}
+
+// sleepFor returns a state that becomes next after delay.
+func (s *stream) sleepFor(delay time.Duration, next state) state {
+	deadline := s.now.Add(delay)
+	return s.waitUntil(func() bool { return s.hasReached(deadline) }, next)
+}
+
+// waitUntil returns a state that becomes next once isMet returns true.
+func (s *stream) waitUntil(isMet func() bool, next state) state {
+	return func() state {
+		if isMet() {
+			return next
+		}
+		return nil
+	}
+}
+
+// startCall returns next, which runs once done has been called, with its argument in s.callErr. Only the end of the peer interrupts a call.
+func (s *stream) startCall(start func(done func(error)), next state) state {
+	s.isCalling = true
+	start(func(err error) {
+		s.isCalling, s.callErr = false, err
+		s.queueStep()
+	})
+	return next
+}
+
+// saveConnection returns a state that becomes next once request is committed, and otherwise ends the connection.
+func (s *stream) saveConnection(request custody.Attach, next state) state {
+	return s.startCall(func(done func(error)) { s.attachment.SaveConnection(request, done) }, func() state {
+		if s.callErr != nil {
+			return s.endConnection(s.callErr, nil)
+		}
+		return next
+	})
+}
+
+// startRead passes the result of a read to done, and has a step run.
+func (s *stream) startRead(offset, maxBufferedBytes uint64, done func([]byte, error)) {
+	s.cancelRead = s.attachment.Read(offset, maxBufferedBytes, func(data []byte, err error) {
+		s.cancelRead = nil
+		done(data, err)
+		s.queueStep()
+	})
+}
+
+func (s *stream) stopRead() {
+	if s.cancelRead != nil {
+		s.cancelRead()
+		s.cancelRead = nil
+	}
 }
 
 // serveConnection starts moving bytes. If err is not nil, it is the reason why the connection could not be made.
-func (s *stream) serveConnection(err error) {
-	if err == nil {
-		s.startPump()
-	} else if !errors.Is(err, errSuspended) {
-		s.endConnection(err)
+func (s *stream) serveConnection(err error) state {
+	if s.ignoreRequest(); err != nil {
+		return s.endConnection(err, nil)
+	}
+	return s.startPump()
+}
+
+func (s *stream) ignoreRequest() {
+	if s.request != nil {
+		s.request.Ignore()
+		s.request = nil
 	}
 }
 
-// endConnection commits that the connection has ended with err. It returns false if the connection may continue, here or on another gateway.
-func (s *stream) endConnection(err error) (isDetached bool) {
+// freeStream ends the state machine, and frees all that it holds, without a segment or a commit.
+func (s *stream) freeStream() state {
+	if s.isEnded {
+		return nil
+	}
+	s.isEnded = true
+	s.setTimer(time.Time{})
+	s.ignoreRequest()
+	s.stopRead()
 	s.ticket.Close()
-	if errors.Is(err, errProvisional) {
-		s.replaceAttachment()
-		return false
+	s.dropConns()
+	s.leaveQueue()
+	if s.attachment != nil && !s.isDetaching {
+		s.attachment.Close()
 	}
-	defer s.freeAttachment()
-	if errors.Is(err, shard.ErrFenced) {
-		s.peer.cancel(err)
-	}
-	defer s.order.leaveQueue() // Until the detachment is committed, a restart would dial again.
-	if !s.peer.isPayload() {
-		s.order.leaveQueue() // The reset of a device can take minutes.
-	}
-	if s.conn != nil && !errors.Is(err, errDetached) {
-		s.resetConnection()
-	}
-	cause := context.Cause(s.peer.ctx)
-	detachment := shard.Detachment{Stop: classifyEnd(err), StopDetail: custody.StopDetail{IsFINUnacked: true}}
-	if s.conn != nil {
-		s.conn.Drop()
-		s.tasks.Wait()
-		state := s.conn.PeekState()
-		detachment.Delivered, detachment.Sent = state.Acked, state.Sent
-		detachment.StopDetail = custody.StopDetail{IsFINUnacked: !state.IsFINAcked, IsAborted: state.IsAbortedAfterFIN}
-	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished && !s.attachment.GetInfo().AwaitsAcceptance {
-		detachment.Sent = status.ReadLimit
-	}
-	ctx := s.peer.ctx
-	if errors.Is(cause, shard.ErrRevoked) {
-		ctx = s.peer.edge.ctx
-	} else if cause != nil {
-		s.offerToOwner()
-		return false
-	}
-	if err = s.attachment.Detach(ctx, detachment); err != nil {
-		slog.Debug("cannot detach", "stream", s.attachment.GetInfo().ID, "error", err)
-	}
-	return err == nil
+	delete(s.peer.flows, s.flow)
+	delete(s.peer.streams, s.id)
+	return nil
 }
 
-// resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once the
-// client has confirmed the RST or counts as gone, because no successor resets a connection whose detachment is committed.
-func (s *stream) resetConnection() {
-	switch state := s.conn.PeekState(); {
-	case s.peer.ctx.Err() != nil, state.IsComplete, state.Err != nil:
-	case s.peer.edge.policy.awaitsResetConfirmation:
-		defer s.watchForFence()()
-		s.conn.AbortAndWait(s.peer.ctx)
-	default:
-		s.conn.Abort()
-	}
-}
-
-func classifyEnd(err error) custody.Stop {
-	switch {
-	case err == nil:
-		return custody.StopComplete
-	case errors.Is(err, shard.ErrCut), errors.Is(err, shard.ErrFreed):
-		return custody.StopCut
-	case errors.Is(err, tcp.ErrRefused):
-		return custody.StopRefused
-	case errors.Is(err, tcp.ErrReset), errors.Is(err, shard.ErrRevoked):
-		return custody.StopReset
-	case errors.Is(err, shard.ErrForbidden):
-		return custody.StopForbidden
-	default:
-		return custody.StopUnreachable
+func (s *stream) dropConns() {
+	for _, conn := range [...]*tcp.Conn{s.conn, s.resetting} {
+		if conn != nil {
+			conn.Drop()
+		}
 	}
 }

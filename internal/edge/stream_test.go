@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/netip"
@@ -74,7 +73,7 @@ func TestStreamsConnectInSavedOrder(t *testing.T) {
 			}
 		}
 	})
-	f.closeAtEnd(requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}})))
+	f.serveSpacecraft(f.newSpaceService(), edgeEnd)
 	const streamCount = 100
 	for port := range uint16(streamCount) {
 		f.openThroughAPI(port+1, nil)
@@ -208,7 +207,7 @@ func TestConnectionSurvivesRestartsOfBothEdges(t *testing.T) {
 		f.expectBytes(server, part[:1000])
 		if index%2 == 0 {
 			_ = f.gateway.Close()
-			f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+			f.gateway, _ = f.startGateway(shardtest.GatewayName, f.newGroundService())
 		} else {
 			_ = f.onBoard.Close()
 			f.startSpacecraft()
@@ -226,46 +225,46 @@ func TestConnectionSurvivesRestartsOfBothEdges(t *testing.T) {
 
 // pausedService makes attached streams look as if more bytes were on the ground, until resumed is closed.
 type pausedService struct {
-	shard.Service
+	testService
 	resumed chan struct{}
 }
 
 type pausedAttachment struct {
-	shard.Attachment
-	resumed chan struct{}
+	shard.EdgeAttachment
+	service pausedService
 }
 
-func (s pausedService) Attach(ctx context.Context, id fleet.StreamID, epoch uint64) (shard.Attachment, error) {
-	attachment, err := s.Service.Attach(ctx, id, epoch)
-	for err == nil {
-		status, changed := attachment.GetStatus()
-		if status.ReadEnd == custody.EndFIN || !waitForSignal(ctx, changed) {
-			break
+// Attach waits for the stream's FIN.
+func (s pausedService) Attach(id fleet.StreamID, epoch uint64, done func(shard.EdgeAttachment, error)) {
+	s.testService.Attach(id, epoch, func(attachment shard.EdgeAttachment, err error) {
+		if err != nil {
+			done(nil, err)
+			return
 		}
-	}
-	return pausedAttachment{attachment, s.resumed}, err
+		finishIfComplete := func() {
+			if attachment.PeekStatus().ReadEnd == custody.EndFIN {
+				attachment.SetObserver(nil)
+				done(pausedAttachment{attachment, s}, nil)
+			}
+		}
+		attachment.SetObserver(finishIfComplete)
+		finishIfComplete()
+	})
 }
 
-func (a pausedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
-	status, changed := a.Attachment.GetStatus()
+func (a pausedAttachment) PeekStatus() shard.Status {
+	status := a.EdgeAttachment.PeekStatus()
 	select {
-	case <-a.resumed:
-		return status, changed
+	case <-a.service.resumed:
 	default:
 		status.HasMore, status.ReadEnd = true, custody.EndNone
-		return status, a.resumed
 	}
+	return status
 }
 
-func (a pausedAttachment) AfterChange(changed <-chan struct{}, callback func()) {
-	if changed != a.resumed {
-		a.Attachment.AfterChange(changed, callback)
-		return
-	}
-	go func() {
-		<-changed
-		callback()
-	}()
+func (a pausedAttachment) SetObserver(observer func()) {
+	a.EdgeAttachment.SetObserver(observer)
+	a.service.runAfterWait(func() { <-a.service.resumed }, observer)
 }
 
 func TestPausedUploadIsHeldBackAndTrickled(t *testing.T) {
@@ -280,9 +279,10 @@ func TestPausedUploadIsHeldBackAndTrickled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(test.savedBytes)
 			_ = f.onBoard.Close()
-			service := pausedService{f.Space[1], make(chan struct{})}
-			payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-			f.closeAtEnd(requireValue(NewSpacecraft(SpacecraftConfig{Service: service, Payloads: payloads, TrickleInterval: test.interval})))
+			service := pausedService{f.newSpaceService(), make(chan struct{})}
+			f.timing = NewTiming()
+			f.timing.TrickleInterval = test.interval
+			f.serveSpacecraft(service, f.listenOnSocket())
 			f.startPayload()
 			start := time.Now()
 			f.openThroughAPI(payloadService.Port(), data)
@@ -343,7 +343,7 @@ func TestConnectionOutlastsItsDeadlineUntilTheOutcomeIsKnown(t *testing.T) {
 	records := shardtest.NewRecords()
 	records.Customers[0].PortRules = []fleet.PortRule{{Port: payloadService.Port(), Lifetime: 3 * time.Second}}
 	f := startSpaceSegment(t, records)
-	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	client := f.saveBytes([]byte("command"))
 	_ = client.CloseWrite()
@@ -358,7 +358,7 @@ func TestConnectionOutlastsItsDeadlineUntilTheOutcomeIsKnown(t *testing.T) {
 	f.expectBytes(server, []byte("command"))
 	f.waitForEvent(custody.EventUnconfirmed, "lifetime_exceeded")
 	sendAndClose(server, []byte("reply"))
-	time.Sleep(2 * f.gateway.policy.maxLinger)
+	time.Sleep(2 * timing.DeviceLinger)
 	f.SetContact(true)
 	f.expectBytes(client, []byte("reply"))
 	f.expectEnd(client, io.EOF)

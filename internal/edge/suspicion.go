@@ -8,16 +8,9 @@ import (
 // This file delays takeovers while gateways are slow rather than dead. Each takeover
 // moves all devices of a gateway, and that load can make the next one seem dead.
 
-const (
-	// A gateway that returns within maxTakeoverDelay was only slow. For flapMemory after that,
-	// a takeover waits for twice the longest such absence, but at least for minTakeoverDelay.
-	minTakeoverDelay = time.Second
-	maxTakeoverDelay = 3 * time.Second
-	flapMemory       = 20 * time.Second
-)
-
 // suspicionTable is the recent history of the gateways that have been live.
 type suspicionTable struct {
+	timing *Timing
 	// absentSince has, by name, the zero time for a live gateway.
 	absentSince   map[string]time.Time
 	takeoverDelay time.Duration
@@ -25,14 +18,18 @@ type suspicionTable struct {
 	delayEnd time.Time
 }
 
+func newSuspicionTable(timing *Timing) suspicionTable {
+	return suspicionTable{timing: timing, absentSince: map[string]time.Time{}}
+}
+
 // listPresumedLive returns, sorted, live and the absent gateways whose takeover is not yet due.
 func (t *suspicionTable) listPresumedLive(now time.Time, live []string) (presumed []string) {
 	for _, name := range live {
-		if duration := now.Sub(t.absentSince[name]); duration <= maxTakeoverDelay {
+		if duration := now.Sub(t.absentSince[name]); duration <= t.timing.MaxTakeoverDelay {
 			if now.After(t.delayEnd) {
-				t.takeoverDelay = minTakeoverDelay
+				t.takeoverDelay = t.timing.MinTakeoverDelay
 			}
-			t.takeoverDelay, t.delayEnd = min(max(t.takeoverDelay, 2*duration), maxTakeoverDelay), now.Add(flapMemory)
+			t.takeoverDelay, t.delayEnd = min(max(t.takeoverDelay, 2*duration), t.timing.MaxTakeoverDelay), now.Add(t.timing.FlapMemory)
 		}
 		t.absentSince[name] = time.Time{}
 	}

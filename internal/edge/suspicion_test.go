@@ -7,7 +7,7 @@ import (
 )
 
 func TestTakeoverWaitsOnlyAfterAGatewayWasSlow(t *testing.T) {
-	table, start := suspicionTable{absentSince: map[string]time.Time{}}, time.Now()
+	table, start := newSuspicionTable(timing), time.Now()
 	for _, step := range []struct {
 		atMilliseconds         int
 		isLive, isPresumedLive bool

@@ -1,8 +1,8 @@
 package edge
 
 import (
-	"context"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,23 +19,23 @@ import (
 
 // rejectedClaims rejects all claims until accepting is closed.
 type rejectedClaims struct {
-	shard.Service
+	testService
 	accepting chan struct{}
 }
 
-func (s rejectedClaims) ClaimDevice(ctx context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
+func (s rejectedClaims) ClaimDevice(claim shard.DeviceClaim, done func(custody.DeviceOwner, error)) {
 	select {
 	case <-s.accepting:
-		return s.Service.ClaimDevice(ctx, claim)
+		s.testService.ClaimDevice(claim, done)
 	default:
-		return custody.DeviceOwner{}, shard.ErrFenced
+		s.post(func() { done(custody.DeviceOwner{}, shard.ErrFenced) })
 	}
 }
 
 func TestGatewayRestoresAFreedSessionWhoseEndpointWasNeverCommitted(t *testing.T) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	service := rejectedClaims{f.Ground, make(chan struct{})}
+	service := rejectedClaims{f.newGroundService(), make(chan struct{})}
 	gateway, endpoint := f.startGateway(shardtest.GatewayName, service)
 	f.startEngineer()
 	floating := f.moveClientToFloatingAddress(endpoint)
@@ -56,10 +56,10 @@ func TestGatewayThatJustGainedQuorumAdoptsNoDevice(t *testing.T) {
 	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
 	_ = group.edges[2].Close()
 	start := time.Now()
-	f.startGateway(gatewayNames[2], partialView{groupMember{f.Ground, group, gatewayNames[2]}})
+	f.startGateway(gatewayNames[2], partialView{groupMember{f.newGroundService(), group, gatewayNames[2]}})
 	f.waitUntil("the device is adopted", func() bool { return group.getOwner(1).Epoch > 1 })
-	if elapsed := time.Since(start); elapsed < settleDuration {
-		t.Errorf("the device was adopted after %v, expected at least %v", elapsed, settleDuration)
+	if elapsed := time.Since(start); elapsed < timing.SettleDuration {
+		t.Errorf("the device was adopted after %v, expected at least %v", elapsed, timing.SettleDuration)
 	}
 }
 
@@ -80,20 +80,21 @@ type delayedClaims struct {
 	started, released chan struct{}
 }
 
-func (s delayedClaims) ClaimDevice(ctx context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
-	select {
-	case s.started <- struct{}{}:
-	case <-s.released:
-	}
-	<-s.released
-	return s.groupMember.ClaimDevice(ctx, claim)
+func (s delayedClaims) ClaimDevice(claim shard.DeviceClaim, done func(custody.DeviceOwner, error)) {
+	s.runAfterWait(func() {
+		select {
+		case s.started <- struct{}{}:
+		case <-s.released:
+		}
+		<-s.released
+	}, func() { s.groupMember.ClaimDevice(claim, done) })
 }
 
 func TestNewOwnerReachesASilentClientThatLeftDuringTheClaim(t *testing.T) {
 	t.Parallel()
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	_, _ = f.engineer.Close(), group.edges[1].Close()
-	service := delayedClaims{groupMember{f.Ground, group, gatewayNames[1]}, make(chan struct{}), make(chan struct{})}
+	service := delayedClaims{groupMember{f.newGroundService(), group, gatewayNames[1]}, make(chan struct{}), make(chan struct{})}
 	_, endpoint := f.startGateway(gatewayNames[1], service)
 	// Unlike wireguard-go, this client forgets its previous session after only one change of gateway.
 	light := requireValue(tunnel.NewLightClient(f.buildClientConfig(1)))
@@ -116,7 +117,7 @@ func TestNewOwnerReachesASilentClientThatLeftDuringTheClaim(t *testing.T) {
 func TestGatewayRecoversAnotherGatewaysDeviceAtAnUnknownEndpoint(t *testing.T) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	_, endpoint := f.startGateway(shardtest.GatewayName, f.Ground)
+	_, endpoint := f.startGateway(shardtest.GatewayName, f.newGroundService())
 	f.startEngineer()
 	floating := f.moveClientToFloatingAddress(f.startServerWithoutEdge())
 	requireValue(f.engineer.Ping(f.ctx, payloadService.Addr()))
@@ -131,10 +132,10 @@ func (f *fixture) startServerWithoutEdge() netip.AddrPort {
 	server := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load}))
 	f.closeAtEnd(requireValue(tunnel.NewHost(server, payloadService.Addr())))
 	go func() {
-		for sleep.For(f.ctx, monitorInterval) == nil {
-			for _, session := range server.Sessions.TakeNewSessions() {
+		for sleep.For(f.ctx, timing.MonitorInterval) == nil {
+			for _, session := range server.TakeNewSessions() {
 				session.Gateway = "failed"
-				f.firstServer.Sessions.ImportSession(session)
+				f.firstServer.ImportSession(session)
 			}
 		}
 	}()
@@ -143,20 +144,20 @@ func (f *fixture) startServerWithoutEdge() netip.AddrPort {
 
 // blockedClaims lists owners, and answers no claim.
 type blockedClaims struct {
-	shard.Service
+	testService
 	owners     []custody.DeviceOwner
 	claimCount *atomic.Int64
 }
 
-func (s blockedClaims) VisitDevices(_ context.Context, _ string, _ bool, visit func([]custody.DeviceOwner)) error {
-	visit(s.owners)
-	return nil
+func (s blockedClaims) VisitDevices(_ string, _ bool, visit func([]custody.DeviceOwner), done func(error)) {
+	s.post(func() {
+		visit(slices.Clone(s.owners))
+		done(nil)
+	})
 }
 
-func (s blockedClaims) ClaimDevice(ctx context.Context, _ shard.DeviceClaim) (custody.DeviceOwner, error) {
+func (s blockedClaims) ClaimDevice(shard.DeviceClaim, func(custody.DeviceOwner, error)) {
 	s.claimCount.Add(1)
-	<-ctx.Done()
-	return custody.DeviceOwner{}, ctx.Err()
 }
 
 func TestAdoptionLimitsItsPendingClaims(t *testing.T) {
@@ -168,9 +169,9 @@ func TestAdoptionLimitsItsPendingClaims(t *testing.T) {
 	}
 	f := startSpaceSegment(t, records)
 	var claimCount atomic.Int64
-	f.startGateway(shardtest.GatewayName, blockedClaims{f.Ground, owners, &claimCount})
+	f.startGateway(shardtest.GatewayName, blockedClaims{f.newGroundService(), owners, &claimCount})
 	f.waitUntil("the first claims are pending", func() bool { return claimCount.Load() >= maxPendingAdoptions })
-	if time.Sleep(retryInterval); claimCount.Load() > maxPendingAdoptions {
+	if time.Sleep(timing.RetryInterval); claimCount.Load() > maxPendingAdoptions {
 		t.Errorf("%d claims are pending, expected %d", claimCount.Load(), maxPendingAdoptions)
 	}
 }

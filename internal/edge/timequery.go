@@ -12,7 +12,7 @@ import (
 
 // answerTimeQuery returns false unless packet, which is no fragment, is a payload's query to fleet.TimeAddress.
 func (p *peer) answerTimeQuery(packet header.IPv4) bool {
-	query, getTime := header.UDP(packet.Payload()), p.edge.policy.getTime
+	query, getTime := header.UDP(packet.Payload()), p.edge.readClusterTime
 	if getTime == nil || getDestination(packet) != fleet.TimeAddress.Addr() || packet.TransportProtocol() != header.UDPProtocolNumber ||
 		len(query) != header.UDPMinimumSize+fleet.TimeQueryBytes || query.DestinationPort() != fleet.TimeAddress.Port() {
 		return false

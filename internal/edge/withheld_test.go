@@ -14,11 +14,11 @@ func buildDataSegment(port uint16, sequence uint32, length int) header.IPv4 {
 
 func TestSuspensionKeepsAnACKForEachOfThousandsOfConnections(t *testing.T) {
 	const connectionCount = 8000
-	table, device := withheldTable{byPeer: map[*peer]*withheldOutput{}}, &peer{}
+	var withheld withheldOutput
 	for port := range uint16(connectionCount) {
-		table.addPackets(device, [][]byte{buildDataSegment(port, 0, 0)})
+		withheld.addPackets([][]byte{buildDataSegment(port, 0, 0)})
 	}
-	if count := len(table.byPeer[device].packets); count != connectionCount {
+	if count := len(withheld.packets); count != connectionCount {
 		t.Errorf("%d ACKs are withheld, expected %d", count, connectionCount)
 	}
 }

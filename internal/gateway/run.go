@@ -192,10 +192,15 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
-	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.GetCurrentRegistry, Server: server, Limiter: c.Limiter, CheckHealth: c.CheckHealth})
+	customerEdge, err := edge.ServeGateway(c.Shards, server, edge.GatewayConfig{
+		Name: config.Name, Registry: c.GetCurrentRegistry, Limiter: c.Limiter, CheckHealth: func() error { return c.CheckHealth(ctx) },
+	})
 	if err != nil {
 		return nil, err
 	}
+	runtime.Loop.Post(func() {
+		c.load.resources = append(c.load.resources, resourceLoad{readBusyTime: customerEdge.Loop.GetBusyTime})
+	})
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)
 	if err != nil {
@@ -212,7 +217,10 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
 		AuthorityCertificate: runtime.Identity.AuthorityCertificate,
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
-			edgeCounters := customerEdge.GetCounters()
+			edgeCounters, err := customerEdge.GetCounters(ctx)
+			if err != nil {
+				return metrics.Set{}, err
+			}
 			edgeCounters.Totals["previous_key_sessions"] = server.CountPreviousKeySessions()
 			return c.readCounters(ctx, edgeCounters, runtime.Transport.GetCounters())
 		},

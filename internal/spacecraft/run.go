@@ -1,13 +1,13 @@
 package spacecraft
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge"
@@ -59,21 +59,19 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("attach payload %s: %w", payload.Address, err)
 		}
 	}
-	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{
-		GetClusterTime: core.Shards.GetClusterTime,
-		Service:        core.Shards, Records: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
-	})
+	timing := edge.NewTiming()
+	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
+	payloadEdge, err := edge.ServeSpacecraft(core.Shards, devices, edge.SpacecraftConfig{Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime})
 	if err != nil {
 		return err
 	}
-	closeEdge := sync.OnceValue(payloadEdge.Close)
 	defer context.AfterFunc(ctx, func() {
 		core.Shards.DrainDatagrams()
 		handshakes, cancel := context.WithTimeout(loopContext, handshakeTimeout)
 		defer cancel()
 		payloadEdge.StopDialling(handshakes)
 		time.AfterFunc(shutdownTimeout, stopLoop)
-		_ = closeEdge() // Its delivery progress precedes the last commit. Run returns the error.
+		_ = payloadEdge.Close() // Its delivery progress precedes the last commit. Run returns the error.
 		runtime.Loop.Post(func() { core.Link.Stop(config.ID) })
 		flushContext, cancelFlush := context.WithTimeout(loopContext, flushTimeout)
 		defer cancelFlush()
@@ -81,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
 	runtime.Run(loopContext)
-	return errors.Join(fatalErr, closeEdge())
+	return errors.Join(fatalErr, payloadEdge.Close())
 }
 
 func (c *Core) addCounters(set *metrics.Set) {

@@ -16,7 +16,7 @@ func (s *script) startReset(ctx context.Context, progress Progress, isRefusal bo
 
 func TestResetIsRepeatedUntilThePeersOwnResetEvenIfTimeWaitIsFull(t *testing.T) {
 	s := newScript(t, Config{})
-	s.stack.timeWaitCount.Store(maxTimeWaitConnections)
+	s.stack.stack.timeWaitCount = maxTimeWaitConnections
 	result := s.startReset(t.Context(), Progress{Saved: 7}, false)
 	s.waitForFlags(flagACK)
 	s.sendSegments(s.buildSegment(flagRST, 8, 0, ""), s.buildSegment(flagACK, 7, 3, ""))
@@ -54,10 +54,10 @@ func TestImportedSYNKeepsItsOptions(t *testing.T) {
 	syn := first.buildSegment(flagSYN, -1, 0, "")
 	syn.mss, syn.isSACKPermitted, syn.hasWindowScale, syn.windowScale, syn.hasTimestamp, syn.timestamp = 1200, true, true, 5, true, 77
 	first.sendSegments(syn)
-	original, ack := <-first.requests, first.buildSegment(flagACK, 0, 0, "")
-	expectEqual(t, "request for another peer", second.stack.ImportSYN(testFlow.Local.Addr(), original.EncodeSYN()), nil)
-	expectEqual(t, "request for an ACK", second.stack.ImportSYN(testFlow.Peer.Addr(), ack.encodePacket()), nil)
-	record := second.stack.ImportSYN(testFlow.Peer.Addr(), original.EncodeSYN()).Record
+	original, ack := (<-first.requests).request, first.buildSegment(flagACK, 0, 0, "")
+	expectEqual(t, "request for another peer", second.stack.stack.ImportSYN(testFlow.Local.Addr(), original.EncodeSYN()), nil)
+	expectEqual(t, "request for an ACK", second.stack.stack.ImportSYN(testFlow.Peer.Addr(), ack.encodePacket()), nil)
+	record := second.stack.stack.ImportSYN(testFlow.Peer.Addr(), original.EncodeSYN()).Record
 	record.LocalISN, record.LocalTimestamp = original.Record.LocalISN, original.Record.LocalTimestamp
 	expectEqual(t, "record", record, original.Record)
 }
@@ -77,7 +77,7 @@ func checkResetConfirmation(t *testing.T, startPeer peerFactory) {
 			}
 			result <- err
 		}()
-		requireNoError(t, s.stack.Reset(ctx, (<-s.requests).Record, Progress{}, isRefusal))
+		requireNoError(t, s.stack.Reset(ctx, (<-s.requests).request.Record, Progress{}, isRefusal))
 		err := <-result
 		if ctx.Err() != nil || err == nil || strings.Contains(err.Error(), "refused") != isRefusal {
 			t.Errorf("with isRefusal %t, the peer got %v, and the context's error is %v", isRefusal, err, ctx.Err())

@@ -2,7 +2,6 @@ package tcp
 
 import (
 	"math/bits"
-	"sync/atomic"
 )
 
 const (
@@ -18,16 +17,16 @@ const (
 // 1998). It counts bytes held, not windows advertised, so idle connections use none.
 type memoryBudget struct {
 	limitBytes int64
-	usedBytes  atomic.Int64
+	usedBytes  int64
 }
 
 // getBufferLimit returns what one direction of a connection may hold. It is a
 // power of two, because senders do not count duplicate ACKs whose windows differ.
 func (b *memoryBudget) getBufferLimit() int64 {
-	share := (b.limitBytes - b.usedBytes.Load()) / freeShareDivisor
+	share := (b.limitBytes - b.usedBytes) / freeShareDivisor
 	return 1 << (bits.Len64(uint64(min(max(share, minBufferBytes), maxBufferBytes))) - 1)
 }
 
 func (b *memoryBudget) isExhausted() bool {
-	return b.usedBytes.Load() >= b.limitBytes
+	return b.usedBytes >= b.limitBytes
 }

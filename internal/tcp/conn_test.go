@@ -23,12 +23,12 @@ func TestSYNIsAnsweredOnlyByItsRequest(t *testing.T) {
 	conn, err := request.Accept(1000)
 	requireNoError(t, err)
 	synACK := s.waitForFlags(flagSYN | flagACK)
-	expectEqual(t, "ISN", synACK.sequence, request.Record.LocalISN)
+	expectEqual(t, "ISN", synACK.sequence, request.request.Record.LocalISN)
 	expectEqual(t, "ACK number", synACK.ack, syn.sequence+1)
 	expectEqual(t, "window", synACK.window, 1000)
 
 	// Credit that arrives during the handshake is advertised at its end.
-	s.record = request.Record
+	s.record = request.request.Record
 	conn.Commit(0, false, 5000)
 	s.sendData(0, "")
 	expectEqual(t, "window", s.waitForFlags(flagACK).window, 5000)
@@ -175,9 +175,9 @@ func TestGapTimeoutFollowsTheAgeOfTheConnection(t *testing.T) {
 		answer := s.buildSegment(flagACK, 100, 0, "")
 		answer.hasTimestamp, answer.timestamp = true, s.record.PeerTimestamp+ageMilliseconds
 		s.sendSegments(answer)
-		conn.mutex.Lock()
-		conn.machine.gap.seenAt, answer.timestamp = conn.machine.gap.seenAt-5*time.Second, answer.timestamp+5000
-		conn.mutex.Unlock()
+		conn.stack.mutex.Lock()
+		conn.conn.machine.gap.seenAt, answer.timestamp = conn.conn.machine.gap.seenAt-5*time.Second, answer.timestamp+5000
+		conn.stack.mutex.Unlock()
 		s.sendSegments(answer)
 		expectEqual(t, "error", getState(conn).Err, expected)
 	}
@@ -198,7 +198,7 @@ func TestACKOfUnsentBytesIsRejected(t *testing.T) {
 	s := newScript(t, Config{})
 	s.sendSegments(s.buildSegment(flagSYN, -1, 0, ""))
 	request := <-s.requests
-	s.record = request.Record
+	s.record = request.request.Record
 	conn, err := request.Accept(1000)
 	requireNoError(t, err)
 	s.sendSegments(s.buildSegment(flagACK, 0, 0, ""), s.buildSegment(flagACK, 0, 1, "abcd"))

@@ -18,21 +18,21 @@ func (f *kernelFixture) dropServerOutput() (restore func()) {
 	return func() { f.runShell("nft delete table ip loss") }
 }
 
-func (f *kernelFixture) openAcceptedConnection() (*Conn, *net.TCPConn) {
+func (f *kernelFixture) openAcceptedConnection() (*BlockingConn, *net.TCPConn) {
 	conn, _ := f.startHandshake(1)
 	conn.Establish()
 	requireNoError(f.t, conn.WaitForAcceptance(newTestContext(f.t)))
 	return conn, f.acceptConnection()
 }
 
-func (f *kernelFixture) deliverBytes(conn *Conn, accepted *net.TCPConn, data string) {
+func (f *kernelFixture) deliverBytes(conn *BlockingConn, accepted *net.TCPConn, data string) {
 	_, err := conn.Write(f.t.Context(), []byte(data))
 	requireNoError(f.t, err)
 	_, err = io.ReadFull(accepted, make([]byte, len(data)))
 	requireNoError(f.t, err)
 }
 
-func (f *kernelFixture) expectResetWithoutSecondConnection(conn *Conn) {
+func (f *kernelFixture) expectResetWithoutSecondConnection(conn *BlockingConn) {
 	f.t.Helper()
 	requireNoError(f.t, f.listener.SetDeadline(time.Now().Add(time.Second)))
 	if _, err := f.listener.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {

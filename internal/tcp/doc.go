@@ -18,11 +18,11 @@
 // A machine is the protocol of one connection, without I/O, locks or a clock: it takes the time, segments and
 // calls, and returns packets, events and its next deadline. Its sender paces by package congestion,
 // detects loss by RACK-TLP (RFC 8985), and finds the path MTU (RFC 1191 and 4821).
-// A Conn drives a machine with a mutex and one timer, and has no goroutine. A Stack routes packets to Conns.
+// A Conn drives a machine with one timer. A Stack routes packets to Conns.
 // See journal/tcp-termination.md and journal/tcp-sender.md.
 //
 // # Concurrency
 //
-// All exported methods are safe for concurrent use, except that a Conn has one
-// writer. The lock order is Conn.mutex, Stack.mutex.
+// A Stack and its connections belong to one event loop, and have no lock or goroutine.
+// BlockingStack serves goroutines instead.
 package tcp

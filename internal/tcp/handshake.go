@@ -72,9 +72,9 @@ func (m *machine) sendSYN() {
 func (m *machine) handleInSYNSent(inbound *segment) {
 	switch {
 	case !inbound.hasFlag(flagACK): // simultaneous open is not supported
-		m.rejectedSegments.Add(1)
+		m.rejectedSegments++
 	case inbound.ack != toSequence(m.record.LocalISN, 0):
-		m.rejectedSegments.Add(1)
+		m.rejectedSegments++
 		if !inbound.hasFlag(flagRST) {
 			// The peer holds an earlier connection of this flow. The RST clears it for the next SYN.
 			reset := inbound.buildReset()

@@ -18,7 +18,7 @@ type host struct {
 	scenario         scenario
 	upload, download []byte
 	sendToPeer       func([][]byte)
-	stack            atomic.Pointer[Stack]
+	stack            atomic.Pointer[BlockingStack]
 	// crashOffset is the number of transferred bytes at which the running process crashes.
 	crashOffset uint64
 
@@ -134,11 +134,10 @@ func (h *host) checkOutput(packets [][]byte) {
 func (h *host) runProcess(ctx context.Context, onComplete func()) {
 	ctx, crash := context.WithCancel(ctx)
 	defer crash()
-	requests := make(chan *Request, 1)
-	stack, err := New(Config{
-		MTU: h.scenario.mtu, MemoryBudgetBytes: h.scenario.memoryBudgetBytes, Output: h.checkOutput,
-		OnSYN:         func(request *Request) { requests <- request },
-		OnUnknownFlow: func(*Request) {},
+	requests := make(chan BlockingRequest, 1)
+	stack, err := NewBlocking(Config{MTU: h.scenario.mtu, MemoryBudgetBytes: h.scenario.memoryBudgetBytes, Output: h.checkOutput}, BlockingHandlers{
+		OnSYN:         func(request BlockingRequest) { requests <- request },
+		OnUnknownFlow: func(BlockingRequest) {},
 	})
 	if err != nil {
 		h.t.Error(err)
@@ -162,7 +161,7 @@ func (h *host) runProcess(ctx context.Context, onComplete func()) {
 	}
 }
 
-func (h *host) openConn(ctx context.Context, stack *Stack, requests <-chan *Request) (*Conn, error) {
+func (h *host) openConn(ctx context.Context, stack *BlockingStack, requests <-chan BlockingRequest) (*BlockingConn, error) {
 	record, progress := h.getDurableState()
 	if record.IsEstablished {
 		return stack.Rebuild(record, progress)
@@ -170,7 +169,7 @@ func (h *host) openConn(ctx context.Context, stack *Stack, requests <-chan *Requ
 	if !h.scenario.isActive {
 		select {
 		case request := <-requests:
-			h.commitRecord(request.Record)
+			h.commitRecord(request.request.Record)
 			return request.Accept(progress.Credit)
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -203,7 +202,7 @@ type pendingCommit struct {
 	completesAt time.Time
 }
 
-func (h *host) readUpload(ctx context.Context, conn *Conn, commits chan<- pendingCommit) {
+func (h *host) readUpload(ctx context.Context, conn *BlockingConn, commits chan<- pendingCommit) {
 	defer close(commits)
 	_, progress := h.getDurableState()
 	for expectedOffset := progress.Saved; ; {
@@ -224,7 +223,7 @@ func (h *host) readUpload(ctx context.Context, conn *Conn, commits chan<- pendin
 	}
 }
 
-func (h *host) applyCommits(ctx context.Context, conn *Conn, commits <-chan pendingCommit, crash func()) {
+func (h *host) applyCommits(ctx context.Context, conn *BlockingConn, commits <-chan pendingCommit, crash func()) {
 	for commit := range commits {
 		if time.Sleep(time.Until(commit.completesAt)); ctx.Err() != nil {
 			continue
@@ -241,11 +240,11 @@ func (h *host) applyCommits(ctx context.Context, conn *Conn, commits <-chan pend
 	}
 }
 
-func (h *host) writeDownload(ctx context.Context, conn *Conn) {
+func (h *host) writeDownload(ctx context.Context, conn *BlockingConn) {
 	// Write continues at the Progress.Delivered with which conn was built.
-	conn.mutex.Lock()
-	remaining := h.download[min(int(conn.machine.sender.written), len(h.download)):]
-	conn.mutex.Unlock()
+	conn.stack.mutex.Lock()
+	remaining := h.download[min(int(conn.conn.machine.sender.written), len(h.download)):]
+	conn.stack.mutex.Unlock()
 	for h.scenario.isUploadFirst && ctx.Err() == nil {
 		if _, progress := h.getDurableState(); progress.IsFINSaved {
 			break
@@ -264,7 +263,7 @@ func (h *host) writeDownload(ctx context.Context, conn *Conn) {
 	}
 }
 
-func (h *host) watchState(ctx context.Context, conn *Conn, crash, onComplete func()) {
+func (h *host) watchState(ctx context.Context, conn *BlockingConn, crash, onComplete func()) {
 	for ctx.Err() == nil {
 		state, changed := conn.GetState()
 		if state.Err != nil || state.Acked > state.Sent || int(state.Sent) > len(h.download) {

@@ -63,7 +63,7 @@ func (m *machine) handleSegments(run []segment) {
 			return
 		}
 		if !isAcceptable {
-			m.rejectedSegments.Add(1)
+			m.rejectedSegments++
 			continue
 		}
 		m.followTimestampEcho(inbound)
@@ -159,7 +159,7 @@ func (m *machine) handleReset(inbound *segment) {
 		m.endConnection(ErrReset, false)
 		return
 	}
-	m.rejectedSegments.Add(1)
+	m.rejectedSegments++
 	offset := toOffset(m.record.PeerISN, inbound.sequence, m.receiver.next)
 	if m.phase != phaseCommitting && m.isAcceptable(offset, m.sender.peerAck) {
 		m.sendACK(sackList{})

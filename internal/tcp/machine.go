@@ -2,7 +2,6 @@ package tcp
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 )
 
@@ -27,14 +26,15 @@ const (
 	phaseClosed
 )
 
-// events is a set of changes that a machine's driver has yet to report.
-type events uint8
+// Events is a set of changes of a connection.
+type Events uint8
 
+// The events.
 const (
-	eventStateChanged events = 1 << iota // State or the phase
-	eventReadable
-	eventWritable
-	eventSynchronized // phaseSynchronizing became phaseOpen
+	EventStateChanged Events = 1 << iota // State or the phase
+	EventReadable                        // Read has more to return
+	EventWritable                        // Write takes more
+	eventSynchronized                    // phaseSynchronizing became phaseOpen
 	eventClosed
 )
 
@@ -60,8 +60,8 @@ type sharedState struct {
 	config Config
 	budget memoryBudget
 
-	openCount, timeWaitCount      atomic.Int64
-	rejectedSegments, bufferDrops atomic.Uint64
+	openCount, timeWaitCount      int64
+	rejectedSegments, bufferDrops uint64
 }
 
 // machine is the protocol of one connection. Its offsets are stream offsets in which a FIN counts as one byte.
@@ -70,7 +70,7 @@ type machine struct {
 	*sharedState
 	now    time.Duration
 	output *packetBatch
-	events events
+	events Events
 
 	record Record
 	phase  phase
@@ -125,7 +125,7 @@ func newMachine(shared *sharedState, now time.Duration, record Record, progress 
 }
 
 // finishStep returns the step's packets, which may be nil, its events, and when handleDeadlines is due.
-func (m *machine) finishStep() (output *packetBatch, changes events, deadline time.Duration) {
+func (m *machine) finishStep() (output *packetBatch, changes Events, deadline time.Duration) {
 	if m.phase == phaseOpen {
 		m.sendData()
 	}
@@ -165,7 +165,7 @@ func (m *machine) publishState() {
 	state.IsComplete = state.IsFINAcked && m.receiver.committed > m.receiver.finOffset
 	if state != m.state {
 		m.state = state
-		m.events |= eventStateChanged
+		m.events |= EventStateChanged
 	}
 	if state.IsComplete {
 		m.endConnection(nil, true)
@@ -180,14 +180,14 @@ func (m *machine) getState() State {
 
 func (m *machine) chargeBudget(byteCount int64) {
 	if byteCount != m.chargedBytes {
-		m.budget.usedBytes.Add(byteCount - m.chargedBytes)
+		m.budget.usedBytes += byteCount - m.chargedBytes
 		m.chargedBytes = byteCount
 	}
 }
 
 func (m *machine) setPhase(next phase) {
 	m.phase, m.prober.deadline = next, noDeadline
-	m.events |= eventStateChanged | eventReadable | eventWritable
+	m.events |= EventStateChanged | EventReadable | EventWritable
 }
 
 // endConnection frees everything but the bytes that Read has yet to return.
@@ -197,8 +197,8 @@ func (m *machine) endConnection(cause error, needsTimeWait bool) {
 	m.prober.deadline = m.now + timeWaitDuration
 	m.sender.flight, m.receiver.outOfOrder, m.receiver.heldACKs = nil, reassemblyQueue{}, nil
 	m.chargeBudget(0)
-	m.openCount.Add(-1)
-	if m.timeWaitCount.Add(1) > maxTimeWaitConnections && !m.aborting.isAwaited || !needsTimeWait {
+	m.openCount--
+	if m.timeWaitCount++; m.timeWaitCount > maxTimeWaitConnections && !m.aborting.isAwaited || !needsTimeWait {
 		m.endTimeWait()
 	}
 }
@@ -207,7 +207,7 @@ func (m *machine) endConnection(cause error, needsTimeWait bool) {
 func (m *machine) endTimeWait() {
 	if m.phase == phaseTimeWait {
 		m.setPhase(phaseClosed)
-		m.timeWaitCount.Add(-1)
+		m.timeWaitCount--
 		m.events |= eventClosed
 	}
 }

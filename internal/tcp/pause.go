@@ -1,9 +1,7 @@
 package tcp
 
-// PeekReceivedEnd returns the offset up to which TryRead can return the stream, in which a FIN counts as one byte.
+// PeekReceivedEnd returns the offset up to which Read can return the stream, in which a FIN counts as one byte.
 func (c *Conn) PeekReceivedEnd() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	return uint64(c.machine.receiver.next)
 }
 

@@ -62,7 +62,7 @@ func (f *kernelFixture) runShell(commands string) {
 }
 
 // startHandshake returns a connection that has got its SYN-ACK.
-func (f *kernelFixture) startHandshake(localPort uint16) (*Conn, Record) {
+func (f *kernelFixture) startHandshake(localPort uint16) (*BlockingConn, Record) {
 	conn, err := f.stack.Dial(f.stack.NewDialRecord(Flow{netip.AddrPortFrom(localAddress.Addr(), localPort), peerAddress}), 1<<20)
 	requireNoError(f.t, err)
 	record, err := conn.WaitForHandshake(newTestContext(f.t))
@@ -78,7 +78,7 @@ func (f *kernelFixture) acceptConnection() *net.TCPConn {
 	return accepted
 }
 
-func (f *kernelFixture) writeAndClose(conn *Conn, writes ...string) {
+func (f *kernelFixture) writeAndClose(conn *BlockingConn, writes ...string) {
 	for _, data := range writes {
 		_, err := conn.Write(f.t.Context(), []byte(data))
 		requireNoError(f.t, err)
@@ -169,7 +169,7 @@ func TestLinuxListenerWithAFullAcceptQueueGetsEveryConnection(t *testing.T) {
 			requireNoError(t, err)
 			requireNoError(t, raw.Control(func(descriptor uintptr) { requireNoError(t, unix.Listen(int(descriptor), 2)) }))
 			// On odd ports the server sends first, so only a repeated ACK can complete the handshake.
-			conns := map[int]*Conn{}
+			conns := map[int]*BlockingConn{}
 			for port := 1; port <= 8; port++ {
 				conns[port], _ = f.startHandshake(uint16(port))
 			}
@@ -198,7 +198,7 @@ func TestLinuxConntrackKeepsAHalfClosedConnection(t *testing.T) {
 	f := newKernelFixture(t, Config{KeepaliveInterval: defaultKeepaliveInterval / 20}, nil)
 	f.runShell(`nft 'table ip firewall { chain input { type filter hook input priority 0; policy drop; ct state established accept; }; }'
 		echo 3 >/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait`)
-	accepted := make(chan *Conn, 1)
+	accepted := make(chan *BlockingConn, 1)
 	go func() {
 		conn, _ := (<-f.requests).Accept(4096)
 		accepted <- conn

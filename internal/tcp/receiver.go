@@ -130,7 +130,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 
 	limit := m.getReceiveLimit()
 	if end > limit && limit < min(r.windowEnd, r.finOffset) {
-		m.bufferDrops.Add(1)
+		m.bufferDrops++
 	}
 	if inbound.hasFlag(flagFIN) && r.finOffset == noFIN && r.next <= end && end <= limit {
 		r.finOffset = end
@@ -141,7 +141,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 		if start == r.next {
 			r.appendData(data, int(min(int64(runBytes), limit-start)))
 		} else if !r.outOfOrder.insertData(start, data) {
-			m.bufferDrops.Add(1)
+			m.bufferDrops++
 		}
 	}
 	r.drainOutOfOrder()
@@ -149,7 +149,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	var duplicate sackList
 	if r.next > previousNext {
 		r.isACKDue = true
-		m.events |= eventReadable
+		m.events |= EventReadable
 		if !hadHole {
 			return
 		}

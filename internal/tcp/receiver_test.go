@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func expectRead(t *testing.T, conn *Conn, expectedOffset uint64, expectedData string, expectedErr error) {
+func expectRead(t *testing.T, conn *BlockingConn, expectedOffset uint64, expectedData string, expectedErr error) {
 	t.Helper()
 	offset, data, err := conn.Read(newTestContext(t))
 	if offset != expectedOffset || string(data) != expectedData || !errors.Is(err, expectedErr) {
@@ -97,7 +97,7 @@ func TestMemoryBudgetBoundsOutOfOrderBytes(t *testing.T) {
 	const budgetBytes, connCount = 1 << 20, 40
 	s := newScript(t, Config{MemoryBudgetBytes: budgetBytes})
 	selectFlow := func(index uint16) { s.record.Flow.Peer = netip.AddrPortFrom(peerAddress.Addr(), 1000+index) }
-	var last *Conn
+	var last *BlockingConn
 	for index := range uint16(connCount) {
 		selectFlow(index)
 		last = s.openConn(Progress{Credit: 1 << 30})
@@ -146,8 +146,8 @@ func TestOverlappingSegmentsAreReassembled(t *testing.T) {
 				requireNoError(t, err)
 				received = append(received, data...)
 			}
-			if !bytes.HasPrefix(stream, received) || conn.machine.receiver.next != int64(len(received)) {
-				property.Fatalf("received %x with RCV.NXT %d, expected a prefix of %x", received, conn.machine.receiver.next, stream)
+			if !bytes.HasPrefix(stream, received) || conn.conn.machine.receiver.next != int64(len(received)) {
+				property.Fatalf("received %x with RCV.NXT %d, expected a prefix of %x", received, conn.conn.machine.receiver.next, stream)
 			}
 		}
 		conn.Commit(uint64(len(received)), false, length)

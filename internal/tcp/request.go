@@ -54,8 +54,6 @@ func (r *Request) startRefusal(maxDelay time.Duration) {
 		return
 	}
 	r.stack.sendSegment(new(r.first.buildReset()))
-	r.stack.mutex.Lock()
-	defer r.stack.mutex.Unlock()
 	if len(r.stack.refusals) < maxRequests {
 		r.stack.refusals[r.Flow] = r
 		r.scheduleRefusal(minRefusalDelay, maxDelay)
@@ -63,18 +61,17 @@ func (r *Request) startRefusal(maxDelay time.Duration) {
 }
 
 func (r *Request) scheduleRefusal(delay, maxDelay time.Duration) {
-	time.AfterFunc(delay, func() {
-		r.stack.mutex.Lock()
+	r.stack.clock.NewTimer(func() {
 		isCurrent := r.stack.refusals[r.Flow] == r
 		if isCurrent && delay < maxDelay {
 			r.scheduleRefusal(2*delay, maxDelay)
 		} else if isCurrent {
 			delete(r.stack.refusals, r.Flow)
 		}
-		if r.stack.mutex.Unlock(); isCurrent && delay <= maxDelay {
+		if isCurrent && delay <= maxDelay {
 			r.stack.sendSegment(new(r.first.buildReset()))
 		}
-	})
+	}).Reset(delay)
 }
 
 // Ignore resolves the request silently. The flow's next segment raises a new one.
@@ -90,7 +87,7 @@ func (r *Request) EncodeSYN() []byte { return r.first.encodePacket() }
 func (s *Stack) ImportSYN(peer netip.Addr, packet []byte) *Request {
 	var syn segment
 	if !syn.parsePacket(packet, true) || !syn.hasFlag(flagSYN) || syn.hasFlag(flagACK|flagRST) || syn.source.Addr() != peer {
-		s.malformedPackets.Add(1)
+		s.malformedPackets++
 		return nil
 	}
 	request := s.addRequest(&syn)
@@ -103,7 +100,7 @@ func (s *Stack) ImportSYN(peer netip.Addr, packet []byte) *Request {
 // raiseRequest reports a segment that has no connection.
 func (s *Stack) raiseRequest(inbound *segment) {
 	if inbound.hasFlag(flagRST) || !inbound.hasFlag(flagSYN|flagACK) {
-		s.rejectedSegments.Add(1)
+		s.rejectedSegments++
 		return
 	}
 	if s.isRefusedSYN(inbound) {
@@ -114,16 +111,14 @@ func (s *Stack) raiseRequest(inbound *segment) {
 	switch {
 	case request == nil:
 	case inbound.hasFlag(flagACK):
-		s.config.OnUnknownFlow(request)
+		s.handlers.OnUnknownFlow(request)
 	default:
 		request.Record = s.newRecord(request.Flow).applySYN(inbound)
-		s.config.OnSYN(request)
+		s.handlers.OnSYN(request)
 	}
 }
 
 func (s *Stack) isRefusedSYN(inbound *segment) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
 	refused := s.refusals[inbound.getInboundFlow()]
 	return refused != nil && refused.rejectsCopies && !inbound.hasFlag(flagACK) && inbound.sequence == refused.first.sequence
 }
@@ -131,13 +126,11 @@ func (s *Stack) isRefusedSYN(inbound *segment) bool {
 // addRequest returns nil if the flow has a request or a connection, or at a limit.
 func (s *Stack) addRequest(inbound *segment) *Request {
 	flow := inbound.getInboundFlow()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.isClosed || s.requests[flow] != nil || s.conns[flow] != nil {
 		return nil
 	}
 	if len(s.requests) >= maxRequests || s.requestCountByPeer[flow.Peer.Addr()] >= maxRequestsPerPeer {
-		s.requestDrops.Add(1)
+		s.requestDrops++
 		return nil
 	}
 	request := &Request{Flow: flow, stack: s, first: *inbound}
@@ -150,8 +143,6 @@ func (s *Stack) addRequest(inbound *segment) *Request {
 
 // resolveRequest returns false if request was already resolved.
 func (s *Stack) resolveRequest(request *Request) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.requests[request.Flow] != request {
 		return false
 	}
@@ -159,7 +150,6 @@ func (s *Stack) resolveRequest(request *Request) bool {
 	return true
 }
 
-// deleteRequest requires s.mutex.
 func (s *Stack) deleteRequest(request *Request) {
 	delete(s.requests, request.Flow)
 	peer := request.Flow.Peer.Addr()

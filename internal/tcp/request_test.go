@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func (s *script) sendSYN() *Request {
+func (s *script) sendSYN() BlockingRequest {
 	s.sendSegments(s.buildSegment(flagSYN, -1, 0, ""))
 	return <-s.requests
 }
@@ -45,12 +45,12 @@ func TestHandshakeTimeoutEndsOnlyAnUnansweredHandshake(t *testing.T) {
 			request := s.sendSYN()
 			conn, err := request.Accept(4096)
 			requireNoError(t, err)
-			conn.SetHandshakeTimeout(time.Minute)
-			if s.record = request.Record; isAnswered {
+			conn.stack.runLocked(func() { conn.conn.SetHandshakeTimeout(time.Minute) })
+			if s.record = request.request.Record; isAnswered {
 				s.sendData(0, "")
 			}
 			time.Sleep(5 * time.Minute)
-			expectEqual(t, "Err", conn.PeekState().Err, expected)
+			expectEqual(t, "Err", getState(conn).Err, expected)
 		})
 	}
 }

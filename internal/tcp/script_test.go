@@ -11,29 +11,28 @@ import (
 // script drives a Stack segment by segment.
 type script struct {
 	t        testing.TB
-	stack    *Stack
+	stack    *BlockingStack
 	record   Record
 	output   chan segment
 	icmp     chan []byte
-	requests chan *Request
+	requests chan BlockingRequest
 }
 
 func newScript(t testing.TB, config Config) *script {
 	s := &script{
-		t: t, output: make(chan segment, 1<<12), icmp: make(chan []byte, 64), requests: make(chan *Request, maxRequestsPerPeer+1),
+		t: t, output: make(chan segment, 1<<12), icmp: make(chan []byte, 64), requests: make(chan BlockingRequest, maxRequestsPerPeer+1),
 		record: Record{
 			Flow: testFlow, IsEstablished: true, LocalISN: math.MaxUint32 - 2, PeerISN: math.MaxUint32 - 5, PeerMSS: 1380,
 			PeerTimestamp: 1000, LocalWindowScale: 7, PeerWindowScale: 7, HasWindowScale: true, HasSACK: true, HasTimestamps: true,
 		},
 	}
 	config.MTU = tunnelMTU
-	config.OnSYN = func(request *Request) { s.requests <- request }
-	config.OnUnknownFlow = config.OnSYN
+	queueRequest := func(request BlockingRequest) { s.requests <- request }
 	if config.Output == nil {
 		config.Output = s.collectOutput
 	}
 	var err error
-	s.stack, err = New(config)
+	s.stack, err = NewBlocking(config, BlockingHandlers{OnSYN: queueRequest, OnUnknownFlow: queueRequest})
 	requireNoError(t, err)
 	t.Cleanup(s.stack.Close)
 	return s
@@ -54,7 +53,7 @@ func (s *script) collectOutput(packets [][]byte) {
 }
 
 // openConn rebuilds a connection, answers its probe, and discards its output so far.
-func (s *script) openConn(progress Progress) *Conn {
+func (s *script) openConn(progress Progress) *BlockingConn {
 	conn, err := s.stack.Rebuild(s.record, progress)
 	requireNoError(s.t, err)
 	s.sendSegments(s.buildSegment(flagACK, int64(progress.Saved), int64(progress.Delivered), ""))
@@ -136,7 +135,7 @@ func expectEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	}
 }
 
-func getState(conn *Conn) State {
+func getState(conn *BlockingConn) State {
 	state, _ := conn.GetState()
 	return state
 }

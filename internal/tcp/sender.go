@@ -157,7 +157,7 @@ func (m *machine) writeFIN() error {
 		m.getFlight()
 		s.written++
 	}
-	m.events |= eventWritable
+	m.events |= EventWritable
 	return nil
 }
 
@@ -170,10 +170,8 @@ func (m *machine) getWritableBytes() int64 {
 }
 
 // CountWindowBytes returns how many more bytes the peer's window takes, plus one that starts the window probes, up to limit.
-// After it has returned 0, the observer is called once the window has opened.
+// After it has returned 0, EventStateChanged follows once the window has opened.
 func (c *Conn) CountWindowBytes(limit int) int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.machine.phase != phaseOpen {
 		return limit
 	}
@@ -195,17 +193,15 @@ func (s *sender) hasExpiredBytes() bool {
 
 // IsPacketExpired reports whether an earlier packet of Config.Output must no longer be sent:
 // it has unacknowledged bytes that SetSendExpiry suspends, or whose connection has ended.
-// The caller may hold a mutex for which Output waits, so the bytes of a locked connection count as expired, and are retransmitted.
 func (s *Stack) IsPacketExpired(packet []byte) bool {
 	var outbound segment
 	if !outbound.parsePacket(packet, false) || len(outbound.payload) == 0 {
 		return false
 	}
-	conn := s.findConn(Flow{Local: outbound.source, Peer: outbound.destination})
-	if conn == nil || !conn.mutex.TryLock() {
+	conn := s.conns[Flow{Local: outbound.source, Peer: outbound.destination}]
+	if conn == nil {
 		return true
 	}
-	defer conn.mutex.Unlock()
 	m := &conn.machine
 	end := toOffset(m.record.LocalISN, outbound.sequence, m.sender.peerAck) + int64(len(outbound.payload))
 	return end > m.sender.peerAck && (m.phase >= phaseTimeWait || m.sender.hasExpiredBytes())
@@ -216,7 +212,7 @@ func (m *machine) sendData() {
 	s, f := &m.sender, m.sender.flight
 	if s.awaitsWindow && s.written <= max(s.peerWindowEnd, s.peerAck) {
 		s.awaitsWindow = false
-		m.events |= eventStateChanged
+		m.events |= EventStateChanged
 	}
 	if f == nil || m.awaitsAcceptance {
 		return
@@ -248,7 +244,7 @@ func (m *machine) sendData() {
 	}
 	// The writer is woken once it can double the unsent bytes.
 	if m.getWritableBytes() >= max(s.written-s.sent, f.pathMTU.payloadBytes) {
-		m.events |= eventWritable
+		m.events |= EventWritable
 	}
 }
 

@@ -114,7 +114,7 @@ func TestReorderedSegmentDoesNotShrinkThePeersWindow(t *testing.T) {
 	conn, older := s.openConn(Progress{Credit: 4096}), s.buildSegment(flagACK, 0, 0, "")
 	older.window = 0
 	s.sendSegments(s.buildSegment(flagACK, 0, 0, "data"), older)
-	expectEqual(t, "peerWindowEnd", conn.machine.sender.peerWindowEnd, math.MaxUint16<<7)
+	expectEqual(t, "peerWindowEnd", conn.conn.machine.sender.peerWindowEnd, math.MaxUint16<<7)
 }
 
 func TestReorderWindowShrinksAfterReorderingEnds(t *testing.T) {

@@ -48,7 +48,6 @@ func TestOnlyPacketsWithUnacknowledgedBytesExpire(t *testing.T) {
 		s.discardOutput()
 	})
 	probe, ack := s.waitForSegment(), data
-	conn.runStep(func(*machine) {}) // The step that sent the probe may still hold the mutex, which makes every packet count as expired.
 	ack.payload = nil
 	expectEqual(t, "expiry of overdue bytes", s.stack.IsPacketExpired(data.encodePacket()), true)
 	expectEqual(t, "expiry of a probe", s.stack.IsPacketExpired(probe.encodePacket()), false)

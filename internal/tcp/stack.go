@@ -2,16 +2,16 @@ package tcp
 
 import (
 	"cmp"
-	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"maps"
 	"net/netip"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
 // The causes of a connection's end, and ErrFlowInUse.
@@ -53,14 +53,24 @@ type Config struct {
 	// an open connection has no timeout and by default no keepalive, and a RST is sent once.
 	IsEndHost bool
 
-	// Output gets packets for one peer, and must not retain them. It is called concurrently
-	// and with locks held, so it must not wait for the peer or call this package.
+	// Output gets packets for one peer. It must not retain them, wait for the peer, or use the Stack.
 	Output func(packets [][]byte)
-	// OnSYN reports a new connection, and OnUnknownFlow any other segment that has
-	// no connection. Input calls them without locks, once for each Request. They must not block.
+	// ISNKey makes initial sequence numbers unpredictable (RFC 6528). The default is random.
+	ISNKey [16]byte
+	// ReadWallClock orders the ISNs and timestamps of successive processes. The default is time.Now.
+	ReadWallClock func() time.Time
+}
+
+// Clock is the part of a loop.Loop that a Stack uses.
+type Clock interface {
+	Now() time.Duration
+	NewTimer(callback func()) loop.Timer
+}
+
+// Handlers get the segments that have no connection. Input calls them once for each Request.
+type Handlers struct {
+	// OnSYN reports a new connection, and OnUnknownFlow any other segment.
 	OnSYN, OnUnknownFlow func(*Request)
-	// OnOpen, if set, gets each accepted or rebuilt connection once its peer has answered. The rules of OnSYN apply.
-	OnOpen func(Flow, *Conn)
 }
 
 func (c *Config) getMSS() int { return min(c.MTU-minHeaderBytes, maxMSS) }
@@ -78,15 +88,14 @@ type Counters struct {
 	RequestDrops uint64
 }
 
-// Stack holds the connections of one packet device.
+// Stack holds the connections of one packet device. It and they belong to the loop of its Clock.
 type Stack struct {
 	sharedState
-	startedAt time.Time
-	isnSeed   maphash.Seed
+	clock    Clock
+	handlers Handlers
 
-	malformedPackets, requestDrops atomic.Uint64
+	malformedPackets, requestDrops uint64
 
-	mutex              sync.RWMutex
 	isClosed           bool
 	conns              map[Flow]*Conn
 	requests           map[Flow]*Request
@@ -96,19 +105,25 @@ type Stack struct {
 }
 
 // New returns a Stack without connections.
-func New(config Config) (*Stack, error) {
+func New(config Config, clock Clock, handlers Handlers) (*Stack, error) {
 	if config.MTU < minMTU {
 		return nil, fmt.Errorf("tcp: MTU %d, expected at least %d", config.MTU, minMTU)
 	}
-	if config.Output == nil || config.OnSYN == nil || config.OnUnknownFlow == nil {
+	if config.Output == nil || handlers.OnSYN == nil || handlers.OnUnknownFlow == nil {
 		return nil, errors.New("tcp: Output, OnSYN and OnUnknownFlow must not be nil")
 	}
 	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, defaultPeerTimeout)
+	if config.ISNKey == [16]byte{} {
+		rand.Read(config.ISNKey[:])
+	}
+	if config.ReadWallClock == nil {
+		config.ReadWallClock = time.Now
+	}
 	return &Stack{
 		sharedState:        sharedState{config: config, budget: memoryBudget{limitBytes: cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)}},
-		startedAt:          time.Now(),
-		isnSeed:            maphash.MakeSeed(),
+		clock:              clock,
+		handlers:           handlers,
 		conns:              map[Flow]*Conn{},
 		requests:           map[Flow]*Request{},
 		refusals:           map[Flow]*Request{},
@@ -118,17 +133,10 @@ func New(config Config) (*Stack, error) {
 
 // Close drops every connection silently, so that another process can rebuild it.
 func (s *Stack) Close() {
-	s.mutex.Lock()
-	wasClosed := s.isClosed
 	s.isClosed = true
-	conns := slices.Collect(maps.Values(s.conns))
 	clear(s.requests)
 	clear(s.refusals)
-	s.mutex.Unlock()
-	if wasClosed {
-		return
-	}
-	for _, conn := range conns {
+	for _, conn := range s.conns {
 		conn.Drop()
 		conn.runStep((*machine).endTimeWait)
 	}
@@ -137,13 +145,13 @@ func (s *Stack) Close() {
 // GetCounters returns the current counters.
 func (s *Stack) GetCounters() Counters {
 	return Counters{
-		OpenConnections:     s.openCount.Load(),
-		TimeWaitConnections: s.timeWaitCount.Load(),
-		BufferedBytes:       s.budget.usedBytes.Load(),
-		MalformedPackets:    s.malformedPackets.Load(),
-		RejectedSegments:    s.rejectedSegments.Load(),
-		BufferDrops:         s.bufferDrops.Load(),
-		RequestDrops:        s.requestDrops.Load(),
+		OpenConnections:     s.openCount,
+		TimeWaitConnections: s.timeWaitCount,
+		BufferedBytes:       s.budget.usedBytes,
+		MalformedPackets:    s.malformedPackets,
+		RejectedSegments:    s.rejectedSegments,
+		BufferDrops:         s.bufferDrops,
+		RequestDrops:        s.requestDrops,
 	}
 }
 
@@ -153,7 +161,7 @@ const maxRunSegments = 48
 var runPool = sync.Pool{New: func() any { return new([maxRunSegments]segment) }}
 
 // Input processes IPv4 TCP packets from peers, and neither changes nor retains
-// them. A run of consecutive packets of one flow shares a lock, a buffer and an ACK.
+// them. A run of consecutive packets of one flow shares a buffer and an ACK.
 func (s *Stack) Input(packets [][]byte) {
 	storage, _ := runPool.Get().(*[maxRunSegments]segment)
 	defer runPool.Put(storage)
@@ -161,7 +169,7 @@ func (s *Stack) Input(packets [][]byte) {
 	for _, packet := range packets {
 		var next segment
 		if !next.parsePacket(packet, !s.config.IsInputAuthenticated) {
-			s.malformedPackets.Add(1)
+			s.malformedPackets++
 			continue
 		}
 		if len(run) == maxRunSegments || len(run) > 0 && !canShareRun(&run[0], &next) {
@@ -181,7 +189,7 @@ func canShareRun(first, next *segment) bool {
 
 func (s *Stack) dispatchRun(run []segment) {
 	isHandled := false
-	if conn := s.findConn(run[0].getInboundFlow()); conn != nil {
+	if conn := s.conns[run[0].getInboundFlow()]; conn != nil {
 		conn.runStep(func(m *machine) { isHandled = m.handleRun(run) })
 	}
 	if !isHandled {
@@ -190,28 +198,21 @@ func (s *Stack) dispatchRun(run []segment) {
 	clear(run)
 }
 
-func (s *Stack) findConn(flow Flow) *Conn {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.conns[flow]
-}
-
 func (s *Stack) sendSegment(outbound *segment) {
 	s.config.Output([][]byte{outbound.encodePacket()})
 }
 
-func (s *Stack) getTime() time.Duration { return time.Since(s.startedAt) }
-
 // newRecord chooses an ISN (RFC 6528) and a timestamp above those of the flow's
 // previous connection, so that a peer in TIME-WAIT accepts them.
 func (s *Stack) newRecord(flow Flow) Record {
-	now := time.Now()
+	now := s.config.ReadWallClock()
+	hash := sha256.Sum256(flow.Peer.AppendTo(flow.Local.AppendTo(append(make([]byte, 0, 64), s.config.ISNKey[:]...))))
 	record := Record{
 		Flow:           flow,
-		LocalISN:       uint32(maphash.Comparable(s.isnSeed, flow)) + uint32(now.UnixNano()>>6),
+		LocalISN:       binary.BigEndian.Uint32(hash[:]) + uint32(now.UnixNano()>>6),
 		LocalTimestamp: uint32(now.UnixMilli()),
 	}
-	if previous := s.findConn(flow); previous != nil {
+	if previous := s.conns[flow]; previous != nil {
 		record.LocalISN = previous.getSuccessorISN()
 	}
 	return record
@@ -226,7 +227,7 @@ func (s *Stack) NewDialRecord(flow Flow) Record {
 
 // Dial sends the SYN of a record from NewDialRecord, of this or an earlier
 // process, and repeats it until the peer answers or the connection is ended.
-// The caller continues with Conn.WaitForHandshake.
+// The caller continues with Conn.GetHandshake.
 func (s *Stack) Dial(record Record, credit uint64) (*Conn, error) {
 	if record.IsEstablished {
 		return nil, fmt.Errorf("dial %v: the record has IsEstablished, so it needs Rebuild", record.Flow)
@@ -234,7 +235,7 @@ func (s *Stack) Dial(record Record, credit uint64) (*Conn, error) {
 	return s.startConn(record, Progress{Credit: credit}, false)
 }
 
-// Rebuild continues an established connection without blocking, and resolves
+// Rebuild continues an established connection, and resolves
 // the Request of its flow, if there is one.
 func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
 	if !record.IsEstablished {
@@ -244,67 +245,45 @@ func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
 }
 
 func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
-	conn, err := s.addLockedConn(record, progress, isRecovered)
-	if err != nil {
-		return nil, err
+	conn, err := s.addConn(record, progress, isRecovered)
+	if err == nil {
+		conn.runStep((*machine).probePeer)
 	}
-	defer conn.finishStep()
-	conn.machine.probePeer()
-	return conn, nil
+	return conn, err
 }
 
-// Reset is Conn.AbortAndWait for an established record that has no Conn. If isRefusal is set,
+// Reset is Conn.AbortUntilConfirmed for an established record that has no Conn. If isRefusal is set,
 // a peer that still waits for the SYN-ACK sees its connection refused.
-func (s *Stack) Reset(ctx context.Context, record Record, progress Progress, isRefusal bool) error {
-	conn, err := s.addLockedConn(record, progress, true)
-	if err != nil {
-		return err
+func (s *Stack) Reset(record Record, progress Progress, isRefusal bool) (*Conn, error) {
+	conn, err := s.addConn(record, progress, true)
+	if err == nil {
+		conn.machine.aborting.isRefusal = isRefusal
+		conn.AbortUntilConfirmed()
 	}
-	defer conn.finishStep()
-	conn.machine.aborting.isRefusal = isRefusal
-	conn.runAbort(ctx)
-	return nil
+	return conn, err
 }
 
-// addLockedConn returns a connection that has sent nothing, in a step that the caller finishes.
-func (s *Stack) addLockedConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
+// addConn returns a connection that has sent nothing.
+func (s *Stack) addConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
 	if err := record.validateFields(); err != nil {
 		return nil, err
 	}
-	if previous := s.findConn(record.Flow); previous != nil {
+	flow := record.Flow
+	if previous := s.conns[flow]; previous != nil {
 		previous.runStep((*machine).endTimeWait)
 	}
-	conn := &Conn{stack: s, machine: newMachine(&s.sharedState, s.getTime(), record, progress, isRecovered), timerDeadline: noDeadline}
-	conn.mutex.Lock()
-	if err := s.addConn(conn); err != nil {
-		conn.mutex.Unlock()
-		return nil, err
-	}
-	conn.timer = time.AfterFunc(noDeadline, conn.handleTimer)
-	return conn, nil
-}
-
-func (s *Stack) addConn(conn *Conn) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	flow := conn.machine.record.Flow
 	if s.isClosed {
-		return ErrClosed
+		return nil, ErrClosed
 	}
 	if s.conns[flow] != nil {
-		return ErrFlowInUse
+		return nil, ErrFlowInUse
 	}
 	if request := s.requests[flow]; request != nil {
 		s.deleteRequest(request)
 	}
-	s.conns[flow] = conn
+	conn := &Conn{stack: s, machine: newMachine(&s.sharedState, s.clock.Now(), record, progress, isRecovered), timerDeadline: noDeadline}
+	conn.timer, s.conns[flow] = s.clock.NewTimer(conn.handleTimer), conn
 	delete(s.refusals, flow)
-	s.openCount.Add(1)
-	return nil
-}
-
-func (s *Stack) removeConn(flow Flow) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.conns, flow)
+	s.openCount++
+	return conn, nil
 }

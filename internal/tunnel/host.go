@@ -36,7 +36,7 @@ type Host struct {
 	cancel      context.CancelFunc
 	stack       *stack.Stack
 	link        hostLink
-	tcp         *tcp.Stack
+	tcp         *tcp.BlockingStack
 	portCounter atomic.Uint32
 
 	mutex       sync.Mutex

@@ -28,7 +28,7 @@ const (
 // as syscall.ECONNRESET, never as io.EOF.
 type TCPConn struct {
 	flow             tcp.Flow
-	conn             *tcp.Conn
+	conn             *tcp.BlockingConn
 	isClosed         atomic.Bool
 	reading, writing deadline
 
@@ -38,7 +38,7 @@ type TCPConn struct {
 }
 
 // newTCPConn returns a connection that acknowledges the bytes below ackLimit on arrival.
-func newTCPConn(flow tcp.Flow, conn *tcp.Conn, ackLimit uint64) *TCPConn {
+func newTCPConn(flow tcp.Flow, conn *tcp.BlockingConn, ackLimit uint64) *TCPConn {
 	conn.SetSendBufferBytes(initialBufferBytes)
 	conn.Commit(ackLimit, false, initialBufferBytes)
 	return &TCPConn{flow: flow, conn: conn}

@@ -24,7 +24,7 @@ const (
 
 func (h *Host) startTCP() (err error) {
 	getLoopback := sync.OnceValue(h.startLoopback)
-	h.tcp, err = tcp.New(tcp.Config{
+	h.tcp, err = tcp.NewBlocking(tcp.Config{
 		MTU: h.device.GetMTU(), IsEndHost: true, IsInputAuthenticated: true, PeerTimeout: halfOpenTimeout,
 		Output: func(packets [][]byte) {
 			if header.IPv4(packets[0]).DestinationAddress().As4() == h.address.As4() {
@@ -33,8 +33,7 @@ func (h *Host) startTCP() (err error) {
 				h.device.Send(ClonePackets(packets))
 			}
 		},
-		OnSYN: h.handleSYN, OnOpen: h.queueAcceptedConn, OnUnknownFlow: (*tcp.Request).Reset,
-	})
+	}, tcp.BlockingHandlers{OnSYN: h.handleSYN, OnOpen: h.queueAcceptedConn, OnUnknownFlow: tcp.BlockingRequest.Reset})
 	return err
 }
 
@@ -76,11 +75,11 @@ func (h *Host) DialTCPWithManualACK(ctx context.Context, remote netip.AddrPort) 
 }
 
 func (h *Host) dialTCP(ctx context.Context, localPort uint16, remote netip.AddrPort, ackLimit uint64) (*TCPConn, error) {
-	var conn *tcp.Conn
+	var conn *tcp.BlockingConn
 	flow := tcp.Flow{Peer: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
 	err := h.bindPort(localPort, func(port uint16) (err error) {
 		flow.Local = netip.AddrPortFrom(h.address, port)
-		conn, err = h.tcp.Dial(h.tcp.NewDialRecord(flow), initialBufferBytes)
+		conn, err = h.tcp.Connect(flow, initialBufferBytes)
 		return err
 	})
 	if err != nil {
@@ -116,7 +115,7 @@ func (h *Host) ListenTCP(port uint16) (net.Listener, error) {
 	return listener, nil
 }
 
-func (h *Host) handleSYN(request *tcp.Request) {
+func (h *Host) handleSYN(request tcp.BlockingRequest) {
 	h.mutex.Lock()
 	listener := h.listeners[request.Flow.Local.Port()]
 	isFull := listener != nil && len(listener.queue) >= listenBacklog
@@ -132,7 +131,7 @@ func (h *Host) handleSYN(request *tcp.Request) {
 }
 
 // queueAcceptedConn runs at a handshake's last ACK, so Accept returns connections in that order.
-func (h *Host) queueAcceptedConn(flow tcp.Flow, conn *tcp.Conn) {
+func (h *Host) queueAcceptedConn(flow tcp.Flow, conn *tcp.BlockingConn) {
 	connection := newTCPConn(flow, conn, noACKLimit)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -11,7 +11,7 @@ import (
 )
 
 func getSessions(r *handshakeRelay) *SessionTable {
-	return r.serverSide.local.policy.(*Server).Sessions
+	return r.serverSide.local.policy.(*Server).SessionTable
 }
 
 func TestNoGatewayAnswersARepeatedInitiation(t *testing.T) {

@@ -69,7 +69,7 @@ func (c *LightClient) scheduleHandshake(message []byte, source udpPath) {
 }
 
 func (c *LightClient) readHandshakeTime() time.Time       { return time.Now() }
-func (c *LightClient) isPacketExpired([]byte) bool        { return false }
+func (c *LightClient) takePendingPackets([][]byte) bool   { return false }
 func (c *LightClient) mayTransmit(*peer, bool) bool       { return true }
 func (c *LightClient) observeKeepalive(*peer)             {}
 func (c *LightClient) acceptTimestamp(*peer, []byte) bool { return true }

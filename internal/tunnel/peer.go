@@ -285,8 +285,11 @@ func (p *peer) activateSession(established *session) {
 	if established.identity != p.local.identities[0] {
 		p.local.previousKeyCount.Add(1)
 	}
+	if p.pending != nil && p.local.policy.takePendingPackets(p.pending) {
+		p.pending = nil
+	}
 	if established.isInitiator || p.pending != nil {
-		p.sendEncrypted(slices.DeleteFunc(p.pending, p.local.policy.isPacketExpired))
+		p.sendEncrypted(p.pending)
 		p.pending = nil
 	}
 	p.scheduleErasure()

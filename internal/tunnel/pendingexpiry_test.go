@@ -14,8 +14,8 @@ const expiredPacketID, currentPacketID = 1, 2
 // expiringHandler reports the packet with the IP identification expiredPacketID as expired.
 type expiringHandler struct{ *testServer }
 
-func (expiringHandler) IsPacketExpired(packet []byte) bool {
-	return header.IPv4(packet).ID() == expiredPacketID
+func (h expiringHandler) ResendPackets(packets [][]byte) {
+	go h.Send(slices.DeleteFunc(packets, func(packet []byte) bool { return header.IPv4(packet).ID() == expiredPacketID }))
 }
 
 func TestExpiredPacketIsNotSentAfterAHandshake(t *testing.T) {

@@ -54,8 +54,8 @@ type SessionHandler interface {
 	// MayTransmit is asked before each transmission except a handshake response, because any message
 	// makes a client roam to this gateway. isUnsolicited marks keepalives and handshake initiations.
 	MayTransmit(address netip.Addr, isUnsolicited bool) bool
-	// IsPacketExpired reports whether a packet that has waited for a handshake must be dropped. It must not call the Server.
-	IsPacketExpired(packet []byte) bool
+	// ResendPackets takes ownership of the packets that have waited for a handshake, and passes those that have not expired to Send, later.
+	ResendPackets(packets [][]byte)
 }
 
 // MisdirectedMessage is a message that SessionTable.VerifyMessage has accepted.
@@ -74,7 +74,7 @@ type MisdirectedMessage struct {
 // peer is loaded from the registry at its first handshake, and removed when revoked.
 type Server struct {
 	*wireGuard
-	Sessions   *SessionTable
+	*SessionTable
 	config     ServerConfig
 	handler    atomic.Pointer[SessionHandler]
 	handshakes handshakeQueue
@@ -90,7 +90,7 @@ type Server struct {
 
 // NewServer starts a WireGuard server.
 func NewServer(config ServerConfig) (*Server, error) {
-	s := &Server{Sessions: newSessionTable(), config: config, handshakes: handshakeQueue{isReady: make(chan struct{}, 1)}, peers: map[netip.Addr]*peer{}}
+	s := &Server{SessionTable: newSessionTable(), config: config, handshakes: handshakeQueue{isReady: make(chan struct{}, 1)}, peers: map[netip.Addr]*peer{}}
 	var err error
 	sockets := []DatagramSocket{config.Socket}
 	if config.Socket == nil {
@@ -309,7 +309,7 @@ func (s *Server) readHandshakeTime() time.Time {
 }
 
 func (s *Server) acceptTimestamp(from *peer, timestamp []byte) bool {
-	return s.Sessions.acceptTimestamp(from.id, timestamp, s.readHandshakeTime())
+	return s.SessionTable.acceptTimestamp(from.id, timestamp, s.readHandshakeTime())
 }
 
 func (s *Server) mayTransmit(to *peer, isUnsolicited bool) bool {
@@ -317,9 +317,12 @@ func (s *Server) mayTransmit(to *peer, isUnsolicited bool) bool {
 	return handler == nil || (*handler).MayTransmit(to.address, isUnsolicited)
 }
 
-func (s *Server) isPacketExpired(packet []byte) bool {
+func (s *Server) takePendingPackets(packets [][]byte) (isTaken bool) {
 	handler := s.handler.Load()
-	return handler != nil && (*handler).IsPacketExpired(packet)
+	if handler != nil {
+		(*handler).ResendPackets(packets)
+	}
+	return handler != nil
 }
 
 func (s *Server) observeKeepalive(from *peer) {
@@ -329,11 +332,11 @@ func (s *Server) observeKeepalive(from *peer) {
 }
 
 func (s *Server) observeSession(with *peer, created *session) {
-	s.Sessions.addSession(SharedSession{Device: with.id, Index: created.localIndex, ReceiveKey: created.receiveKey}, created.minCounter)
+	s.addSession(SharedSession{Device: with.id, Index: created.localIndex, ReceiveKey: created.receiveKey}, created.minCounter)
 }
 
 func (s *Server) observeUnknownSession(message []byte, source udpPath) {
-	sender, gateway, isFresh := s.Sessions.VerifyMessage(message)
+	sender, gateway, isFresh := s.VerifyMessage(message)
 	if handler := s.handler.Load(); handler != nil && isFresh {
 		(*handler).HandleMisdirectedMessage(MisdirectedMessage{sender, gateway, source.remote, bytes.Clone(message), s.isFloatingPath(source)})
 	}

@@ -42,7 +42,7 @@ type testServer struct {
 
 func (s *testServer) HandleKeepalive(netip.Addr)                  { s.keepaliveCount.Add(1) }
 func (s *testServer) HandleMisdirectedMessage(MisdirectedMessage) {}
-func (s *testServer) IsPacketExpired([]byte) bool                 { return false }
+func (s *testServer) ResendPackets(packets [][]byte)              { go s.Send(packets) }
 func (s *testServer) MayTransmit(netip.Addr, bool) bool           { return true }
 
 func (s *testServer) setRevoked(isRevoked bool) {

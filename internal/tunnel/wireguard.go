@@ -41,7 +41,8 @@ type wireGuardPolicy interface {
 	// acceptTimestamp returns false for an initiation that another server has answered. It is called with the mutex of from held.
 	acceptTimestamp(from *peer, timestamp []byte) bool
 	mayTransmit(to *peer, isUnsolicited bool) bool
-	isPacketExpired(packet []byte) bool
+	// takePendingPackets returns true if it takes over the packets that have waited for a session.
+	takePendingPackets(packets [][]byte) (isTaken bool)
 	observeKeepalive(from *peer)
 	// observeSession is called with the mutex of with held.
 	observeSession(with *peer, created *session)

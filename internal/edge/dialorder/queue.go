@@ -138,6 +138,16 @@ func (q *Queue) FindSilentTargets() map[Target]bool {
 	return isSilent
 }
 
+// ListSilentDials returns the silent dials that await their SYN-ACK, in order.
+func (q *Queue) ListSilentDials() (dials []*Dial) {
+	for dial := q.first; dial != nil; dial = dial.next {
+		if dial.IsSilent() && dial.stage == stageDialling {
+			dials = append(dials, dial)
+		}
+	}
+	return dials
+}
+
 // MaySendSYN reports whether every earlier dial has sent its first SYN.
 func (q *Queue) MaySendSYN(dial *Dial) bool {
 	return dial.previous == nil || dial.previous.stage != stageOffered

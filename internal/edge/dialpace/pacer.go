@@ -9,15 +9,16 @@
 //     connections may be in the accept queue than its assumed length, or than half of the most that the server has held without a reply.
 //   - An SSH server has at most maxLoginCount + 1 connections that may be unauthenticated.
 //
-// A Pacer and its tickets are safe for concurrent use. See journal/connection-pacing.md.
+// A Pacer and its tickets belong to one loop. See journal/connection-pacing.md.
 package dialpace
 
 import (
 	"bytes"
 	"container/list"
-	"maps"
-	"sync"
+	"slices"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
 const (
@@ -52,20 +53,20 @@ const MaxSavedExchangeCount = minLoginExchangeCount
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
 var sshPrefix = []byte("SSH-")
 
-// Pacer has the state of each port that has a Ticket. The zero value is ready for use.
+// Pacer has the state of each port that has a Ticket.
 type Pacer struct {
+	Loop loop.Loop
 	// IsDistant says that the host's round trip, and not the commit, limits the rate. A larger window than
 	// fastWindow would then only add committed handshakes, which a successor cannot complete if they have SYN cookies.
 	IsDistant bool
 
-	mutex     sync.Mutex
 	listeners map[uint16]*listener
 }
 
 type listener struct {
 	ticketCount, window int
 	// slots has the tickets whose handshakes are between commit and establishment.
-	slots map[*Ticket]bool
+	slots []*Ticket
 	// waiting has the tickets that need a slot, oldest first.
 	waiting list.List
 	// These count the last ACKs that were sent, those that are no longer in flight, and the connections known to be accepted.
@@ -75,7 +76,7 @@ type listener struct {
 	isSSH        bool
 	loginCount   int
 	// overdue has the logins that have left loginCount by loginTimeout.
-	overdue map[*Ticket]bool
+	overdue []*Ticket
 }
 
 func (l *listener) hasFreeSlot() bool {
@@ -97,25 +98,24 @@ type Ticket struct {
 	listener *listener // nil once closed
 	wake     func()
 
+	hasSlot          bool
 	waitingEntry     *list.Element
 	establishedAtSYN uint64
 	// sequence is the connection's position in the order of completion, from 1.
 	sequence uint64
 	// loginTimer is not nil while the connection counts in loginCount.
-	loginTimer    *time.Timer
+	loginTimer    loop.Timer
 	exchangeCount int
 	repliedOffset uint64
 }
 
 // NewTicket starts a dial to port. wake is called when AcquireSlot or StartCompletion may succeed, and must not block.
 func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.listeners == nil {
 		p.listeners = map[uint16]*listener{}
 	}
 	if p.listeners[port] == nil {
-		p.listeners[port] = &listener{window: initialWindow, slots: map[*Ticket]bool{}, overdue: map[*Ticket]bool{}, isSSH: port == sshPort}
+		p.listeners[port] = &listener{window: initialWindow, isSSH: port == sshPort}
 	}
 	p.listeners[port].ticketCount++
 	return &Ticket{pacer: p, port: port, listener: p.listeners[port], wake: wake}
@@ -136,8 +136,6 @@ func (p *Pacer) AdoptLogin(port uint16, clientBytes, serverBytes uint64) *Ticket
 
 // IsSSHPort reports whether the connections to port count as logins.
 func (p *Pacer) IsSSHPort(port uint16) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	return port == sshPort || p.listeners[port] != nil && p.listeners[port].isSSH
 }
 
@@ -148,12 +146,15 @@ func (p *Pacer) AdoptCountedLogin(port uint16, clientBytes, serverBytes uint64, 
 	}
 	adopted := p.NewTicket(port, func() {})
 	adopted.updateListener(func(l *listener) {
-		l.isSSH, l.overdue[adopted], adopted.exchangeCount, adopted.repliedOffset = true, true, exchangeCount, clientBytes
-		for other := range l.overdue { // Idle sessions must leave room for the login that tests them.
-			if len(l.overdue) > maxLoginCount && other.exchangeCount >= minLoginExchangeCount {
-				delete(l.overdue, other)
+		l.isSSH, l.overdue, adopted.exchangeCount, adopted.repliedOffset = true, append(l.overdue, adopted), exchangeCount, clientBytes
+		excessCount := len(l.overdue) - maxLoginCount // Idle sessions must leave room for the login that tests them.
+		l.overdue = slices.DeleteFunc(l.overdue, func(other *Ticket) bool {
+			if excessCount <= 0 || other.exchangeCount < minLoginExchangeCount {
+				return false
 			}
-		}
+			excessCount--
+			return true
+		})
 	})
 	return adopted
 }
@@ -163,15 +164,13 @@ func (t *Ticket) updateListener(modify func(*listener)) {
 	if t == nil {
 		return
 	}
-	t.pacer.mutex.Lock()
-	defer t.pacer.mutex.Unlock()
 	l := t.listener
 	if l == nil {
 		return
 	}
 	wasQueueShort := l.isQueueShort()
 	if modify(l); l.isQueueShort() && !wasQueueShort {
-		for holder := range l.slots {
+		for _, holder := range l.slots {
 			holder.wake()
 		}
 	}
@@ -191,8 +190,6 @@ func (t *Ticket) CountExchanges() int {
 	if t == nil {
 		return 0
 	}
-	t.pacer.mutex.Lock()
-	defer t.pacer.mutex.Unlock()
 	return t.exchangeCount
 }
 
@@ -205,7 +202,7 @@ func (t *Ticket) CountSlots() (count int) {
 // MayStayHalfOpen reports whether an answered dial may keep its entry in the server's SYN queue while it waits.
 // A full queue answers with SYN cookies, whose handshakes a successor cannot complete.
 func (t *Ticket) MayStayHalfOpen() (mayStay bool) {
-	t.updateListener(func(l *listener) { mayStay = l.slots[t] || l.ticketCount <= maxHalfOpenCount })
+	t.updateListener(func(l *listener) { mayStay = t.hasSlot || l.ticketCount <= maxHalfOpenCount })
 	return mayStay
 }
 
@@ -217,14 +214,14 @@ func (t *Ticket) RecordSYN() {
 // AcquireSlot reports whether the handshake may be committed. If not, the ticket waits until it succeeds or calls FreeSlot.
 func (t *Ticket) AcquireSlot() (hasSlot bool) {
 	t.updateListener(func(l *listener) {
-		if !l.slots[t] && t.waitingEntry == nil {
+		if !t.hasSlot && t.waitingEntry == nil {
 			t.waitingEntry = l.waiting.PushBack(t)
 		}
-		if !l.slots[t] && l.waiting.Front() == t.waitingEntry && l.hasFreeSlot() {
+		if !t.hasSlot && l.waiting.Front() == t.waitingEntry && l.hasFreeSlot() {
 			t.freeSlot(l)
-			l.slots[t] = true
+			t.hasSlot, l.slots = true, append(l.slots, t)
 		}
-		hasSlot = l.slots[t]
+		hasSlot = t.hasSlot
 	})
 	return hasSlot
 }
@@ -237,12 +234,14 @@ func (t *Ticket) freeSlot(l *listener) {
 		l.waiting.Remove(t.waitingEntry)
 		t.waitingEntry = nil
 	}
-	if l.slots[t] && t.sequence != 0 {
+	if t.hasSlot && t.sequence != 0 {
 		l.establishedCount++
 		l.maxHeldCount = max(l.maxHeldCount, l.establishedCount-min(l.acceptedCount, l.establishedCount))
 	}
-	delete(l.slots, t)
+	t.hasSlot, l.slots = false, slices.DeleteFunc(l.slots, t.isSame)
 }
+
+func (t *Ticket) isSame(other *Ticket) bool { return t == other }
 
 func (t *Ticket) hasRoom(l *listener) bool {
 	return l.isQueueShort() || t.establishedAtSYN == l.completedCount
@@ -276,16 +275,17 @@ func (t *Ticket) StartCompletion() (isStarted bool) {
 // startLoginTimer counts the connection in loginCount for another loginTimeout.
 func (t *Ticket) startLoginTimer(l *listener) {
 	t.finishLogin(l)
-	l.loginCount, t.loginTimer = l.loginCount+1, time.AfterFunc(loginTimeout, func() { t.updateListener(t.markOverdue) })
+	l.loginCount, t.loginTimer = l.loginCount+1, t.pacer.Loop.NewTimer(func() { t.updateListener(t.markOverdue) })
+	t.loginTimer.Reset(loginTimeout)
 }
 
 func (t *Ticket) markOverdue(l *listener) {
 	t.finishLogin(l)
-	l.overdue[t] = true
+	l.overdue = append(l.overdue, t)
 }
 
 func (t *Ticket) finishLogin(l *listener) {
-	delete(l.overdue, t)
+	l.overdue = slices.DeleteFunc(l.overdue, t.isSame)
 	if t.loginTimer != nil {
 		t.loginTimer.Stop()
 		t.loginTimer, l.loginCount = nil, l.loginCount-1
@@ -303,7 +303,7 @@ func (t *Ticket) RecordReply(ackedBytes uint64) (isActive bool) {
 		if l.acceptedCount = max(l.acceptedCount, t.sequence); ackedBytes > t.repliedOffset {
 			t.exchangeCount, t.repliedOffset = t.exchangeCount+1, ackedBytes
 			if t.startLoginTimer(l); t.exchangeCount == minLoginExchangeCount {
-				maps.DeleteFunc(l.overdue, func(other *Ticket, _ bool) bool { return other != t && other.exchangeCount >= minLoginExchangeCount })
+				l.overdue = slices.DeleteFunc(l.overdue, func(other *Ticket) bool { return other != t && other.exchangeCount >= minLoginExchangeCount })
 			}
 		}
 		if isActive = l.isSSH && t.exchangeCount < loginExchangeCount; !isActive {

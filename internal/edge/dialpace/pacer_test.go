@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
 // serverModel is a Linux listener whose program serves one connection at a time.
@@ -42,7 +44,7 @@ func (m *serverModel) advanceDial(index int) {
 func TestAcceptQueueNeverOverflowsAtAnyServiceRate(t *testing.T) {
 	for seed := range uint64(30) {
 		m := &serverModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), backlog: []int{1, 5, 128}[seed%3], isAnswered: map[*Ticket]bool{}}
-		var pacer Pacer
+		pacer := Pacer{Loop: loop.NewScheduler(1).NewLoop()}
 		for range 200 {
 			m.dials = append(m.dials, pacer.NewTicket(80, func() {}))
 		}
@@ -68,7 +70,7 @@ func TestAcceptQueueNeverOverflowsAtAnyServiceRate(t *testing.T) {
 
 func TestWindowOfADistantHostStaysSmall(t *testing.T) {
 	for isDistant, expected := range map[bool]int{false: maxWindow, true: fastWindow} {
-		pacer := Pacer{IsDistant: isDistant}
+		pacer := Pacer{Loop: loop.NewScheduler(1).NewLoop(), IsDistant: isDistant}
 		waiting := pacer.NewTicket(80, func() {})
 		for range maxWindow {
 			ticket := pacer.NewTicket(80, func() {})

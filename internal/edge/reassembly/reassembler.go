@@ -6,12 +6,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
 const (
@@ -24,13 +24,13 @@ const (
 	fragmentOverheadBytes = 256
 )
 
-// Reassembler joins the fragments of one sender. It is safe for concurrent use, and its zero value is ready.
+// Reassembler joins the fragments of one sender. It belongs to Loop.
 type Reassembler struct {
+	Loop loop.Loop
 	// IsOfLink says that the sender is the link. It can pause a packet for any time, and repeats one whose last fragment it has not sent.
 	// So only the last fragment starts the timeout, maxDistance does not apply, and onDiscard gets only packets that have their last fragment.
 	IsOfLink bool
 
-	mutex sync.Mutex
 	// partials are the incomplete packets, oldest first.
 	partials     []*partialPacket
 	lastSequence uint64
@@ -42,7 +42,7 @@ type partialPacket struct {
 	// fragments are sorted by offset, and do not overlap.
 	fragments    []header.IPv4
 	payloadBytes int
-	timer        *time.Timer
+	timer        loop.Timer
 }
 
 func getStart(fragment header.IPv4) int { return int(fragment.FragmentOffset()) }
@@ -51,8 +51,6 @@ func getEnd(fragment header.IPv4) int   { return getStart(fragment) + int(fragme
 // AddFragment copies a valid fragment, and returns its packet if that is now complete, or nil.
 // onDiscard gets the lowest fragment of a packet that stays incomplete. It must not call the Reassembler.
 func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IPv4)) header.IPv4 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	partial := r.findPartial(ipfragment.GetKey(fragment))
 	if partial != nil && !partial.insertFragment(fragment) { // The sender has used the ID again.
 		r.discardPartial(partial, onDiscard)
@@ -101,13 +99,8 @@ func (r *Reassembler) addPartial(fragment header.IPv4) *partialPacket {
 }
 
 func (r *Reassembler) startTimer(partial *partialPacket, onDiscard func(header.IPv4)) {
-	partial.timer = time.AfterFunc(reassemblyTimeout, func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if slices.Contains(r.partials, partial) {
-			r.discardPartial(partial, onDiscard)
-		}
-	})
+	partial.timer = r.Loop.NewTimer(func() { r.discardPartial(partial, onDiscard) })
+	partial.timer.Reset(reassemblyTimeout)
 }
 
 func (r *Reassembler) removePartial(partial *partialPacket) {

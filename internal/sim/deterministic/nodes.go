@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
-	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -27,6 +26,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/transport/relay"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -90,7 +90,7 @@ type process struct {
 	getPlan     func() *plan.Plan // nil on a spacecraft
 	// sessions has the model edge's state by device. On board, the device is 0.
 	sessions map[fleet.DeviceID]*session
-	edge     *edge.Edge // nil with the model edge
+	tunnel   *tunnel.Server // nil with the model edge
 }
 
 func (p *process) isRunning() bool { return p.node.process == p }

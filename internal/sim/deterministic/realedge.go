@@ -118,23 +118,40 @@ func (s *simulation) startGatewayEdge(started *process) {
 		PrivateKey: gatewayKey, Registry: core.GetCurrentRegistry, Clock: core.Clock,
 		Socket: s.edges.access.openSocket(buildEndpoint(gatewayAddress, started.node.index), started.isResponsive),
 	}))
-	started.edge = requireValue(edge.NewGateway(edge.GatewayConfig{Name: started.node.Name, Service: core.Shards, Registry: core.GetCurrentRegistry, Server: server}))
+	config := edge.GatewayConfig{Config: s.buildEdgeConfig(started), Name: started.node.Name, Registry: core.GetCurrentRegistry, Tunnel: server}
+	gateway := requireValue(edge.NewGateway(config))
+	started.tunnel = server
+	server.SetSessionHandler(gateway)
+	server.SetReceiver(func(packets [][]byte) {
+		packets = tunnel.ClonePackets(packets)
+		config.Loop.Post(func() { gateway.ReceivePackets(packets) })
+	})
+}
+
+func (s *simulation) buildEdgeConfig(started *process) edge.Config {
+	edgeLoop := s.shareLoop(started.loop.NewChild())
+	return edge.Config{Loop: edgeLoop, Service: started.shards.NewEdgeService(edgeLoop), Random: started.node.random.Rand, ReadWallClock: time.Now, Timing: edge.NewTiming()}
 }
 
 func (s *simulation) startSpacecraftEdge(started *process) {
-	devices := map[netip.Addr]tunnel.Device{}
+	config := edge.SpacecraftConfig{Config: s.buildEdgeConfig(started), Payloads: map[netip.Addr]edge.Device{}}
 	for _, payload := range s.seed.Records.Payloads {
 		if int(payload.Spacecraft) == started.node.index+1 {
-			devices[payload.Address] = processDevice{s.edges.payloadDevices[payload.Address], started}
+			config.Payloads[payload.Address] = processDevice{s.edges.payloadDevices[payload.Address], started}
 		}
 	}
-	started.edge = requireValue(edge.NewSpacecraft(edge.SpacecraftConfig{Service: started.shards, Payloads: devices}))
+	spacecraft := requireValue(edge.NewSpacecraft(config))
+	for address, device := range config.Payloads {
+		device.(processDevice).SetReceiver(func(packets [][]byte) {
+			config.Loop.Post(func() { spacecraft.ReceivePackets(address, packets) })
+		})
+	}
 }
 
 // closeEdge does not wait, and accepts a nil receiver.
 func (p *process) closeEdge() {
-	if p != nil && p.edge != nil {
-		go p.edge.Close()
+	if p != nil && p.tunnel != nil {
+		go p.tunnel.Close()
 	}
 }
 
@@ -151,3 +168,5 @@ func (s *simulation) closeEdges() {
 	}
 	time.Sleep(time.Hour)
 }
+
+func (l sharedLoop) PostFrom(_ loop.Loop, callback func()) { l.Post(callback) }

@@ -1,0 +1,148 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
+)
+
+const completionPollInterval = 5 * time.Millisecond
+
+// Server runs an edge in real time, on a loop of its own, and owns its devices. It is safe for concurrent use.
+type Server struct {
+	Loop    *loop.Real
+	edge    *Edge
+	devices []tunnel.Device
+	// ctx ends with the loop.
+	ctx       context.Context
+	closeOnce func() error
+}
+
+// Custody is the node to which a Server's edge connects.
+type Custody interface {
+	NewEdgeService(edgeLoop loop.Loop) shard.EdgeService
+}
+
+// newServer completes config, but for a Timing that is set.
+func newServer(config *Config, custody Custody) *Server {
+	var seed [32]byte
+	rand.Read(seed[:])
+	s := &Server{Loop: loop.NewReal()}
+	*config = Config{
+		Loop: s.Loop, Service: custody.NewEdgeService(s.Loop), Random: mathrand.New(mathrand.NewChaCha8(seed)), ReadWallClock: time.Now,
+		Timing: cmp.Or(config.Timing, NewTiming()),
+	}
+	return s
+}
+
+// ServeGateway starts a gateway's edge on server. config.Tunnel defaults to that.
+func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) (*Server, error) {
+	s := newServer(&config.Config, custody)
+	config.Tunnel = cmp.Or(config.Tunnel, Tunnel(server))
+	gateway, err := NewGateway(config)
+	if s.devices = []tunnel.Device{server}; err != nil {
+		return nil, errors.Join(err, s.closeDevices())
+	}
+	s.startLoop(gateway.Edge)
+	server.SetSessionHandler(gateway)
+	server.SetReceiver(s.receiveOnLoop(gateway.ReceivePackets))
+	return s, nil
+}
+
+// ServeSpacecraft starts a spacecraft's edge on devices, which become config.Payloads.
+func ServeSpacecraft(custody Custody, devices map[netip.Addr]tunnel.Device, config SpacecraftConfig) (*Server, error) {
+	s := newServer(&config.Config, custody)
+	config.Payloads = map[netip.Addr]Device{}
+	for address, device := range devices {
+		config.Payloads[address], s.devices = device, append(s.devices, device)
+	}
+	spacecraft, err := NewSpacecraft(config)
+	if err != nil {
+		return nil, errors.Join(err, s.closeDevices())
+	}
+	s.startLoop(spacecraft.Edge)
+	for address, device := range devices {
+		device.SetReceiver(s.receiveOnLoop(func(packets [][]byte) { spacecraft.ReceivePackets(address, packets) }))
+	}
+	return s, nil
+}
+
+func (s *Server) startLoop(edge *Edge) {
+	ctx, stopLoop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { s.Loop.Run(ctx) })
+	s.edge, s.ctx = edge, ctx
+	s.closeOnce = sync.OnceValue(func() error {
+		edge.service.Close()
+		s.Loop.Post(func() {
+			edge.Stop()
+			stopLoop()
+		})
+		running.Wait()
+		return s.closeDevices()
+	})
+}
+
+func (s *Server) closeDevices() (err error) {
+	for _, device := range s.devices {
+		err = errors.Join(err, device.Close())
+	}
+	return err
+}
+
+// handover passes one reader's packets to the loop.
+type handover struct {
+	packets  [][]byte
+	run      func()
+	finished chan struct{}
+}
+
+// receiveOnLoop returns a receiver that waits until the loop has handled its packets, so that none is copied, and
+// a backlog stays in the socket. An idle loop runs on the reader's goroutine.
+func (s *Server) receiveOnLoop(receive func(packets [][]byte)) func(packets [][]byte) {
+	handovers := sync.Pool{New: func() any {
+		h := &handover{finished: make(chan struct{}, 1)}
+		h.run = func() {
+			receive(h.packets)
+			h.finished <- struct{}{}
+		}
+		return h
+	}}
+	return func(packets [][]byte) {
+		h := handovers.Get().(*handover)
+		h.packets = packets
+		s.Loop.PostAndRun(h.run)
+		select {
+		case <-h.finished:
+			handovers.Put(h)
+		case <-s.ctx.Done(): // A callback ends ctx, so h.run is not running, and never will be.
+		}
+	}
+}
+
+// GetCounters is Edge.GetCounters. It fails if ctx ends first.
+func (s *Server) GetCounters(ctx context.Context) (Counters, error) {
+	return loop.Call(ctx, s.Loop, s.edge.GetCounters)
+}
+
+// StopDialling waits until Edge.StopDialling is finished, or ctx has ended.
+func (s *Server) StopDialling(ctx context.Context) {
+	for {
+		if isFinished, err := loop.Call(ctx, s.Loop, s.edge.StopDialling); isFinished || err != nil || sleep.For(ctx, completionPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// Close stops the edge, and closes its devices.
+func (s *Server) Close() error { return s.closeOnce() }
