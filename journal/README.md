@@ -143,6 +143,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [File deltas](file-deltas.md) | The sender computes a delta alone, on inflated ELF sections | 13 kB for two changed lines of a Go binary, against rsync's 5.8 MB |
 | [Cluster jobs](cluster-jobs.md) | Jobs are records of a shard, and its leader resumes them | A 3-byte change without a local copy: 11 MiB to 3.3 KiB |
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |
+| [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | No replicated bytes while the store works |
 | [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent file passes full queues |
 | [Outbox](outbox.md) | Detect writers by a read lease, and send batches and parts | 5,000 small files: 8 Mbit/s to 86 % of 50 |
 | [Pulls](pulls.md) | One reply, in self-contained frames, with a status for each file | Five bugs closed, for 0.1 to 2.4 % more reply bytes |

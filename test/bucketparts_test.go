@@ -16,6 +16,16 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 )
 
+// countObjects includes the parts.
+func (s *objectStore) countObjects() (count int) {
+	for info := range s.ListObjects(s.fixture.ctx, bucketName, minio.ListObjectsOptions{Recursive: true}) {
+		if info.Err == nil && info.Size > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func TestFileAboveTheDownlinkShareReachesBucketAcrossLeaders(t *testing.T) {
 	f := startCluster(t, func(options *cluster.Options) {
 		options.Fleet.Spacecraft[0].DownlinkLimitBytes = 16 << 30
@@ -29,18 +39,10 @@ func TestFileAboveTheDownlinkShareReachesBucketAcrossLeaders(t *testing.T) {
 	store.runCLI(f.manifest.OperatorProfile, bucketSecret, 0, "bucket", "set", cluster.DemoCustomer, "s3://imagery/exported")
 	writeFile(t, filepath.Join(f.manifest.Spacecraft[0].PayloadDirectory, "outbox"), "strip.raw", files["strip.raw"])
 	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, 10*fastBPS))
-	countObjects := func() (count int) {
-		for info := range store.ListObjects(f.ctx, bucketName, minio.ListObjectsOptions{Recursive: true}) {
-			if info.Err == nil && info.Size > 0 {
-				count++
-			}
-		}
-		return count
-	}
-	waitUntil(f.ctx, t, "a part is in the bucket", func() bool { return countObjects() > 0 })
+	waitUntil(f.ctx, t, "a part is in the bucket", func() bool { return store.countObjects() > 0 })
 	f.applyToNodes(f.KillNode, f.findShardLeader())
 	f.waitForEvent("the file is stored", func(event api.Event) bool { return event.Kind == "stored" })
-	waitUntil(f.ctx, t, "the parts are removed", func() bool { return countObjects() == 1 })
+	waitUntil(f.ctx, t, "the parts are removed", func() bool { return store.countObjects() == 1 })
 	store.requireObjects("exported", files)
 }
 

@@ -58,7 +58,7 @@ func (f *fixture) receiveFiles(options ...string) []receivedFile {
 	command := f.buildCLICommand(f.manifest.EngineerProfile, append([]string{"receive", f.t.TempDir(), "--json"}, options...)...)
 	command.Env = append(command.Env, "PASSVPN_STATE_DIR="+f.t.TempDir())
 	var result struct{ Files []receivedFile }
-	requireSuccess(f.t, json.Unmarshal([]byte(startChild(f.t, command).requireExitCode(f.t, 0).stdout.String()), &result))
+	requireSuccess(f.t, json.Unmarshal(startChild(f.t, command).requireExitCode(f.t, 0).stdout.Bytes(), &result))
 	return result.Files
 }
 

@@ -15,31 +15,29 @@ import (
 )
 
 // openDownload opens and hashes a file. The receipt skips the client's prefix if the file still starts with it.
-// Each of observers gets the content.
-func (a *agent) openDownload(request protocol.Request, observers ...io.Writer) (*os.File, protocol.Receipt, error) {
+func (a *agent) openDownload(request protocol.Request) (*os.File, protocol.Receipt, error) {
 	file, err := protocol.OpenForReading(a.root, request.Path)
 	if err != nil {
 		return nil, protocol.Receipt{}, err
 	}
-	receipt, err := describeFile(file, request, observers...)
+	receipt, err := describeFile(file, request)
 	if err != nil {
 		_ = file.Close()
 	}
 	return file, receipt, err
 }
 
-func describeFile(file *os.File, request protocol.Request, observers ...io.Writer) (receipt protocol.Receipt, err error) {
+func describeFile(file *os.File, request protocol.Request) (receipt protocol.Receipt, err error) {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return receipt, cmp.Or(err, fmt.Errorf("%s is not a regular file", request.Path))
 	}
 	hash := sha256.New()
-	output := io.MultiWriter(append(observers, hash)...)
-	prefixBytes, prefixErr := io.Copy(output, io.LimitReader(file, request.Offset))
+	prefixBytes, prefixErr := io.Copy(hash, io.LimitReader(file, request.Offset))
 	if protocol.Digest(hash.Sum(nil)) == request.Digest {
 		receipt.Offset = prefixBytes
 	}
-	suffixBytes, err := io.Copy(output, file)
+	suffixBytes, err := io.Copy(hash, file)
 	receipt.Status = protocol.StatusOK
 	receipt.SetModificationTime(info.ModTime())
 	receipt.File = protocol.File{Path: request.Path, Bytes: prefixBytes + suffixBytes, Mode: info.Mode().Perm(), Digest: protocol.Digest(hash.Sum(nil))}

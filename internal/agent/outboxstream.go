@@ -3,12 +3,14 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +24,7 @@ import (
 const (
 	// partBytes is the most of a file that one stream carries. A confirmed part is not sent again after a reboot.
 	partBytes        = 16 << 20
+	copyBufferBytes  = 128 << 10
 	inboxRedialDelay = time.Second
 	// endedLifetime is the protocol.OutboxHeader.Lifetime of an overdue file, because 0 means none.
 	endedLifetime = time.Nanosecond
@@ -119,18 +122,21 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 
 // sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have saved all parts.
 func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForConfirmation func() error) {
-	var checksums partChecksums
-	content, header, err := o.openDownload(protocol.Request{File: protocol.File{Path: file.name}}, &checksums)
+	content, err := protocol.OpenForReading(o.root, file.name)
 	if err != nil {
 		return newFailedConfirmation(err).waitForResult
 	}
 	defer content.Close()
+	header, parts, err := hashParts(content)
+	if err != nil {
+		return newFailedConfirmation(err).waitForResult
+	}
 	file.digest, header.Path = header.Digest, protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
 	progress := o.loadProgress(ctx, file.name, header)
 	if header.Bytes > partBytes {
 		header.Status, header.TransferID, file.transferID = protocol.StatusPart, progress.TransferID, progress.TransferID
 	}
-	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), max((header.Bytes+partBytes-1)/partBytes, 1)
+	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), int64(len(parts))
 	updateConfirmedBytes := func() { file.confirmedBytes.Store(min(int64(len(progress.ConfirmedOffsets))*partBytes, file.size)) }
 	updateConfirmedBytes()
 	var progressMutex sync.Mutex
@@ -145,8 +151,11 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 			err = fmt.Errorf("the lifetime of %s has ended", file.name)
 			break
 		}
+		if header.EndState = parts[offset/partBytes].endState; offset > 0 {
+			header.StartState = parts[offset/partBytes-1].endState
+		}
 		streams = append(streams, o.sendStream(ctx, port, func(output io.Writer) error {
-			err = o.sendPart(output, file, content, header, checksums)
+			err = o.sendPart(output, file, content, header, parts[offset/partBytes].checksum)
 			return err
 		}, func(answer []byte) {
 			progressMutex.Lock()
@@ -178,16 +187,15 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 }
 
 // sendPart withholds the last byte of a file that has changed, so that the ground discards the part.
-func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderAt, header protocol.Receipt, checksums partChecksums) error {
+func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderAt, header protocol.Receipt, expectedChecksum uint32) error {
 	return writeCompressedReply(output, header, func(encoder io.Writer) error {
-		checksum := crc32.NewIEEE()
-		part := io.TeeReader(io.NewSectionReader(content, header.Offset, header.PartBytes), checksum)
-		_, copyErr := io.CopyN(encoder, part, header.PartBytes-1)
-		lastByte, err := io.ReadAll(part)
+		checksum, lastByte := crc32.NewIEEE(), make([]byte, 1)
+		copyErr := copyRange(io.MultiWriter(encoder, checksum), content, header.Offset, max(header.PartBytes-1, 0))
+		_, err := content.ReadAt(lastByte, header.Offset+header.PartBytes-1)
 		if err = cmp.Or(copyErr, err, o.checkUnchanged(file)); err != nil {
 			return err
 		}
-		if header.PartBytes == 0 || checksum.Sum32() != checksums.values[header.Offset/partBytes] {
+		if crc32.Update(checksum.Sum32(), crc32.IEEETable, lastByte) != expectedChecksum {
 			return fmt.Errorf("the content of %s changed during its transfer", file.name)
 		}
 		_, err = encoder.Write(lastByte)
@@ -195,20 +203,38 @@ func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderA
 	})
 }
 
-// partChecksums has the CRC-32 of each part of the content that is written to it.
-type partChecksums struct {
-	values    []uint32
-	byteCount int64
+// partDigest describes one part of a file.
+type partDigest struct {
+	checksum uint32
+	// endState is protocol.OutboxHeader.EndState.
+	endState []byte
 }
 
-func (c *partChecksums) Write(data []byte) (int, error) {
-	for remaining := data; len(remaining) > 0; {
-		if c.byteCount%partBytes == 0 {
-			c.values = append(c.values, 0)
-		}
-		length, last := min(int64(len(remaining)), partBytes-c.byteCount%partBytes), &c.values[len(c.values)-1]
-		*last = crc32.Update(*last, crc32.IEEETable, remaining[:length])
-		remaining, c.byteCount = remaining[length:], c.byteCount+length
+// hashParts reads all of a regular file. It returns the header of its parts, and at least one part.
+func hashParts(content *os.File) (header protocol.Receipt, parts []partDigest, err error) {
+	info, err := content.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return header, nil, cmp.Or(err, fmt.Errorf("%s is not a regular file", content.Name()))
 	}
-	return len(data), nil
+	fileHash := sha256.New()
+	for offset := int64(0); offset < info.Size() || len(parts) == 0; offset += partBytes {
+		checksum := crc32.NewIEEE()
+		if err := copyRange(io.MultiWriter(fileHash, checksum), content, offset, min(partBytes, info.Size()-offset)); err != nil {
+			return header, nil, err
+		}
+		parts = append(parts, partDigest{checksum.Sum32(), protocol.EncodeHashState(fileHash)})
+	}
+	parts[len(parts)-1].endState = nil
+	header.Status, header.File = protocol.StatusOK, protocol.File{Bytes: info.Size(), Mode: info.Mode().Perm(), Digest: protocol.Digest(fileHash.Sum(nil))}
+	header.SetModificationTime(info.ModTime())
+	return header, parts, nil
+}
+
+// copyRange fails if content ends before byteCount bytes.
+func copyRange(output io.Writer, content io.ReaderAt, offset, byteCount int64) error {
+	copiedBytes, err := io.CopyBuffer(output, io.NewSectionReader(content, offset, byteCount), make([]byte, copyBufferBytes))
+	if err == nil && copiedBytes < byteCount {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }

@@ -53,6 +53,13 @@ func (b *Budget) changeCapacity(change func()) {
 // CountFreeBytes returns the unused capacity, which is negative while the budget is overdrawn.
 func (b *Budget) CountFreeBytes() int64 { return b.freeBytes.Load() }
 
+// CountUsedBytes returns what all accounts hold.
+func (b *Budget) CountUsedBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.getCapacityBytes() - b.CountFreeBytes()
+}
+
 // ExtendCapacity adds the highest recent extraBytes to the capacity, for bytes that a long or fast path holds in transit.
 func (b *Budget) ExtendCapacity(extraBytes int64, now time.Duration) {
 	b.changeCapacity(func() {
@@ -92,6 +99,9 @@ func (a Accounts) ChargeBytes(customer fleet.CustomerID, byteCount int64) {
 		delete(a.heldBytes, customer)
 	}
 }
+
+// CountHeldBytes returns what customer holds.
+func (a Accounts) CountHeldBytes(customer fleet.CustomerID) int64 { return a.heldBytes[customer] }
 
 // CountCreditBytes returns how much more customer may hold.
 func (a Accounts) CountCreditBytes(customer fleet.CustomerID) int64 {

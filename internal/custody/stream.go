@@ -159,7 +159,7 @@ func (i *Inbound) IsReceiving() bool { return i.End == EndNone && i.Stop == Stop
 func (i *Inbound) GetReadLimit() uint64 { return max(i.Saved, min(i.ReadLimit, i.PeerSaved)) }
 
 func (s *Stream) raiseReadLimit(limit uint64) {
-	if s.In.IsReceiving() && s.IsEstablished {
+	if s.In.IsReceiving() && (s.IsEstablished || s.isForInbox()) {
 		s.In.ReadLimit = max(s.In.ReadLimit, limit)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -16,12 +17,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
 	maxExportRetryDelay = 30 * time.Second
+	// firstListingInterval applies until the bucket's parts have been listed once.
+	firstListingInterval = 2 * time.Second
 	// failureEventInterval is how often a failure that lasts is reported.
 	failureEventInterval = 10 * time.Minute
 	// sharedStreamCount bounds the memory of a gateway's uploads. Each customer also has one stream of its own, which a slow store of another cannot block.
@@ -32,9 +35,6 @@ const (
 	// finishTimeout limits freeing a stored file's streams and moved parts. The exporter's ctx must not, because it ends once the inbox is empty.
 	finishTimeout = 10 * time.Minute
 )
-
-// A lane's record in movedPartsKeys is pending while the bucket may have parts of an incomplete file, so that an empty inbox keeps its exporter.
-var movedPartsKeys = map[inbox.Lane]string{inbox.LaneRoutine: "parts/", inbox.LaneExpedited: "expedited-parts/"}
 
 // ExportStatus describes a customer's bucket, for the shards that this gateway leads.
 type ExportStatus struct {
@@ -108,13 +108,16 @@ func (s *Service) CheckBucket(ctx context.Context, config fleet.Bucket) error {
 
 // exporter is the inbox.Source for one lane of one customer on one spacecraft.
 type exporter struct {
-	*Service
-	scope     custody.RecordScope
+	exportRecorder
+	forwarder *forwarder
 	collector inbox.Collector
 	mover     inbox.PartMover
 	// listedParts were waiting in the inbox when the moved parts were last listed.
 	listedParts []inbox.Stream
 	listedAt    time.Time
+	// collected was the argument of the last collection, at collectedAt. That is zero after a failure.
+	collected   []inbox.Stream
+	collectedAt time.Time
 	// incompleteCount counts the files that lack parts.
 	incompleteCount int
 	// hasMovedParts says that the record in movedPartsKeys is pending. It is valid if isRecordLoaded.
@@ -125,88 +128,134 @@ type exporter struct {
 }
 
 // exportInbox moves complete files to the bucket until ctx ends.
-func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, config fleet.Bucket) error {
-	var group errgroup.Group
-	for _, lane := range inbox.Lanes {
-		group.Go(func() error { return s.exportLane(ctx, scope, config, lane) })
-	}
-	return group.Wait()
-}
-
-func (s *Service) exportLane(ctx context.Context, scope custody.RecordScope, config fleet.Bucket, lane inbox.Lane) error {
-	store, err := s.openBucket(config)
+func (s *Service) exportInbox(ctx context.Context, key leadertask.Key) error {
+	shared, release, err := s.acquireForwarder(key)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
-	e := &exporter{Service: s, scope: scope, mover: inbox.PartMover{Lane: lane}}
-	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, &e.mover, store, store
-	e.mover.Inbox, e.mover.FreeStream = e, e.DiscardStream
-	e.mover.Store, e.mover.FinishTimeout = openPartStore(store, scope), finishTimeout
-	e.collector.LoadEarlierParts = e.mover.LoadInitialParts
-	s.updateExport(scope.Customer, func(export *customerExport) {
+	defer release()
+	// An expedited file must not wait for a connection either.
+	expeditedStore, err := s.openBucket(key.Bucket)
+	if err != nil {
+		return err
+	}
+	defer expeditedStore.Close()
+	var group sync.WaitGroup
+	group.Go(func() { s.newExporter(shared, expeditedStore, inbox.LaneExpedited).exportLane(ctx) })
+	s.newExporter(shared, shared.parts.Bucket, inbox.LaneRoutine).exportLane(ctx)
+	group.Wait()
+	return nil
+}
+
+func (s *Service) newExporter(shared *forwarder, store *bucket.Bucket, lane inbox.Lane) *exporter {
+	e, parts := &exporter{exportRecorder: s.newRecorder(shared.key, lane), forwarder: shared}, openPartStore(store, shared.key.Scope)
+	e.mover = inbox.PartMover{Inbox: e, Store: parts, Lane: lane, FreeStream: e.freeMovedPart, FinishTimeout: finishTimeout}
+	e.collector = inbox.Collector{Source: &e.mover, Destination: store, Origins: store, Joiner: parts, LoadEarlierParts: e.mover.LoadInitialParts}
+	s.updateExport(e.scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export, lane) }
 	})
-	defer s.updateExport(scope.Customer, func(export *customerExport) { delete(export.pending, e) })
+	return e
+}
+
+func (e *exporter) exportLane(ctx context.Context) {
+	defer e.updateExport(e.scope.Customer, func(export *customerExport) { delete(export.pending, e) })
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
 		err := e.exportStreams(ctx)
 		if failure, hasFailed := errors.AsType[*inbox.StreamError](err); hasFailed && ctx.Err() == nil {
 			e.reportFailure(ctx, failure)
-			delay = min(2*delay+workPollInterval, maxExportRetryDelay)
+			delay = min(2*delay+leadertask.PollInterval, maxExportRetryDelay)
 		} else {
-			delay = workPollInterval
+			delay = leadertask.PollInterval
 		}
 	}
-	return nil
+}
+
+func convertStream(registry *fleet.Registry, info custody.StreamInfo) inbox.Stream {
+	address := info.Spec.PayloadAddress.Addr()
+	stream := inbox.Stream{ID: info.ID.String(), Payload: address.String(), Bytes: info.ReplySavedBytes}
+	if payload := registry.GetPayloadByAddress(address); payload != nil && payload.Customer == info.Spec.Customer {
+		stream.Payload = payload.Name
+	}
+	return stream
+}
+
+// listStreams returns the lane's unfinished streams in the order of their export, without those that the forwarder has.
+func (e *exporter) listStreams(ctx context.Context) ([]custody.StreamInfo, error) {
+	isForwarded := map[string]bool{}
+	e.forwarder.copyActiveIDs(isForwarded)
+	infos, err := e.Shards.ListStreams(ctx, shard.StreamFilter{Customer: e.scope.Customer, Spacecraft: e.scope.Spacecraft, Device: fleet.InboxDevice, IsPending: true})
+	e.forwarder.copyActiveIDs(isForwarded)
+	infos = slices.DeleteFunc(infos, func(info custody.StreamInfo) bool {
+		return !e.lane.Contains(info.Spec.DeviceAddress.Port()) || isForwarded[info.ID.String()]
+	})
+	slices.Reverse(infos)
+	return inbox.PutBulkLast(infos, func(info custody.StreamInfo) bool { return info.Spec.Priority == fleet.PriorityBulk }), err
 }
 
 func (e *exporter) exportStreams(ctx context.Context) error {
-	infos, err := e.Shards.ListStreams(ctx, shard.StreamFilter{Customer: e.scope.Customer, Spacecraft: e.scope.Spacecraft, Device: fleet.InboxDevice, IsPending: true})
+	infos, err := e.listStreams(ctx)
 	registry := e.GetRegistry()
 	if err != nil || registry == nil {
 		return err
 	}
 	if !e.isRecordLoaded {
-		record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKeys[e.mover.Lane])
+		record, err := e.getMovedPartsRecord(ctx)
 		e.hasMovedParts, e.isRecordLoaded = record.IsPending, err == nil
 	}
+	e.takeExpandedParts(ctx)
 	var streams []inbox.Stream
 	var pending []custody.StreamInfo
 	var arriving fleet.StreamID
 	e.streams = map[string]custody.StreamInfo{}
-	infos = slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return !e.mover.Lane.Contains(info.Spec.DeviceAddress.Port()) })
-	slices.Reverse(infos)
-	for _, info := range inbox.PutBulkLast(infos, func(info custody.StreamInfo) bool { return info.Spec.Priority == fleet.PriorityBulk }) {
+	for _, info := range infos {
 		if info.ReplyEnd == custody.EndNone {
 			arriving = info.ID
 		}
 		if info.ReplyEnd != custody.EndFIN || info.ReplySavedBytes == 0 {
 			continue
 		}
-		id, address := info.ID.String(), info.Spec.PayloadAddress.Addr()
-		stream := inbox.Stream{ID: id, Payload: address.String(), Bytes: info.ReplySavedBytes}
-		if payload := registry.GetPayloadByAddress(address); payload != nil && payload.Customer == e.scope.Customer {
-			stream.Payload = payload.Name
-		}
-		if e.streams[id], streams = info, append(streams, stream); !e.isWaiting[id] {
+		stream := convertStream(registry, info)
+		if e.streams[stream.ID], streams = info, append(streams, stream); !e.isWaiting[stream.ID] {
 			pending = append(pending, info)
 		}
 	}
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.pending[e] = pending })
-	if e.incompleteCount, err = e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err == nil {
-		e.isWaiting = map[string]bool{}
-		for id := range e.streams {
-			e.isWaiting[id] = true
+	// Each collection asks the store for each incomplete file, which can wait for a whole gap.
+	if streams = e.mover.AddMovedParts(streams); !slices.Equal(streams, e.collected) || time.Since(e.collectedAt) >= maxExportRetryDelay {
+		e.collected, e.collectedAt = streams, time.Time{}
+		if e.incompleteCount, err = e.collector.CollectStreams(ctx, streams); err == nil {
+			e.isWaiting, e.collectedAt = map[string]bool{}, time.Now()
+			for id := range e.streams {
+				e.isWaiting[id] = true
+			}
 		}
 	}
 	return errors.Join(err, e.movePausedParts(ctx, arriving))
 }
 
+// takeExpandedParts may drop them, because the next listing of the bucket finds them too.
+func (e *exporter) takeExpandedParts(ctx context.Context) {
+	if e.lane != inbox.LaneRoutine {
+		return
+	}
+	parts := e.forwarder.takeExpandedParts()
+	if e.hasMovedParts = e.hasMovedParts || len(parts) > 0; len(parts) > 0 && !e.mover.IsLoaded() {
+		_, _ = e.mover.LoadMovedParts(ctx) // movePausedParts repeats it.
+	}
+	if e.mover.IsLoaded() {
+		e.mover.AddExpandedParts(&e.collector, parts)
+	}
+}
+
 // movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved, or a user copied.
 func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID) error {
 	parts := e.mover.ListWaitingParts(&e.collector)
+	listingInterval := maxExportRetryDelay
+	if !e.mover.IsLoaded() {
+		listingInterval = firstListingInterval
+	}
 	var listErr error
-	if !slices.Equal(parts, e.listedParts) || (e.incompleteCount > 0 || e.hasMovedParts) && time.Since(e.listedAt) >= maxExportRetryDelay {
+	if !slices.Equal(parts, e.listedParts) || (e.incompleteCount > 0 || e.hasMovedParts) && time.Since(e.listedAt) >= listingInterval {
 		e.listedAt = time.Now()
 		var hasNewPart bool
 		if hasNewPart, listErr = e.mover.LoadMovedParts(ctx); listErr == nil {
@@ -217,7 +266,7 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 		}
 	}
 	if e.hasMovedParts && e.mover.IsStoreFinished() {
-		_ = e.saveMovedPartsRecord(ctx, false) // The next call repeats it.
+		e.hasMovedParts = !e.settleMovedPartsRecord(ctx)
 	}
 	if len(parts) == 0 || arriving.Number == 0 {
 		return nil
@@ -227,9 +276,6 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 	} else if listErr != nil {
 		return &inbox.StreamError{Stream: parts[0], Err: listErr}
 	}
-	if err := e.saveMovedPartsRecord(ctx, true); err != nil {
-		return err
-	}
 	for _, part := range parts {
 		if err := e.mover.MovePart(ctx, part); err != nil {
 			return err
@@ -238,30 +284,39 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 	return nil
 }
 
-func (e *exporter) saveMovedPartsRecord(ctx context.Context, isPending bool) error {
-	record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKeys[e.mover.Lane])
-	if err == nil && record.IsPending != isPending {
-		record.IsPending = isPending
-		err = e.putRecord(ctx, record)
+// settleMovedPartsRecord lists the bucket after it has read the record. See markMovedParts.
+func (e *exporter) settleMovedPartsRecord(ctx context.Context) (isSettled bool) {
+	record, err := e.getMovedPartsRecord(ctx)
+	if err != nil || !record.IsPending {
+		return err == nil
 	}
-	e.hasMovedParts = isPending || err != nil
-	return err
+	if _, err := e.mover.LoadMovedParts(ctx); err != nil || !e.mover.IsStoreFinished() {
+		return false
+	}
+	events := e.listStrandedPartEvents(record)
+	record.IsPending, record.Value = false, nil
+	return e.putRecord(ctx, record, events...) == nil
+}
+
+func (e *exporter) freeMovedPart(ctx context.Context, part inbox.Stream) error {
+	if err := e.markMovedParts(ctx); err != nil {
+		return err
+	}
+	e.hasMovedParts = true
+	return e.DiscardStream(ctx, part)
 }
 
 // reportFailure publishes at most one event in each failureEventInterval, from all gateways together.
 func (e *exporter) reportFailure(ctx context.Context, failure *inbox.StreamError) {
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.totals.FailureCount++ })
-	event := e.buildEvent(custody.EventStoreFailed, e.streams[failure.Stream.ID])
+	info, isListed := e.streams[failure.Stream.ID]
+	if !isListed {
+		info = e.describeMovedPart(ctx, failure.Stream)
+	}
+	event := e.buildEvent(custody.EventStoreFailed, info)
 	event.Reason = protocol.BuildFailure(failure).Message
 	key := fmt.Sprint("failure/", e.Clock.Now().ToTime().Truncate(failureEventInterval).Unix())
 	_ = e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, event) // The next failure repeats it.
-}
-
-func (e *exporter) buildEvent(kind custody.EventKind, info custody.StreamInfo) custody.Event {
-	return custody.Event{
-		Kind: kind, Customer: e.scope.Customer, Stream: fleet.StreamID{Spacecraft: e.scope.Spacecraft}, Lag: e.Clock.Now().Sub(info.OpenedAt),
-		DeviceAddress: info.Spec.DeviceAddress, PayloadAddress: netip.AddrPortFrom(info.Spec.PayloadAddress.Addr(), protocol.Port),
-	}
 }
 
 // CopyStream implements inbox.Source.
@@ -270,19 +325,7 @@ func (e *exporter) CopyStream(ctx context.Context, stream inbox.Stream, output i
 	if err != nil {
 		return err
 	}
-	return protocol.CopyFrom(&streamReader{ctx: ctx, read: e.Shards.ReadReply, id: id})(output)
-}
-
-// isDuplicateFile reports whether the agent sent file twice, and its object came from a stream other than streams. That one has the event.
-func (e *exporter) isDuplicateFile(ctx context.Context, file inbox.StoredFile, streams []inbox.Stream) (bool, error) {
-	id, err := fleet.ParseStreamID(file.OriginID)
-	if err != nil || id.Spacecraft != e.scope.Spacecraft || slices.ContainsFunc(streams, func(stream inbox.Stream) bool { return stream.ID == file.OriginID }) {
-		return false, nil
-	}
-	if _, err = e.Shards.GetStream(ctx, id); errors.Is(err, shard.ErrNotFound) {
-		return false, nil
-	}
-	return true, err
+	return protocol.CopyFrom(shard.NewStreamReader(ctx, e.Shards.ReadReply, id, 0))(output)
 }
 
 // describeMovedPart returns the stream from which a moved part came, or one that is opened now if the history lacks it.
@@ -301,43 +344,28 @@ func (e *exporter) describeMovedPart(ctx context.Context, part inbox.Stream) cus
 	return info
 }
 
-// FinishStreams implements inbox.Source. The record keeps a new leader from repeating the events.
+// FinishStreams implements inbox.Source.
 func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
-	var key string
 	var info custody.StreamInfo
 	switch {
 	case len(streams) > 0:
-		key, info = streams[0].ID, e.streams[streams[len(streams)-1].ID]
-	case len(files) > 0 && files[0].IsCreated:
-		key, info = files[0].Stream.ID, e.describeMovedPart(ctx, files[0].Stream)
-	default: // The bucket still had the parts of a file that was finished earlier.
+		info = e.streams[streams[len(streams)-1].ID]
+	case len(files) == 0:
 		return nil
-	}
-	var events []custody.Event
-	var storedBytes uint64
-	for _, file := range files {
-		if isDuplicate, err := e.isDuplicateFile(ctx, file, streams); err != nil {
+	case files[0].IsCreated:
+		info = e.describeMovedPart(ctx, files[0].LastPart)
+	case !files[0].IsFromOwnParts:
+		return nil
+	default:
+		// The parts that a store may not remove outlast the record of their event.
+		if mayRemoveParts, err := e.forwarder.canRemoveParts(ctx); !mayRemoveParts {
 			return err
-		} else if isDuplicate {
-			continue
 		}
-		event := e.buildEvent(custody.EventStored, info)
-		event.Path, event.SavedBytes, event.DeliveredBytes = file.Location, uint64(file.Bytes), uint64(file.Bytes)
-		if file.WrittenAt != 0 {
-			event.Age = max(e.Clock.Now().Sub(file.WrittenAt), 0)
-		}
-		events, storedBytes = append(events, event), storedBytes+uint64(file.Bytes)
+		info = e.describeMovedPart(ctx, files[0].LastPart)
 	}
-	err := e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, events...)
-	if err == nil {
-		e.updateExport(e.scope.Customer, func(export *customerExport) {
-			export.totals.StoredFileCount += uint64(len(events))
-			export.totals.StoredBytes += storedBytes
-		})
-	}
-	err = ignoreConflict(err)
+	err := e.recordFiles(ctx, info, streams, files)
 	for _, stream := range streams {
-		if err = ignoreConflict(err); err == nil {
+		if err = shard.IgnoreConflict(err); err == nil {
 			err = e.DiscardStream(ctx, stream)
 		}
 	}

@@ -61,13 +61,22 @@ func TestKeyIsAFileInAStoreThatSplitsAtBackslashes(t *testing.T) {
 	}
 }
 
-func TestFileOfOnlyMovedPartsHasAnEventWhenItIsCreated(t *testing.T) {
-	for isCreated, expectedCount := range map[bool]int{true: 1, false: 0} {
+func TestFileOfOnlyMovedPartsHasAnEventUnlessItMayHaveHadOne(t *testing.T) {
+	for _, test := range []struct {
+		file           inbox.StoredFile
+		mayRemoveParts bool
+		expectedCount  int
+	}{
+		{inbox.StoredFile{IsCreated: true}, false, 1},
+		{inbox.StoredFile{}, true, 0},
+		{inbox.StoredFile{OriginID: "1-3", IsFromOwnParts: true}, true, 1},
+		{inbox.StoredFile{OriginID: "1-3", IsFromOwnParts: true}, false, 0},
+	} {
 		shards := &recordingShards{}
-		e := &exporter{Service: &Service{Config: Config{Shards: shards, Clock: shards}, exports: map[fleet.CustomerID]*customerExport{}}}
-		err := e.FinishStreams(t.Context(), nil, []inbox.StoredFile{{Stream: inbox.Stream{ID: "1-3"}, IsCreated: isCreated}})
-		if err != nil || len(shards.puts) != expectedCount || isCreated && len(shards.puts[0].Events) != 1 {
-			t.Errorf("with IsCreated %t, got the records %+v and error %v, expected %d events", isCreated, shards.puts, err, expectedCount)
+		test.file.Stream.ID, test.file.LastPart.ID = "1-3", "1-5"
+		err := newTestExporter(shards, test.mayRemoveParts).FinishStreams(t.Context(), nil, []inbox.StoredFile{test.file})
+		if err != nil || len(shards.listEvents()) != test.expectedCount {
+			t.Errorf("%+v gave the records %+v and error %v", test, shards.puts, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
 
 // recordingShards knows every stream, attaches to none, and records the writes.
@@ -40,12 +41,25 @@ func (*recordingShards) Attach(context.Context, fleet.StreamID, uint64) (shard.A
 
 func (*recordingShards) Now() fleet.Time { return 1 }
 
+func (s *recordingShards) listEvents() (events []custody.Event) {
+	for _, put := range s.puts {
+		events = append(events, put.Events...)
+	}
+	return events
+}
+
+func newTestExporter(shards *recordingShards, mayRemoveParts bool) *exporter {
+	service := &Service{Config: Config{Shards: shards, Clock: shards}, exports: map[fleet.CustomerID]*customerExport{}}
+	key := leadertask.Key{Scope: custody.RecordScope{Spacecraft: 1}}
+	return &exporter{exportRecorder: service.newRecorder(key, inbox.LaneRoutine), forwarder: &forwarder{mayRemoveParts: &mayRemoveParts}}
+}
+
 func TestFileThatWasSentTwiceHasOneStoredEvent(t *testing.T) {
 	for originID, expectedCount := range map[string]int{"": 1, "1-3": 1, "1-1": 0} {
 		shards := &recordingShards{}
-		e := &exporter{Service: &Service{Config: Config{Shards: shards, Clock: shards}, exports: map[fleet.CustomerID]*customerExport{}}, scope: custody.RecordScope{Spacecraft: 1}}
+		e := newTestExporter(shards, true)
 		_ = e.FinishStreams(t.Context(), []inbox.Stream{{ID: "1-3"}}, []inbox.StoredFile{{OriginID: originID}})
-		if events := shards.puts[0].Events; len(events) != expectedCount {
+		if events := shards.listEvents(); len(events) != expectedCount {
 			t.Errorf("with the origin %q, stream 1-3 has the events %+v, expected %d", originID, events, expectedCount)
 		}
 	}

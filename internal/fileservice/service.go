@@ -9,16 +9,10 @@ import (
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
-)
-
-const (
-	// A record of kindExport has a unique key and no value, for the events of a bucket, or says that the bucket has parts.
-	kindExport = "export"
-	// exportLimitBytes is what one customer keeps of them on one spacecraft.
-	exportLimitBytes = 32 << 10
 )
 
 // Shards is custody with its records. *server.Node implements it.
@@ -43,7 +37,8 @@ type Service struct {
 	Config
 	mutex sync.Mutex
 	// exports has the state of each customer's bucket.
-	exports map[fleet.CustomerID]*customerExport
+	exports    map[fleet.CustomerID]*customerExport
+	forwarders map[leadertask.Key]*forwarder
 	// exportSlots is a semaphore for the streams that all customers share.
 	exportSlots chan struct{}
 }
@@ -51,25 +46,29 @@ type Service struct {
 // Start runs the exports of the shards that this gateway leads, until ctx ends.
 func Start(ctx context.Context, config Config) *Service {
 	s := &Service{Config: config, exports: map[fleet.CustomerID]*customerExport{}, exportSlots: make(chan struct{}, sharedStreamCount)}
+	s.forwarders = map[leadertask.Key]*forwarder{}
+	config.Shards.SetExportHandler(func(buffered shard.BufferedStream) { go s.forwardStream(ctx, buffered) })
 	go leadertask.NewRunner(ctx, config.Logger).FollowWork(config.Shards, config.GetRegistry, s.listTasks)
 	return s
 }
 
 func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (tasks []leadertask.Task) {
 	for _, record := range work.PendingRecords {
-		if record.Kind == kindExport && registry.GetSpacecraft(record.Spacecraft) != nil {
-			work.DownlinkScopes = append(work.DownlinkScopes, custody.RecordScope{Customer: record.Customer, Spacecraft: record.Spacecraft})
+		customer := registry.GetCustomer(record.Customer)
+		if record.Kind != kindExport || customer == nil || registry.GetSpacecraft(record.Spacecraft) == nil {
+			continue
+		}
+		work.DownlinkScopes = append(work.DownlinkScopes, custody.RecordScope{Customer: record.Customer, Spacecraft: record.Spacecraft})
+		key := leadertask.Key{Scope: record.RecordScope, Version: record.Version, Bucket: customer.Bucket}
+		if recorder := s.newRecorder(key, inbox.LaneRoutine); recorder.listStrandedPartEvents(record) != nil {
+			tasks = append(tasks, leadertask.Task{Key: key, Run: func(ctx context.Context) error { return recorder.reportStrandedParts(ctx, record) }})
 		}
 	}
 	for _, scope := range work.DownlinkScopes {
 		if customer := registry.GetCustomer(scope.Customer); customer != nil && customer.Bucket.URL != "" {
 			key := leadertask.Key{Scope: scope, Bucket: customer.Bucket}
-			tasks = append(tasks, leadertask.Task{Key: key, Run: func(ctx context.Context) error { return s.exportInbox(ctx, scope, key.Bucket) }})
+			tasks = append(tasks, leadertask.Task{Key: key, Run: func(ctx context.Context) error { return s.exportInbox(ctx, key) }})
 		}
 	}
 	return tasks
-}
-
-func (s *Service) putRecord(ctx context.Context, record custody.Record, events ...custody.Event) error {
-	return s.Shards.PutRecord(ctx, custody.PutRecord{Record: record, LimitBytes: exportLimitBytes, Events: events})
 }

@@ -20,8 +20,20 @@ type RecordStore interface {
 	// FillStream admits and saves the whole content of an empty stream, and does nothing with another stream.
 	// A *RefusalError has failed the stream, and each repeat gets one too.
 	FillStream(ctx context.Context, id fleet.StreamID, fill custody.Fill) error
+	// SetExportHandler has the shards that this gateway leads offer handler the inbox streams of customers with a bucket, instead
+	// of storing them. It runs on several loops at once, so it must not block.
+	SetExportHandler(handler func(BufferedStream))
 	// ListLeaderWork describes the shards that this gateway leads, or has just led. It makes no call.
 	ListLeaderWork(ctx context.Context) (LeaderWork, error)
+}
+
+// BufferedStream is a complete inbox stream that is only in its leader's memory.
+type BufferedStream struct {
+	// Info.ReplySavedBytes is the length of Chunks, which are read-only.
+	Info   custody.StreamInfo
+	Chunks [][]byte
+	// Finish must be called once, and does not block. If isExported, the spacecraft may free the stream. Otherwise the replicas get it.
+	Finish func(isExported bool)
 }
 
 // LeaderWork is what a gateway's services have to do.

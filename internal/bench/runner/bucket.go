@@ -37,14 +37,19 @@ func (r *row) getFileName() string { return fmt.Sprint("row-", r.number) }
 
 // listAgentParts returns the streams in which the agent would send the file of row.
 func listAgentParts(row *row) (parts []*filePart) {
-	hash := sha256.New()
-	_ = row.describeReply().writeContent(context.Background(), hash) // A hash takes every write.
+	hash, states := sha256.New(), map[int64][]byte{}
+	for writer := (contentWriter{content: history.NewContent(row.number, history.Downlink), output: hash}); writer.offset < row.Bytes; {
+		if _ = writer.writeChunks(min(writer.offset+agentPartBytes, row.Bytes)); writer.offset < row.Bytes { // A hash takes every write.
+			states[writer.offset] = protocol.EncodeHashState(hash)
+		}
+	}
 	header := protocol.Receipt{File: protocol.File{Path: row.getFileName(), Bytes: row.Bytes, Digest: protocol.Digest(hash.Sum(nil))}, Status: protocol.StatusOK}
 	if header.SetModificationTime(time.Now()); row.Bytes > agentPartBytes {
 		header.Status, header.TransferID = protocol.StatusPart, rand.Text()
 	}
 	for ; header.Offset < row.Bytes || len(parts) == 0; header.Offset += agentPartBytes {
 		header.PartBytes = min(agentPartBytes, row.Bytes-header.Offset)
+		header.StartState, header.EndState = states[header.Offset], states[header.Offset+agentPartBytes]
 		partHeader := header
 		parts = append(parts, &filePart{row: row, byteCount: header.PartBytes, write: func(output io.Writer) error { return writeAgentPart(output, row, partHeader) }})
 	}

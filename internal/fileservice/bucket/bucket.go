@@ -16,6 +16,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -52,7 +53,8 @@ type Bucket struct {
 	transport    *http.Transport
 	name, prefix string
 	// isSinglePart says that a file of any size is sent in one request, because the store's multipart uploads take no precondition.
-	isSinglePart bool
+	isSinglePart  bool
+	isCopyRefused atomic.Bool
 }
 
 // New validates config, and makes no connection. checkAddress, unless nil, approves each address before it is dialled.
@@ -97,7 +99,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
 		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: roundTripper, MaxRetries: maxAttemptCount,
 	})
-	return &Bucket{client, transport, name, prefix, isGoogle}, err
+	return &Bucket{client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle}, err
 }
 
 // limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
@@ -169,7 +171,7 @@ func (b *Bucket) FindDigest(ctx context.Context, name string) (digest protocol.D
 	if !fs.ValidPath(strings.ReplaceAll(name, `\`, "/")) {
 		return digest, false, b.wrapError(name, fmt.Errorf("%w: a store may take the key's backslash for a separator", fs.ErrInvalid))
 	}
-	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:
 		return digest, false, nil

@@ -69,7 +69,7 @@ func formatModificationTime(header protocol.Receipt) string {
 
 // FindOrigin implements inbox.OriginRecorder.
 func (b *Bucket) FindOrigin(ctx context.Context, name string, header protocol.Receipt) (string, error) {
-	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
 	if err != nil || info.UserMetadata[modificationTimeKey] != formatModificationTime(header) {
 		return "", b.wrapError(name, err)
 	}
@@ -81,14 +81,21 @@ func (b *Bucket) CreateFileWithOrigin(ctx context.Context, name, origin string, 
 	if header.Bytes < 0 || header.Bytes > maxFileBytes {
 		return b.wrapError(name, fmt.Errorf("the file has %d bytes, expected 0 to %d; receive it into a directory", header.Bytes, int64(maxFileBytes)))
 	}
+	if header.Bytes <= minPartBytes || b.isSinglePart {
+		return b.wrapError(name, b.uploadSinglePart(ctx, b.getKey(name), content, header.Bytes, buildFileOptions(origin, header)))
+	}
+	return b.wrapError(name, b.uploadMultipart(ctx, b.getKey(name), buildFileOptions(origin, header), func(key, uploadID string) ([]minio.CompletePart, error) {
+		return b.uploadParts(ctx, key, uploadID, content, header.Bytes)
+	}))
+}
+
+func buildFileOptions(origin string, header protocol.Receipt) minio.PutObjectOptions {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String(), modificationTimeKey: formatModificationTime(header), originKey: origin}}
 	maps.DeleteFunc(options.UserMetadata, func(_, value string) bool { return value == "" })
-	upload := b.uploadMultipart
-	if header.Bytes <= minPartBytes || b.isSinglePart {
-		upload = b.uploadSinglePart
-	}
-	return b.wrapError(name, upload(ctx, path.Join(b.prefix, name), content, header.Bytes, options))
+	return options
 }
+
+func (b *Bucket) getKey(name string) string { return path.Join(b.prefix, name) }
 
 func (b *Bucket) uploadSinglePart(ctx context.Context, key string, content io.Reader, fileBytes int64, options minio.PutObjectOptions) error {
 	body, err := prepareBody(content, fileBytes)
@@ -103,12 +110,12 @@ func (b *Bucket) uploadSinglePart(ctx context.Context, key string, content io.Re
 }
 
 // uploadMultipart sends the precondition with CompleteMultipartUpload, where S3 evaluates it, and where minio.Client.PutObject omits it.
-func (b *Bucket) uploadMultipart(ctx context.Context, key string, content io.Reader, fileBytes int64, options minio.PutObjectOptions) error {
+func (b *Bucket) uploadMultipart(ctx context.Context, key string, options minio.PutObjectOptions, addParts func(key, uploadID string) ([]minio.CompletePart, error)) error {
 	uploadID, err := b.client.NewMultipartUpload(ctx, b.name, key, options)
 	if err != nil {
 		return err
 	}
-	parts, err := b.uploadParts(ctx, key, uploadID, content, fileBytes)
+	parts, err := addParts(key, uploadID)
 	if err == nil {
 		var precondition minio.PutObjectOptions
 		precondition.SetMatchETagExcept("*")
@@ -133,11 +140,8 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 		if body, err = prepareBody(content, byteCount); err != nil {
 			break
 		}
-		uploadPart := func() error {
-			defer body.release()
-			options := minio.PutObjectPartOptions{Md5Base64: body.md5Base64, DisableContentSha256: body.isBuffered()}
-			part, err := b.client.PutObjectPart(groupCtx, b.name, key, uploadID, index+1, body.reader, byteCount, options)
-			parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
+		uploadPart := func() (err error) {
+			parts[index], err = b.uploadPart(groupCtx, key, uploadID, index+1, body, byteCount)
 			return err
 		}
 		if body.isBuffered() {
@@ -148,4 +152,12 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 		}
 	}
 	return parts, cmp.Or(group.Wait(), err)
+}
+
+// uploadPart releases body.
+func (b *Bucket) uploadPart(ctx context.Context, key, uploadID string, number int, body requestBody, byteCount int64) (minio.CompletePart, error) {
+	defer body.release()
+	options := minio.PutObjectPartOptions{Md5Base64: body.md5Base64, DisableContentSha256: body.isBuffered()}
+	part, err := b.client.PutObjectPart(ctx, b.name, key, uploadID, number, body.reader, byteCount, options)
+	return minio.CompletePart{PartNumber: number, ETag: part.ETag}, err
 }

@@ -74,6 +74,8 @@ type Collector struct {
 	Destination Destination
 	// Origins, unless nil, creates the files of Destination.
 	Origins OriginRecorder
+	// Joiner, unless nil, creates the files that have expanded parts. It requires Origins.
+	Joiner PartJoiner
 	// AcquireSlot, unless nil, limits the streams in progress of several collectors.
 	AcquireSlot func() (release func())
 	// LoadEarlierParts, unless nil, returns parts that the argument of CollectStreams lacks. It is only called if that has a part or abandons one.
@@ -311,7 +313,11 @@ func (c *Collector) readStream(ctx context.Context, stream Stream, read func(pro
 	if err != nil {
 		return fmt.Errorf("read the file header: %w", err)
 	}
-	err = protocol.Decompress(reader, func(content io.Reader) error { return read(header, content) })
+	if header.IsExpanded {
+		err = read(header, reader)
+	} else {
+		err = protocol.Decompress(reader, func(content io.Reader) error { return read(header, content) })
+	}
 	if protocol.IsTruncated(err) || errors.Is(err, protocol.ErrCorrupt) {
 		return errIncompleteCopy
 	}

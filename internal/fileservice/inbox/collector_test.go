@@ -219,8 +219,11 @@ func TestBatchFileCountIsLimited(t *testing.T) {
 func FuzzStream(f *testing.F) {
 	f.Add(encodeBatch("a", "b/c"), encodeBatch("../a"))
 	f.Add(encodePart(0, "abc"), encodePart(3, "def"))
+	f.Add(encodeVerifiablePart(3, "abc", "def"), encodeVerifiablePart(0, "", "abc"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		store := newMemoryStore(first, second)
+		joiner := &memoryJoiner{memoryStore: store, memoryPartStore: &memoryPartStore{parts: map[string][]byte{}}}
+		_, _ = joiner.newCollector(store).ForwardStream(t.Context(), store.streams[0], joiner)
 		_, _ = store.collectAll(t.Context())
 		for name := range store.files {
 			if !fs.ValidPath(name) || !strings.HasPrefix(name, "camera/") {

@@ -41,14 +41,17 @@ type OriginRecorder interface {
 // StoredFile is a file that a destination has confirmed.
 type StoredFile struct {
 	protocol.File
-	Stream   Stream
-	Location string
+	// Stream has the start of the file. LastPart is set for a file of several streams.
+	Stream, LastPart Stream
+	Location         string
 	// WrittenAt is the cluster time of the file's last modification, or 0 if that is unknown.
 	WrittenAt fleet.Time
 	// OriginID is the stream from which an OriginRecorder had the file already, or "".
 	OriginID string
 	// IsCreated says that the destination did not have the file before.
 	IsCreated bool
+	// IsFromOwnParts says that OriginID is one of the file's parts, so that an earlier collector was interrupted before it had finished them.
+	IsFromOwnParts bool
 	// FormatError, unless nil, says why the stream is not in the agent's format. The file then has the stream's bytes.
 	FormatError error
 }
@@ -115,6 +118,22 @@ func (c *Collector) selectName(ctx context.Context, stream Stream, header protoc
 
 // storeFile fails with a *destinationError, or with the error of content.
 func (c *Collector) storeFile(ctx context.Context, stream Stream, header protocol.Receipt, content io.Reader) (StoredFile, error) {
+	return c.createFile(ctx, stream, header, func(name string) (destinationErr, contentErr error) {
+		input := &errorRecorder{Reader: content}
+		if c.Origins != nil {
+			destinationErr = c.Origins.CreateFileWithOrigin(ctx, name, getSourceID(stream.ID), header, input)
+		} else {
+			destinationErr = c.Destination.CreateFile(ctx, name, header, input)
+		}
+		if input.err.Load() != nil {
+			contentErr = *input.err.Load()
+		}
+		return destinationErr, contentErr
+	})
+}
+
+// createFile calls create with a free name, unless the destination has the file.
+func (c *Collector) createFile(ctx context.Context, stream Stream, header protocol.Receipt, create func(name string) (destinationErr, contentErr error)) (StoredFile, error) {
 	// The mutex avoids name conflicts within this collector, also on a file system that ignores case.
 	location := strings.ToLower(c.Destination.GetLocation(path.Join(stream.Payload, header.Path)))
 	mutex := &c.nameMutexes[byte(crc32.ChecksumIEEE([]byte(location)))]
@@ -130,18 +149,13 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 	if err != nil || isStored {
 		return file, err
 	}
-	input := &errorRecorder{Reader: content}
-	if c.Origins != nil {
-		err = c.Origins.CreateFileWithOrigin(ctx, name, stream.ID, header, input)
-	} else {
-		err = c.Destination.CreateFile(ctx, name, header, input)
-	}
+	err, contentErr := create(name)
 	switch {
 	case err == nil:
 		file.IsCreated = true
 		return file, nil
-	case input.err.Load() != nil:
-		return file, *input.err.Load()
+	case contentErr != nil:
+		return file, contentErr
 	case errors.Is(err, fs.ErrInvalid):
 		c.rejectedNames.Store(name, err)
 	case errors.Is(err, fs.ErrExist):

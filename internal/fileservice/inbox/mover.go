@@ -55,6 +55,20 @@ type PartMover struct {
 
 func isMovedPart(stream Stream) bool { return strings.Contains(stream.ID, movedSeparator) }
 
+func buildMovedPart(source Stream, lane Lane) Stream {
+	if source.ID += movedSeparator; lane == LaneExpedited {
+		source.ID += expeditedMarker
+	}
+	source.ID += rand.Text()
+	return source
+}
+
+// getSourceID returns the ID of the inbox stream from which a stream has moved, or else id.
+func getSourceID(id string) string {
+	sourceID, _, _ := strings.Cut(id, movedSeparator)
+	return sourceID
+}
+
 func getPartName(part Stream) string { return part.ID + "@" + url.QueryEscape(part.Payload) }
 
 func parsePartName(name string, length int64) (part Stream, isPart bool) {
@@ -67,7 +81,7 @@ func parsePartName(name string, length int64) (part Stream, isPart bool) {
 // ParseSourceStream returns the inbox stream of which an entry of PartStore.ListParts is the copy.
 func ParseSourceStream(name string, length int64) (source Stream, isPart bool) {
 	source, isPart = parsePartName(name, length)
-	source.ID, _, _ = strings.Cut(source.ID, movedSeparator)
+	source.ID = getSourceID(source.ID)
 	return source, isPart
 }
 
@@ -105,6 +119,9 @@ func (m *PartMover) AddMovedParts(streams []Stream) []Stream {
 	return append(parts, streams...)
 }
 
+// IsLoaded reports whether LoadMovedParts has succeeded.
+func (m *PartMover) IsLoaded() bool { return m.isNeeded != nil }
+
 // IsStoreFinished reports whether LoadMovedParts has succeeded, and no part in Store is needed.
 func (m *PartMover) IsStoreFinished() bool {
 	return m.isNeeded != nil && !slices.Contains(slices.Collect(maps.Values(m.isNeeded)), true)
@@ -121,11 +138,7 @@ func (m *PartMover) ListWaitingParts(collector *Collector) []Stream {
 
 // MovePart frees a part from Inbox once Store has it. LoadMovedParts must have succeeded.
 func (m *PartMover) MovePart(ctx context.Context, part Stream) error {
-	moved := part
-	if moved.ID += movedSeparator; m.Lane == LaneExpedited {
-		moved.ID += expeditedMarker
-	}
-	moved.ID += rand.Text()
+	moved := buildMovedPart(part, m.Lane)
 	reader, closeReader := openStream(ctx, m.Inbox, part)
 	defer closeReader()
 	if err := m.Store.CreatePart(ctx, getPartName(moved), int64(part.Bytes), reader); err != nil {
@@ -151,7 +164,7 @@ func (m *PartMover) FinishStreams(ctx context.Context, streams []Stream, files [
 		defer cancel()
 	}
 	for index := range files {
-		files[index].Stream.ID, _, _ = strings.Cut(files[index].Stream.ID, movedSeparator)
+		files[index].Stream.ID = getSourceID(files[index].Stream.ID)
 	}
 	if err := m.Inbox.FinishStreams(ctx, slices.DeleteFunc(slices.Clone(streams), isMovedPart), files); err != nil {
 		return err

@@ -45,13 +45,26 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 			selected, endOffset = append(selected, stream), endOffset+part.PartBytes
 		}
 	}
-	if endOffset != header.Bytes {
+	if endOffset != header.Bytes || len(selected) == 0 {
 		// After a reboot, the agent repeats the parts whose confirmation it missed. The others may be finished already.
 		_, isStored, err := c.selectName(ctx, parts[0], header)
 		if isStored {
 			err = c.Source.FinishStreams(ctx, parts, nil)
 		}
 		return isStored, wrapError(parts[0], err)
+	}
+	finishParts := func(file StoredFile) error {
+		file.LastPart = selected[len(selected)-1]
+		file.LastPart.ID = getSourceID(file.LastPart.ID)
+		if file.OriginID = getSourceID(file.OriginID); slices.ContainsFunc(parts, func(part Stream) bool { return getSourceID(part.ID) == file.OriginID }) {
+			file.Stream.ID, file.IsFromOwnParts = file.OriginID, true
+		}
+		return c.Source.FinishStreams(ctx, parts, []StoredFile{file})
+	}
+	if file, isJoined, err := c.joinParts(ctx, selected); isJoined && err == nil {
+		return true, wrapError(parts[0], finishParts(file))
+	} else if isJoined {
+		return true, wrapError(parts[0], err)
 	}
 	reader, writer := io.Pipe()
 	isDiscarded := make(chan bool, 1)
@@ -65,7 +78,7 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 		return false, nil
 	}
 	if err == nil {
-		err = c.Source.FinishStreams(ctx, parts, []StoredFile{file})
+		err = finishParts(file)
 	} else if formatErr := err; isFormatError(formatErr) && !slices.ContainsFunc(selected, isMovedPart) { // A user can replace a moved part.
 		return true, visitConcurrently(nil, selected, func(part Stream) error { return c.storeRawStream(ctx, part, formatErr) })
 	}

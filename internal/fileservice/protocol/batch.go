@@ -73,13 +73,19 @@ func storeEntry(entry Receipt, input io.Reader, group *errgroup.Group, store fun
 // NewVerifyingReader returns a reader of the next f.Bytes of input. It withholds the last of them, and fails with
 // ErrCorrupt, unless they have f.Digest. So a consumer that stops at f.Bytes cannot complete other content.
 func (f File) NewVerifyingReader(input io.Reader) io.Reader {
-	return &verifyingReader{input: io.LimitedReader{R: input, N: f.Bytes}, expected: f.Digest, hash: sha256.New()}
+	fileHash := sha256.New()
+	return &verifyingReader{input: io.LimitedReader{R: input, N: f.Bytes}, hash: fileHash, verify: func() error {
+		if Digest(fileHash.Sum(nil)) != f.Digest {
+			return ErrCorrupt
+		}
+		return nil
+	}}
 }
 
 type verifyingReader struct {
-	input    io.LimitedReader
-	expected Digest
-	hash     hash.Hash
+	input  io.LimitedReader
+	verify func() error
+	hash   hash.Hash
 }
 
 func (r *verifyingReader) Read(buffer []byte) (int, error) {
@@ -89,8 +95,8 @@ func (r *verifyingReader) Read(buffer []byte) (int, error) {
 		return byteCount, io.ErrUnexpectedEOF
 	case r.input.N > 0:
 		return byteCount, err
-	case Digest(r.hash.Sum(nil)) != r.expected:
-		return 0, ErrCorrupt
+	case r.verify() != nil:
+		return 0, r.verify()
 	default:
 		return byteCount, io.EOF
 	}

@@ -21,6 +21,10 @@ type OutboxHeader struct {
 	NewestAt int64 `cbor:",omitempty"`
 	// Lifetime, unless 0, is how long the spacecraft may keep the stream.
 	Lifetime time.Duration `cbor:",omitempty"`
+	// StartState and EndState are those of the file's SHA-256 around a part. The first part has no StartState, and the last no EndState.
+	StartState, EndState []byte `cbor:",omitempty"`
+	// IsExpanded says that a gateway has verified a part, and that its content follows without compression.
+	IsExpanded bool `cbor:",omitempty"`
 }
 
 // GetWriteTime returns the cluster time at which the file was last modified, or 0 if that is unknown.

@@ -157,6 +157,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 			q.inbox.observeStream(stream)
 		}
 		q.receiver.trimBuffer(number, stream)
+		q.receiver.exports.observeStream(number, stream)
 		q.receiver.pressure.observeStream(number, stream)
 		q.writers.refreshWriter(number)
 		q.offers.updateOffer(number, stream)
@@ -167,6 +168,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 	}
 	for _, number := range result.Unknown {
 		q.store.reportUnknown(number)
+		q.receiver.exports.observeStream(number, nil)
 	}
 	for _, datagram := range result.ExpiredDatagrams {
 		q.host.Notices.SendNotice(shard.Notice{Kind: shard.NoticeDatagramExpired, Device: datagram.Device, Packet: datagram.Quote})

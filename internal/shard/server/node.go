@@ -15,7 +15,8 @@ type Node struct {
 	hosts  []*Host
 	totals nodeTotals
 	// blobHandler is that of SetBlobLeaderHandler.
-	blobHandler atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
+	blobHandler   atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
+	exportHandler atomic.Pointer[func(shard.BufferedStream)]
 }
 
 // NewNode returns a node without replicas. It takes one configuration, or one for each of fleet.PartitionCount.

@@ -27,6 +27,7 @@ type receiver struct {
 	*queueContext
 	bulk     *bulkProposer
 	pressure *backpressure
+	exports  *exportBuffers
 	// onReadable is called for a stream whose buffer has grown.
 	onReadable func(number uint64)
 
@@ -64,7 +65,7 @@ func newReceiver(context *queueContext, changes *changeNotifier, onReadable func
 	r := &receiver{queueContext: context, onReadable: onReadable, buffers: map[uint64]*receiveBuffer{}, memory: credit.NewAccounts(context.host.budgets.receiveMemory)}
 	r.customerPendingBytes = map[fleet.CustomerID]int64{}
 	r.bulk = newBulkProposer(context, context.shard.receiveWindow)
-	r.bulk.isAwaitingClient = r.isAwaitingClient
+	r.bulk.isAwaitingClient, r.exports = r.isAwaitingClient, newExportBuffers(r)
 	r.wakeTimer, r.storeTimer, r.pressure = r.loop.NewTimer(r.wakeReaders), r.loop.NewTimer(r.storeOverdueChunks), newBackpressure(r, changes)
 	return r
 }
@@ -73,6 +74,9 @@ func newReceiver(context *queueContext, changes *changeNotifier, onReadable func
 func (r *receiver) SaveData(number, offset uint64, data []byte) {
 	stream := r.queue.GetStream(number)
 	chunk, buffer := receivedChunk{offset, data, r.loop.Now()}, r.buffers[number]
+	if r.exports.addChunk(number, chunk) {
+		return
+	}
 	if !r.side.passesThrough() || stream == nil || !stream.In.IsReceiving() || chunk.getEnd() <= stream.In.Saved {
 		r.storeChunk(number, chunk)
 		return
@@ -207,6 +211,7 @@ func (r *receiver) storeChunksWhile(number uint64, isDue func(*receivedChunk) bo
 
 // flushBuffers stores all waiting chunks and empties the buffers.
 func (r *receiver) flushBuffers() {
+	r.exports.storeAllBuffers()
 	for _, number := range slices.Sorted(maps.Keys(r.buffers)) {
 		r.storeChunksWhile(number, func(*receivedChunk) bool { return true })
 	}
@@ -262,4 +267,5 @@ func (r *receiver) releaseMemory() {
 	r.discardBuffers()
 	r.bulk.discardAll()
 	r.memory.ReturnAllBytes()
+	r.exports.memory.ReturnAllBytes()
 }

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/credit"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// A bucket's confirmation makes bytes as durable as a client's ACK does, and is committed like one. So the leader buffers
+// an inbox stream for its exporter, and stores it only if that fails. See journal/direct-export.md.
+
+const (
+	// maxExportBytes exceeds the longest stream of the file agent.
+	maxExportBytes = 17 << 20
+	// A stream is stored if it has stalled for exportStallTimeout, or has not been confirmed exportTimeout after its first byte.
+	exportStallTimeout = 3 * time.Second
+	exportTimeout      = 20 * time.Second
+)
+
+// SetExportHandler implements RecordStore.
+func (n *Node) SetExportHandler(handler func(shard.BufferedStream)) { n.exportHandler.Store(&handler) }
+
+// SetExportHandler implements RecordStore.
+func (h *Host) SetExportHandler(handler func(shard.BufferedStream)) { h.Node.SetExportHandler(handler) }
+
+// exportBuffers has the inbox streams that wait in memory for a bucket.
+type exportBuffers struct {
+	*receiver
+	memory  credit.Accounts
+	streams map[uint64]*exportBuffer
+	// openings has the Spec of each inbox stream whose first report is being committed.
+	openings map[uint64]*custody.Spec
+}
+
+// exportBuffer has contiguous chunks from the start of a stream.
+type exportBuffer struct {
+	customer            fleet.CustomerID
+	chunks              []receivedChunk
+	end                 uint64
+	timer               loop.Timer
+	isOffered, isStored bool
+}
+
+func newExportBuffers(r *receiver) *exportBuffers {
+	return &exportBuffers{receiver: r, memory: credit.NewAccounts(r.host.budgets.exportMemory), streams: map[uint64]*exportBuffer{}, openings: map[uint64]*custody.Spec{}}
+}
+
+// observeOpening precedes the commit of a report, which a stream's first bytes can overtake.
+func (e *exportBuffers) observeOpening(report *custody.PeerReport) {
+	if report.Spec != nil && report.Device == fleet.InboxDevice && e.queue.GetStream(report.Number) == nil {
+		e.openings[report.Number] = report.Spec
+	}
+}
+
+// findExportedSpec returns nil unless the stream may wait for a bucket. An expedited stream is saved sooner by the replicas.
+func (e *exportBuffers) findExportedSpec(number uint64) *custody.Spec {
+	spec := e.openings[number]
+	if stream := e.queue.GetStream(number); stream != nil && stream.Device == fleet.InboxDevice && stream.In.Saved == 0 && stream.In.IsReceiving() {
+		spec = &stream.Spec
+	}
+	if spec == nil || spec.Priority == fleet.PriorityExpedited || e.host.Node.exportHandler.Load() == nil {
+		return nil
+	}
+	if customer := e.host.config.GetRegistry().GetCustomer(spec.Customer); customer == nil || customer.Bucket.URL == "" {
+		return nil
+	}
+	return spec
+}
+
+// addChunk returns false if the caller must store the chunk. It has then stored the earlier ones.
+func (e *exportBuffers) addChunk(number uint64, chunk receivedChunk) bool {
+	buffer := e.streams[number]
+	if buffer == nil && chunk.offset == 0 {
+		if spec := e.findExportedSpec(number); spec != nil {
+			buffer = &exportBuffer{customer: spec.Customer, timer: e.loop.NewTimer(func() { e.storeBuffer(number) })}
+			e.streams[number] = buffer
+		}
+	}
+	if buffer == nil {
+		return false
+	}
+	if chunk.offset != buffer.end || chunk.getEnd() > maxExportBytes || buffer.isOffered || !e.hasSpace(buffer.customer, len(chunk.data)) {
+		e.storeBuffer(number)
+		return false
+	}
+	buffer.chunks, buffer.end = append(buffer.chunks, chunk), chunk.getEnd()
+	e.memory.ChargeBytes(buffer.customer, int64(len(chunk.data)))
+	buffer.timer.Reset(min(exportStallTimeout, buffer.chunks[0].receivedAt+exportTimeout-chunk.receivedAt))
+	e.offerIfComplete(number, e.queue.GetStream(number))
+	return true
+}
+
+// hasSpace also requires that all buffered bytes can be stored, because the link has accepted them.
+func (e *exportBuffers) hasSpace(customer fleet.CustomerID, byteCount int) bool {
+	return e.memory.CountCreditBytes(customer) >= int64(byteCount) && e.pressure.countReceivableDiskBytes(customer) >= e.memory.CountUsedBytes()+int64(byteCount) &&
+		e.pressure.hasSpace(customer, uint64(e.memory.CountHeldBytes(customer))+uint64(byteCount), false)
+}
+
+// observeStream follows a change of a stream, which is nil if it was deleted.
+func (e *exportBuffers) observeStream(number uint64, stream *custody.Stream) {
+	delete(e.openings, number)
+	if stream == nil || !stream.In.IsReceiving() {
+		e.removeBuffer(number)
+	} else {
+		e.offerIfComplete(number, stream)
+	}
+}
+
+func (e *exportBuffers) offerIfComplete(number uint64, stream *custody.Stream) {
+	buffer := e.streams[number]
+	if buffer == nil || buffer.isOffered || stream == nil || stream.In.PeerEnd == custody.EndNone || buffer.end < stream.In.PeerSaved {
+		return
+	}
+	// Storing a small stream costs no more than committing its confirmation.
+	if buffer.end <= admission.SmallStreamBytes || buffer.end != stream.In.PeerSaved || stream.In.PeerEnd != custody.EndFIN {
+		e.storeBuffer(number)
+		return
+	}
+	buffer.isOffered = true
+	buffer.timer.Reset(buffer.chunks[0].receivedAt + exportTimeout - e.loop.Now())
+	offered := shard.BufferedStream{Info: stream.BuildInfo(), Finish: func(isExported bool) {
+		e.host.config.Loop.Post(func() { e.finishExport(number, buffer, isExported) })
+	}}
+	for _, chunk := range buffer.chunks {
+		offered.Chunks = append(offered.Chunks, chunk.data)
+	}
+	offered.Info.ReplySavedBytes = buffer.end
+	(*e.host.Node.exportHandler.Load())(offered)
+}
+
+// finishExport also confirms a stream that was stored meanwhile. After the end of the leadership it does nothing, and the spacecraft sends the stream again.
+func (e *exportBuffers) finishExport(number uint64, buffer *exportBuffer, isExported bool) {
+	if e.isStopped {
+		return
+	}
+	e.memory.ChargeBytes(buffer.customer, -int64(buffer.end))
+	if stream := e.queue.GetStream(number); isExported && stream != nil {
+		e.proposeCommand(number, custody.Command{Operation: &custody.RaiseReadLimit{Limit: buffer.end}}, nil, nil)
+		e.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: buffer.end}}, nil, nil)
+		if !buffer.isStored {
+			e.host.Counters.PassedThroughBytes.Add(buffer.end)
+		}
+	} else if e.streams[number] == buffer {
+		e.storeBuffer(number)
+	}
+}
+
+func (e *exportBuffers) storeBuffer(number uint64) {
+	buffer := e.streams[number]
+	e.removeBuffer(number)
+	buffer.isStored = true
+	for _, chunk := range buffer.chunks {
+		e.storeChunk(number, chunk)
+	}
+}
+
+// removeBuffer leaves the memory of an offered buffer to finishExport, because the exporter still has its chunks.
+func (e *exportBuffers) removeBuffer(number uint64) {
+	if buffer := e.streams[number]; buffer != nil {
+		delete(e.streams, number)
+		if buffer.timer.Stop(); !buffer.isOffered {
+			e.memory.ChargeBytes(buffer.customer, -int64(buffer.end))
+		}
+	}
+}
+
+func (e *exportBuffers) storeAllBuffers() {
+	for _, number := range slices.Sorted(maps.Keys(e.streams)) {
+		e.storeBuffer(number)
+	}
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+const exportChunkBytes = 64 << 10
+
+// exportFixture has stream 1, of two chunks, from a customer with a bucket.
+type exportFixture struct {
+	*streamLimitFixture
+	leader  *queueLeader
+	offered []shard.BufferedStream
+}
+
+// startExport delivers the first chunk before the stream's opening is committed.
+func startExport(t *testing.T, priority fleet.Priority) *exportFixture {
+	f := &exportFixture{streamLimitFixture: startStreamLimitFixture(t, "")}
+	host := f.hosts["leader"]
+	f.leader, host.config.GetRegistry().GetCustomer(1).Bucket.URL = host.replicas[1].queues[1], "s3://imagery"
+	host.SetExportHandler(func(stream shard.BufferedStream) { f.offered = append(f.offered, stream) })
+	spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: priority}
+	f.leader.store.SaveReports([]custody.Report{{Number: 1, Spec: spec, Saved: 2 * exportChunkBytes, End: custody.EndFIN}})
+	f.receiveChunk(0)
+	return f
+}
+
+func (f *exportFixture) receiveChunk(index uint64) {
+	f.leader.receiver.SaveData(1, index*exportChunkBytes, make([]byte, exportChunkBytes))
+	f.RunFor(time.Second)
+}
+
+// requireState checks a follower's record of the stream.
+func (f *exportFixture) requireState(t *testing.T, expectedDurableBytes, expectedStoredBytes uint64) {
+	t.Helper()
+	f.RunFor(time.Second)
+	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.buildID(1))
+	if isAnswered := stream.Out.End == custody.EndFIN; stream.In.Saved != expectedDurableBytes || stream.In.CountHeldBytes() != expectedStoredBytes || isAnswered != (expectedDurableBytes == 2*exportChunkBytes) {
+		t.Fatalf("the stream has %+v and isAnswered %t, expected %d durable and %d stored bytes", stream.In, isAnswered, expectedDurableBytes, expectedStoredBytes)
+	}
+}
+
+func (f *exportFixture) requireFreeMemory(t *testing.T) {
+	t.Helper()
+	if usedBytes := f.leader.host.budgets.exportMemory.CountUsedBytes(); usedBytes != 0 || len(f.leader.receiver.exports.openings) > 0 {
+		t.Errorf("the exports hold %d bytes and the openings %v", usedBytes, f.leader.receiver.exports.openings)
+	}
+}
+
+func TestBufferedStreamIsDurableOnlyOnceItIsExportedOrStored(t *testing.T) {
+	for isExported, expectedStoredBytes := range map[bool]uint64{true: 0, false: 2 * exportChunkBytes} {
+		f := startExport(t, fleet.PriorityBulk)
+		f.receiveChunk(1)
+		f.requireState(t, 0, 0)
+		f.offered[0].Finish(isExported)
+		f.requireState(t, 2*exportChunkBytes, expectedStoredBytes)
+		f.requireFreeMemory(t)
+	}
+}
+
+func TestStreamThatStallsIsStored(t *testing.T) {
+	f := startExport(t, fleet.PriorityNormal)
+	f.RunFor(exportStallTimeout)
+	f.requireState(t, exportChunkBytes, exportChunkBytes)
+	f.receiveChunk(1)
+	if f.requireState(t, 2*exportChunkBytes, 2*exportChunkBytes); len(f.offered) > 0 {
+		t.Error("a stored stream was offered")
+	}
+	f.requireFreeMemory(t)
+}
+
+func TestStreamIsStoredWhileItsExportHangs(t *testing.T) {
+	f := startExport(t, fleet.PriorityNormal)
+	f.receiveChunk(1)
+	f.RunFor(exportTimeout)
+	f.requireState(t, 2*exportChunkBytes, 2*exportChunkBytes)
+	f.offered[0].Finish(true)
+	f.requireState(t, 2*exportChunkBytes, 0)
+	f.requireFreeMemory(t)
+}
+
+func TestExpeditedStreamIsStoredAtOnce(t *testing.T) {
+	startExport(t, fleet.PriorityExpedited).requireState(t, exportChunkBytes, exportChunkBytes)
+}
+
+func TestFormerLeaderConfirmsNoExport(t *testing.T) {
+	f := startExport(t, fleet.PriorityNormal)
+	f.receiveChunk(1)
+	f.leader.shard.StopLeading()
+	f.leader.shard.StartLeading(fleet.Fence{Term: 2})
+	f.offered[0].Finish(true)
+	f.requireState(t, 0, 0)
+	f.requireFreeMemory(t)
+}
