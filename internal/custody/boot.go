@@ -22,19 +22,9 @@ type KnownBoot struct {
 	LinkVersion     uint8
 	SoftwareVersion string
 	// MinKeySerial is that of the ground's certificate in the handshake. The spacecraft has revoked the link keys below it.
-	MinKeySerial uint64        `cbor:",omitempty"`
-	Downlink     KnownDownlink `cbor:",omitzero"`
+	MinKeySerial uint64 `cbor:",omitempty"`
 	// DataSalt, unless 0, is that of the key of the downlink's data segments. Without it, no earlier segment can be opened.
 	DataSalt uint64 `cbor:",omitempty"`
-}
-
-// KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
-type KnownDownlink struct {
-	// Secret and FirstByte are as in session.OpeningKey. PeerPublic is the spacecraft's link key.
-	Secret, PeerPublic fleet.Key
-	FirstByte          byte
-	// SegmentEnd is the highest of the session's SaveReports. An earlier segment may have a report that is older than a committed one.
-	SegmentEnd uint64
 }
 
 // GetPeer returns the part that custody's rules use.

@@ -66,7 +66,7 @@ func (t *transaction) overrideQueues() {
 	for _, spacecraft := range slices.Sorted(maps.Keys(t.queues)) {
 		t.queue = t.queues[spacecraft]
 		// Only a new session tells the spacecraft to mark the streams that the lost commands may have delivered.
-		t.queue.lastBoot.Downlink, t.queue.lastBoot.DataSalt = KnownDownlink{}, 0
+		t.queue.lastBoot.DataSalt = 0
 		// A dependent comes before its dependency, whose failure would report that no byte is in doubt.
 		for _, number := range slices.Backward(slices.Sorted(maps.Keys(t.queue.streams))) {
 			stream := t.queue.streams[number]

@@ -52,8 +52,6 @@ type SaveReports struct {
 	Peer    PeerBoot
 	Reports []PeerReport
 	Tallies []Tally `cbor:",omitempty"`
-	// SegmentEnd, on the ground, follows the numbers of all segments that the reports came in.
-	SegmentEnd uint64 `cbor:",omitempty"`
 }
 
 // PeerReport is a report and, on the ground, the recipient that its Spec addresses.
@@ -69,7 +67,6 @@ type PeerReport struct {
 
 func (o *SaveReports) applyToQueue(t *transaction) {
 	t.queue.passLog.applyTallies(o.Tallies)
-	t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, o.SegmentEnd)
 	for _, report := range o.Reports {
 		t.applyReport(&report, o.Peer)
 	}

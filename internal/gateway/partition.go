@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
@@ -70,19 +71,7 @@ func (c *Core) buildHostConfig(p *partition, random *rand.Rand) server.Config {
 		IsPlanCurrent:     c.Control.IsCurrent, RefusalFile: getRefusalFile(config.FS), StreamLimit: config.StreamLimit,
 		IsOverrideReplayed: c.Control.IsOverrideReplayed, BusyWriterCount: config.BusyWriterCount,
 		GetRestoredKeys: c.getRestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
-		SubscribeStreams: func(id fleet.SpacecraftID, fence fleet.Fence, streams map[uint64]uint64, receive func([][]byte)) {
-			c.Backhaul.SubscribeStreams(id, fence, streams, p.forwardSegments(receive))
-		},
-	}
-}
-
-// forwardSegments returns a function for the main loop that calls receive on the partition's loop, or nil if receive is nil.
-func (p *partition) forwardSegments(receive func([][]byte)) func([][]byte) {
-	if receive == nil {
-		return nil
-	}
-	return func(segments [][]byte) {
-		p.handover.ForwardMessage(countItemBytes(segments), func() { receive(segments) })
+		Holders: c.Backhaul,
 	}
 }
 
@@ -98,13 +87,31 @@ func (c *Core) forwardBackhaulEvents() {
 		p := c.getSpacecraftPartition(id)
 		p.handover.ForwardMessage(countItemBytes(downlink.Items), func() { p.links.ReceiveDownlink(id, downlink) })
 	})
+	c.Backhaul.OnHolderChange(func(id fleet.SpacecraftID) {
+		p := c.getSpacecraftPartition(id)
+		p.loop.Post(func() { p.links.ObserveRoutes(id) })
+	})
+	c.Backhaul.OnDelivery(func(holder string, delivery *segment.Delivery) {
+		p := c.getSpacecraftPartition(delivery.Spacecraft)
+		p.handover.ForwardMessage(countItemBytes(delivery.Segments), func() {
+			if delivery.IsLeader {
+				p.links.ReceiveDelivery(holder, delivery)
+			} else {
+				p.shards.ReceiveDelivery(holder, delivery)
+			}
+		})
+	})
+	c.Backhaul.OnInventory(func(holder string, inventory *segment.Inventory) {
+		p := c.getSpacecraftPartition(inventory.Spacecraft)
+		p.handover.ForwardMessage(spoolStatusBytes, func() { p.links.ReceiveInventory(holder, inventory) })
+	})
 	c.Backhaul.OnSpoolStatus(func(id fleet.SpacecraftID, status *segmentcache.Status) {
 		p := c.getSpacecraftPartition(id)
 		p.handover.ForwardMessage(spoolStatusBytes, func() { p.links.ReceiveSpoolStatus(id, status) })
 	})
 }
 
-// spoolStatusBytes is what a decoded status is taken to occupy.
+// spoolStatusBytes is what a decoded status or inventory is taken to occupy.
 const spoolStatusBytes = 16 << 10
 
 func countItemBytes(items [][]byte) (byteCount int) {

@@ -7,7 +7,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	reportSegmentTime = 20 * time.Millisecond
 	// On the uplink, reports that follow others within this much airtime share a segment.
 	reportSpacingBytes = 3000
+	// A verdict takes up to this much airtime.
+	verdictTime = 100 * time.Millisecond
 	// maxSegmentBytes leaves room for a segment's last report and headers in a hop message.
 	maxSegmentBytes = hop.MaxMessageBytes / 2
 )
@@ -41,14 +45,17 @@ type path struct {
 	isReliable bool
 }
 
-// channel is one session. It carries everything but the uplink's stream bytes.
+// channel is one session. It carries reports, datagrams, the time, and the downlink's commands.
 type channel struct {
 	config    *Config
 	session   *session.Session
 	fence     fleet.Fence
 	lastOrder *uint64
-	// readTime is set on the ground. setTime, outbox and tallies are set on board.
+	// readTime, dataSalt and verdict are set on the ground. setTime, outbox and tallies are set on board.
 	readTime func() fleet.Time
+	// dataSalt goes with the time until a receipt has followed it.
+	dataSalt uint64
+	verdict  *held.Verdict
 	setTime  func(now time.Duration, received fleet.Time, maxAge time.Duration)
 	outbox   *outbox
 	tallies  *tallySet
@@ -132,11 +139,7 @@ func (c *channel) sealSegment(now time.Duration, lane hop.Lane, builder *segment
 	if c.tallies != nil && builder.hasOrder {
 		c.tallies.fillSegment(builder, c.nextNumber)
 	}
-	seal := c.session.Seal
-	if record != nil && record.directStream != 0 {
-		seal = c.session.SealLong
-	}
-	segment, number := seal(make([]byte, 0, len(builder.plaintext)+session.MaxOverheadBytes), builder.plaintext)
+	segment, number := c.session.Seal(make([]byte, 0, len(builder.plaintext)+session.MaxOverheadBytes), builder.plaintext)
 	c.config.Counters.SentSegments++
 	if c.plaintext, c.nextNumber = builder.plaintext, number+1; record != nil {
 		record.number, record.sentAt = number, now
@@ -162,7 +165,7 @@ func (c *channel) computeProgressInterval() time.Duration {
 func (c *channel) getProbeDeadline(lane hop.Lane) time.Duration {
 	isNeeded, lastSentAt := lane == hop.LaneControl && !c.isConfirmed, time.Duration(0)
 	for _, sent := range c.flight.lanes {
-		if isCurrent := sent.path == c.getFlightPath(); isCurrent && sent.lane == lane && sent.directStream == 0 || !isCurrent && lane == hop.LaneControl {
+		if isCurrent := sent.path == c.getFlightPath(); isCurrent && sent.lane == lane || !isCurrent && lane == hop.LaneControl {
 			isNeeded, lastSentAt = isNeeded || sent.contentCount > 0, max(lastSentAt, sent.segments[len(sent.segments)-1].sentAt)
 		}
 	}
@@ -188,11 +191,7 @@ func (c *channel) getDeadline() time.Duration {
 	if c.path.rates.Send == 0 {
 		return airtime.Never
 	}
-	deadline := min(c.getControlDeadline(), c.getProbeDeadline(hop.LaneCommand), c.getProbeDeadline(hop.LaneBulk))
-	for _, lane := range c.flight.lanes {
-		deadline = min(deadline, c.getDirectProbeDeadline(lane))
-	}
-	return deadline
+	return min(c.getControlDeadline(), c.getProbeDeadline(hop.LaneCommand), c.getProbeDeadline(hop.LaneBulk))
 }
 
 // sealControl returns the segment of reports, receipt and time that is due, or nil.
@@ -205,6 +204,9 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	needsProbe := now >= min(c.nextSyncAt, c.getProbeDeadline(hop.LaneControl))
 	if needsProbe || c.outbox != nil && len(c.reporter.due) > 0 {
 		builder.addProbe(c.buildProbe(now, record))
+	}
+	if record.hasTime && c.dataSalt != 0 {
+		builder.addChunk(chunkDataSalt, wire.AppendVarints(nil, c.dataSalt))
 	}
 	if now >= c.nextProgressAt {
 		c.nextProgressAt = now + max(c.computeProgressInterval(), rate.ComputeTime(progressSpacingBytes*min(c.reporter.markProgressDue(), 128)))
@@ -221,6 +223,10 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	if now >= c.receiptAt || len(c.received) <= maxEarlyReceiptRanges {
 		if c.receiptAt != airtime.Never && len(c.received) > 0 {
 			builder.addReceipt(c.received)
+		}
+		if c.verdict != nil {
+			builder.addChunk(chunkVerdict, c.verdict.Encode(max(rate.CountBytes(verdictTime), fleet.MaxFrameBytes/2)/held.MaxClaimBytes))
+			c.verdict = nil
 		}
 		c.receiptAt, c.lastReceiptAt, c.nextReceiptAt = airtime.Never, now, now+c.computeProgressInterval()
 	}
@@ -284,6 +290,14 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *con
 	}
 }
 
+// setVerdict has a verdict sent at once if it names a loss, and otherwise with the next receipt.
+func (c *channel) setVerdict(verdict *held.Verdict) {
+	if c.verdict = verdict; len(verdict.Lost) > 0 {
+		c.receiptAt = 0
+	}
+	c.scheduleReceipt()
+}
+
 func (c *channel) scheduleReceipt() { c.receiptAt = min(c.receiptAt, c.nextReceiptAt) }
 
 func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
@@ -295,6 +309,9 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 		c.resendSegment(lost)
 		c.reportDatagrams(lost, false)
 	})
+	if latest.hasTime {
+		c.dataSalt = 0
+	}
 	if c.isConfirmed = c.isConfirmed || latestPath == c.getFlightPath(); latest.sentAt > c.ages.receiptedAt {
 		c.ages.receiptedAt, c.ages.firstNumber = latest.sentAt, number
 	}

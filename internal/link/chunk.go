@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -30,6 +31,9 @@ const (
 	chunkEventConfirmation
 	// chunkDeadlines describes the stream bytes that precede it in the segment.
 	chunkDeadlines
+	chunkClaims
+	chunkVerdict
+	chunkDataSalt
 )
 
 const (
@@ -75,6 +79,10 @@ type content struct {
 	data              []streamData
 	events            []custody.LocalEvent
 	eventConfirmation *custody.EventID
+	claims            *held.Claims
+	verdict           *held.Verdict
+	// dataSalt, unless 0, is that of session.DeriveDataKey.
+	dataSalt uint64
 }
 
 // segmentBuilder encodes one segment.
@@ -196,7 +204,16 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 		case chunkData:
 			decoded.data = append(decoded.data, reader.readData())
 		case chunkDeadlines:
-			reader.readDeadlines(decoded.data)
+			if reader.RejectIf(len(decoded.data) == 0); !reader.HasFailed() {
+				last := &decoded.data[len(decoded.data)-1]
+				last.deadlines = reader.readDeadlines(last.offset)
+			}
+		case chunkClaims:
+			decoded.claims = held.ReadClaims(&reader.Reader)
+		case chunkVerdict:
+			decoded.verdict = held.ReadVerdict(&reader.Reader)
+		case chunkDataSalt:
+			decoded.dataSalt = reader.ReadVarint(math.MaxUint64)
 		case chunkEvent:
 			decoded.events = append(decoded.events, reader.readEvent())
 			reader.RejectIf(len(decoded.events) > custody.MaxEventBatchLength)

@@ -30,32 +30,33 @@ func (o *outbox) listUnreportedDeadlines(c *cursor, added byteRange) []custody.D
 	return marks
 }
 
-// addDeadlines must follow the chunk with the bytes of added. It omits the marks that only other bytes need.
-func (b *segmentBuilder) addDeadlines(added byteRange, marks []custody.DeadlineMark) {
-	var body []byte
+// encodeDeadlines omits the marks that only other bytes than those of added need.
+func encodeDeadlines(added byteRange, marks []custody.DeadlineMark) (body []byte) {
 	previous := custody.DeadlineMark{End: added.start}
 	for _, mark := range marks[:min(len(marks), maxPieceDeadlineCount)] {
 		if mark.End > previous.End && previous.End < added.end {
 			body, previous = wire.AppendVarints(body, mark.End-previous.End, uint64(mark.Deadline-previous.Deadline)/deadlineUnit), mark
 		}
 	}
-	if len(body) > 0 {
+	return body
+}
+
+// addDeadlines must follow the chunk with the bytes of added.
+func (b *segmentBuilder) addDeadlines(added byteRange, marks []custody.DeadlineMark) {
+	if body := encodeDeadlines(added, marks); len(body) > 0 {
 		b.addChunk(chunkDeadlines, body)
 	}
 }
 
-// readDeadlines adds the marks to the last of preceding.
-func (r *chunkReader) readDeadlines(preceding []streamData) {
-	if r.RejectIf(len(preceding) == 0); r.HasFailed() {
-		return
-	}
-	data := &preceding[len(preceding)-1]
-	for mark := (custody.DeadlineMark{End: data.offset}); r.CountUnreadBytes() > 0 && !r.HasFailed(); {
+// readDeadlines returns the marks of the bytes from offset on.
+func (r *chunkReader) readDeadlines(offset uint64) (marks []custody.DeadlineMark) {
+	for mark := (custody.DeadlineMark{End: offset}); r.CountUnreadBytes() > 0 && !r.HasFailed(); {
 		mark.End += r.ReadVarint(maxOffset - min(mark.End, maxOffset))
 		mark.Deadline += fleet.Time(r.ReadVarint((2*maxOffset-uint64(mark.Deadline))/deadlineUnit) * deadlineUnit)
-		data.deadlines = append(data.deadlines, mark)
-		r.RejectIf(len(data.deadlines) > maxPieceDeadlineCount)
+		marks = append(marks, mark)
+		r.RejectIf(len(marks) > maxPieceDeadlineCount)
 	}
+	return marks
 }
 
 func (s *inboundStream) addDeadlines(marks []custody.DeadlineMark) {

@@ -167,7 +167,7 @@ func TestLowerFenceIsRefused(t *testing.T) {
 
 func TestStaleHintKeepsWorkingSession(t *testing.T) {
 	p := newConnectedPair(t)
-	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 100e3)
+	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 1000)
 	p.groundLink.ReceiveFrame(p.getTime(), bytes.Clone(noSessionHint))
 	if p.scheduler.RunFor(time.Second); p.ground.counters.Sessions != 1 || !p.groundLink.GetStatus().IsConfirmed {
 		t.Errorf("status is %+v after %d sessions, expected the first session", p.groundLink.GetStatus(), p.ground.counters.Sessions)

@@ -14,7 +14,6 @@ import (
 // its order, so a segment is lost once a later one of that lane has arrived.
 
 const (
-	// Direct segments get their receipts late, so a fast link has a range for most others of the last second.
 	maxReceiptRanges = 1024
 	// A segment of an earlier path is lost once one has arrived that was sent this much later.
 	pathSkew = 500 * time.Millisecond
@@ -57,19 +56,17 @@ type sentSegment struct {
 	hasTime bool
 	// datagrams has those whose last fragment is in the segment, without their packets.
 	datagrams []custody.TakenDatagram
-	// directStream is 0 unless the segment is a direct one.
-	directStream uint64
 }
 
 func (s *sentSegment) hasContent() bool {
 	return len(s.ranges)+len(s.reports)+len(s.datagrams) > 0 || s.hasTime
 }
 
-// laneFlight is the unsettled segments of one lane of one path, in order. Each stream's direct segments have their own.
+// laneFlight is the unsettled segments of one lane of one path, in order.
 type laneFlight struct {
-	path, directStream uint64
-	lane               hop.Lane
-	segments           []sentSegment
+	path     uint64
+	lane     hop.Lane
+	segments []sentSegment
 	// contentCount is the number of them whose loss matters.
 	contentCount int
 }
@@ -78,10 +75,10 @@ type flight struct{ lanes []*laneFlight }
 
 func (f *flight) addSegment(path uint64, lane hop.Lane, segment sentSegment) {
 	index := slices.IndexFunc(f.lanes, func(other *laneFlight) bool {
-		return other.path == path && other.lane == lane && other.directStream == segment.directStream
+		return other.path == path && other.lane == lane
 	})
 	if index < 0 {
-		index, f.lanes = len(f.lanes), append(f.lanes, &laneFlight{path: path, lane: lane, directStream: segment.directStream})
+		index, f.lanes = len(f.lanes), append(f.lanes, &laneFlight{path: path, lane: lane})
 	}
 	if f.lanes[index].segments = append(f.lanes[index].segments, segment); segment.hasContent() {
 		f.lanes[index].contentCount++
@@ -125,26 +122,6 @@ func (f *flight) settleSegments(receipt rangeSet, onLost func(*sentSegment)) (la
 	}
 	f.lanes = slices.DeleteFunc(f.lanes, func(lane *laneFlight) bool { return len(lane.segments) == 0 })
 	return latest, latestPath
-}
-
-// findOldestOneWayLane returns the lane of oneWayPath whose first segment is the oldest, or nil.
-func (f *flight) findOldestOneWayLane() (oldest *laneFlight) {
-	for _, lane := range f.lanes {
-		if lane.path == oneWayPath && (oldest == nil || lane.segments[0].number < oldest.segments[0].number) {
-			oldest = lane
-		}
-	}
-	return oldest
-}
-
-// takeFirstSegment removes a lane's first segment, and the lane if that was its last.
-func (f *flight) takeFirstSegment(lane *laneFlight) sentSegment {
-	first := lane.segments[0]
-	if lane.segments[0], lane.segments = (sentSegment{}), lane.segments[1:]; first.hasContent() {
-		lane.contentCount--
-	}
-	f.lanes = slices.DeleteFunc(f.lanes, func(other *laneFlight) bool { return len(other.segments) == 0 })
-	return first
 }
 
 // abandonSegments counts the selected segments as lost. Those with datagrams are never sent again, so they wait for a receipt instead.

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
@@ -24,8 +25,10 @@ const (
 // GroundConfig configures a Ground.
 type GroundConfig struct {
 	Config
-	Fence fleet.Fence
-	Clock fleet.Clock
+	Spacecraft fleet.SpacecraftID
+	Holders    segment.Network
+	Fence      fleet.Fence
+	Clock      fleet.Clock
 	// LastOrder must outlive the Ground for as long as another may start under the same Fence.
 	LastOrder *uint64
 	// IsStagingEnabled is false if all traffic goes live.
@@ -41,12 +44,12 @@ type Ground struct {
 	config GroundConfig
 	// peer is the latest boot that any leader has heard. Its ID is 0 before the first.
 	peer custody.KnownBoot
-	// channel is nil until this leader's first handshake. So is inbox, unless inherited has opened a segment of an earlier leader's session.
-	inherited session.Opener
-	channel   *channel
-	inbox     *inbox
-	stagers   []*stager
-	discards  []*discard
+	// channel is nil until this leader's first handshake. So is inbox, unless a holder has delivered. fetch is nil without a key.
+	fetch    *fetch
+	channel  *channel
+	inbox    *inbox
+	stagers  []*stager
+	discards []*discard
 	// uploadRuns is empty without a stager.
 	uploadRuns runTracker
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
@@ -93,6 +96,7 @@ func NewGround(config GroundConfig) *Ground {
 			config.OnWork()
 		}
 	})
+	g.startFetch()
 	return g
 }
 
@@ -104,6 +108,7 @@ func (g *Ground) refreshStream(number uint64) {
 	}
 	if g.inbox != nil {
 		g.inbox.updateStream(number, view)
+		g.fetch.MarkChanged(number)
 	}
 	if len(g.stagers) > 0 {
 		g.uploadRuns.updateStream(g.config.Clock, number, view)
@@ -208,49 +213,51 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		g.inbox.flush(airtime.Never)
 		g.Stop()
 	}
+	dataSalt := g.peer.DataSalt
 	if answer.Secret != g.peer.Secret {
 		g.stagers, g.unconfirmed = nil, nil
+	}
+	if answer.Secret != g.peer.Secret || dataSalt == 0 {
+		dataSalt, g.fetch, g.inbox = max(g.readRandomNumber(), 1), nil, nil
 	}
 	for _, s := range g.stagers {
 		s.isInterrupted = false
 	}
-	key := established.GetOpeningKey(g.config.Fence)
 	g.peer = custody.KnownBoot{
 		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion, MinKeySerial: g.config.Keys.GetCertifiedMinSerial(),
-		Downlink: custody.KnownDownlink{Secret: key.Secret, PeerPublic: g.config.Keys.PeerPublic, FirstByte: key.FirstByte},
+		DataSalt: dataSalt,
 	}
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)
-	g.channel, g.inbox = newChannel(&g.config.Config, established, g.config.Fence, g.config.LastOrder), newInbox(g.config.Store, func(*inboundStream) {})
-	g.channel.readTime, g.unrefreshed = g.config.Clock.Now, g.config.Store.OpenCursor()
-	g.shareDownlink()
+	g.channel = newChannel(&g.config.Config, established, g.config.Fence, g.config.LastOrder)
+	g.channel.readTime, g.channel.dataSalt, g.unrefreshed = g.config.Clock.Now, dataSalt, g.config.Store.OpenCursor()
+	if g.ensureInbox(); g.fetch == nil {
+		g.startFetch()
+	}
 	return nil
 }
 
-// ReceiveSegment processes a segment of the session, and takes ownership of it. It reports whether that is authentic and new. Call Advance after a batch of them.
-func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) (isNew bool) {
+// ReceiveSegment processes a segment of the session, and takes ownership of it. It reports whether that is authentic and has stream bytes. Call Advance after a batch of them.
+func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (hasBytes bool) {
 	if g.channel == nil {
-		err := g.receiveInheritedSegment(segment)
-		g.config.Counters.countError(err)
-		return err == nil
+		g.config.Counters.UnauthenticFrames++
+		return false
 	}
-	plaintext, number, err := g.channel.session.Open(segment)
+	plaintext, number, err := g.channel.session.Open(sealed)
 	if g.config.Counters.countError(err); err != nil {
 		return false
 	}
 	g.initiator, g.lastHeardAt, g.unreportedBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
-	g.receivePlaintext(now, number, plaintext)
-	return true
-}
-
-func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []byte) {
 	received, err := decodeSegment(plaintext)
-	if g.config.Counters.countError(err); err == nil {
-		g.inbox.segmentEnd = max(g.inbox.segmentEnd, number+1)
-		g.channel.receiveSegment(now, number, &received, g.inbox)
+	if g.config.Counters.countError(err); err != nil {
+		return false
 	}
+	if g.channel.receiveSegment(now, number, &received, g.inbox); received.claims != nil {
+		g.fetch.receiveClaims(now, received.claims)
+	}
+	return len(received.data) > 0
 }
 
 // ReceiveStatus processes the status of a station's spool.
@@ -266,7 +273,7 @@ func (g *Ground) ReceiveStatus(status *segmentcache.Status) {
 // Advance does what is due, and returns when to call it again. contacts has the preferred route first.
 func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.Duration) {
 	g.updateStagers(now, contacts)
-	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now)); g.inbox != nil {
+	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now), g.advanceFetch(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
 	g.fasterOneWay = g.selectFasterOneWay(now)

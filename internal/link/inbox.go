@@ -38,14 +38,15 @@ func (o reportOrder) isBefore(other reportOrder) bool {
 
 // inbox puts received bytes in order, and hands them and the peer's reports to custody.
 type inbox struct {
-	store   Store
-	streams map[uint64]*inboundStream
+	store    Store
+	isGround bool
+	streams  map[uint64]*inboundStream
 	// onProgress is told of each stream whose getProgress may have changed.
 	onProgress func(*inboundStream)
 	rates      airtime.Rates
 	reports    []custody.Report
-	// segmentEnd is as in custody.SaveReports.
-	segmentEnd uint64
+	// creditBytes is what the holders of data segments may add to the pending bytes.
+	creditBytes int
 	// unsaved lists the streams that have contiguous bytes.
 	unsaved       []*inboundStream
 	bufferedBytes int
@@ -77,6 +78,10 @@ type inboundStream struct {
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
+	durable         uint64
+	// knownSaved and knownEnd are, on the ground, the most that a report or a data segment has told custody.
+	knownSaved uint64
+	knownEnd   custody.End
 	// deadlines waits for the next save. lastDeadline is the latest mark that was added to it.
 	deadlines    []custody.DeadlineMark
 	lastDeadline custody.DeadlineMark
@@ -127,6 +132,7 @@ func (i *inbox) updateStream(number uint64, view *custody.LinkStream) {
 		delete(i.streams, number)
 	}
 	s.isReceiving, s.isPaused, s.isOpening = view.IsReceiving, view.Report.IsPaused, false
+	s.durable = view.Report.Durable
 	// Durable overtakes the link when the last saves of an earlier session are committed.
 	if durable := view.Report.Durable; durable > s.contiguousEnd || !s.isReceiving {
 		s.contiguous, s.contiguousBytes, s.contiguousEnd = nil, 0, durable
@@ -151,18 +157,26 @@ func (i *inbox) receiveContent(fence fleet.Fence, received *content) (isAccepted
 	return isAccepted
 }
 
+// openStream requires that report goes to custody, which creates the stream, or reports it unknown, before it sees the bytes that follow.
+func (i *inbox) openStream(report *custody.Report) *inboundStream {
+	s := &inboundStream{number: report.Number, customer: report.Spec.Customer, isReceiving: true, isOpening: true}
+	s.isOpenedForInbox = report.Spec.DeviceAddress.Addr() == fleet.InboxAddress
+	i.streams[s.number] = s
+	i.onProgress(s)
+	return s
+}
+
 func (i *inbox) receiveReport(order reportOrder, report *custody.Report) {
 	s := i.findStream(report.Number)
 	if s == nil && report.Spec != nil {
-		// Custody creates the stream, or reports it unknown, before it sees the bytes that follow.
-		s = &inboundStream{number: report.Number, customer: report.Spec.Customer, isReceiving: true, isOpening: true}
-		s.isOpenedForInbox = report.Spec.DeviceAddress.Addr() == fleet.InboxAddress
-		i.streams[s.number] = s
-		i.onProgress(s)
+		s = i.openStream(report)
 	}
 	if s != nil && order.isBefore(s.lastOrder) {
 		i.saveStaleDeadline(s, report)
 		return
+	}
+	if s != nil && i.isGround && !report.IsUnknown {
+		s.completeReport(report)
 	}
 	if i.reports = append(i.reports, *report); s != nil {
 		s.lastOrder, s.peerSaved, s.isOpening = order, report.Saved, s.isOpening && !report.IsClosed
@@ -175,7 +189,7 @@ func (i *inbox) getLimitBytes() int {
 }
 
 // isFull reports whether custody is too far behind to take more bytes.
-func (i *inbox) isFull() bool { return i.store.CountPendingBytes() > i.getLimitBytes() }
+func (i *inbox) isFull() bool { return i.store.CountPendingBytes() > i.getLimitBytes()+i.creditBytes }
 
 func (i *inbox) receiveData(received streamData) bool {
 	s := i.findStream(received.number)
@@ -291,7 +305,6 @@ func (i *inbox) appendContiguous(s *inboundStream, next streamData) {
 
 func (i *inbox) saveReports() {
 	if len(i.reports) > 0 {
-		i.store.SetSegmentEnd(i.segmentEnd)
 		i.store.SaveReports(i.reports)
 		i.reports = nil
 	}

@@ -19,7 +19,7 @@ const (
 // byteRange is the offsets from start up to end of one stream.
 type byteRange struct{ number, start, end uint64 }
 
-// cursor is how far one stream has gone toward one destination: a station's spool, or on board the session.
+// cursor is how far one stream has gone toward one destination: a station's spool, or on board the ground.
 type cursor struct {
 	number uint64
 	view   *custody.LinkStream
@@ -35,8 +35,8 @@ type cursor struct {
 	reportedEnd   custody.End
 	// adoptableEnd is the most that an earlier leader or epoch can have left in the spool.
 	adoptableEnd uint64
-	// directEnd is the end of the bytes that go in direct segments.
-	directEnd uint64
+	// The bytes below dataEnd go in data segments, so that none overtakes the earlier ones.
+	dataEnd uint64
 	// refillEnd is 0 until scheduleRefill sets it.
 	refillEnd uint64
 	// hasResetRefill says that resetStaleRefill has done so.
@@ -184,7 +184,12 @@ func (o *outbox) markLost(lost byteRange) {
 	if c == nil {
 		return
 	}
-	if c.isOpened, c.reportedSaved = false, 0; lost.end > max(lost.start, c.view.SendStart) {
+	c.isOpened, c.reportedSaved = false, 0
+	o.addLostBytes(c, lost)
+}
+
+func (o *outbox) addLostBytes(c *cursor, lost byteRange) {
+	if lost.end > max(lost.start, c.view.SendStart) {
 		index, _ := slices.BinarySearchFunc(c.lost, lost, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
 		if index > 0 && c.lost[index-1].end == lost.start { // Without joining, a long loss would cost quadratic time.
 			c.lost[index-1].end = lost.end
@@ -216,7 +221,7 @@ func (o *outbox) fillSegment(builder *segmentBuilder) (entry segmentcache.Entry,
 			rank = c.item.GetRank()
 			entry = segmentcache.Entry{CustomerTag: rank.Customer, Priority: rank.Priority, Sequence: rank.Sequence, IsLive: c.class.isLive}
 			entry.IsRefill = len(c.lost) == 0 && o.isRefill(c, c.next)
-		} else if !isWhole || c.next < c.directEnd || c.view.Customer != rank.Customer || c.view.Priority != rank.Priority || c.class.isLive != entry.IsLive {
+		} else if !isWhole || c.next < c.dataEnd || c.view.Customer != rank.Customer || c.view.Priority != rank.Priority || c.class.isLive != entry.IsLive {
 			break
 		}
 		if o.spoolEnd != 0 && !isWhole {
@@ -248,12 +253,17 @@ func (o *outbox) countBytesToBoundary(offset uint64) int {
 	return o.segmentBytes - int((offset-custody.OpeningBytes)%uint64(o.segmentBytes))
 }
 
+// getNextRange returns the stream's first lost range, or else its new bytes.
+func (c *cursor) getNextRange() byteRange {
+	if len(c.lost) > 0 {
+		return byteRange{c.number, max(c.lost[0].start, c.view.SendStart), max(c.lost[0].end, c.view.SendStart)}
+	}
+	return byteRange{c.number, c.next, c.getSendEnd()}
+}
+
 // addPiece adds a stream's first lost range, or else new bytes. The piece is zero while they are loaded from disk.
 func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (segmentcache.Piece, byteRange) {
-	added, report := byteRange{c.number, c.next, c.getSendEnd()}, &c.view.Report
-	if len(c.lost) > 0 {
-		added = byteRange{c.number, max(c.lost[0].start, c.view.SendStart), c.lost[0].end}
-	}
+	added, report := c.getNextRange(), &c.view.Report
 	parts, length := o.readBytes(c, added.start, int(min(added.end-added.start, uint64(maxBytes))))
 	if added.end = added.start + uint64(length); c.isLoading && length == 0 {
 		return segmentcache.Piece{}, added
@@ -272,15 +282,20 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (seg
 	}
 	builder.addStream(c.number, addedReport, added.start, length, parts)
 	builder.addDeadlines(added, o.listUnreportedDeadlines(c, added))
+	o.advanceCursor(c, added)
+	return piece, added
+}
+
+// advanceCursor follows a segment with added, which is the start of getNextRange.
+func (o *outbox) advanceCursor(c *cursor, added byteRange) {
 	if len(c.lost) == 0 {
 		c.next = added.end
-	} else if c.lost[0].start = added.end; added.end == c.lost[0].end {
+	} else if c.lost[0].start = added.end; added.end >= c.lost[0].end {
 		c.lost = c.lost[1:]
 	}
 	if o.spoolEnd == 0 {
 		c.departed, c.hasDeparted = c.next, true
 	}
-	return piece, added
 }
 
 func (o *outbox) readBytes(c *cursor, offset uint64, maxBytes int) (parts [][]byte, length int) {

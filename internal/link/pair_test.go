@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"testing"
@@ -14,10 +15,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
+	stationName  = "gs-1"
 	tickInterval = 5 * time.Millisecond
 	oneWayDelay  = 40 * time.Millisecond
 	// testRateBPS is one full frame for each tick.
@@ -44,8 +47,13 @@ type pair struct {
 	rates           airtime.Rates
 	// routeFrame returns the delay of each copy of a frame that arrives. It may modify the frame.
 	routeFrame func(sender *side, frame []byte) []time.Duration
-	// receiveDirect, unless nil, takes the direct segments instead of the leader.
-	receiveDirect func(stream uint64, sealed []byte)
+	// holders has the station's memory, and any recorders. recorder, unless empty, takes the data segments.
+	holders  modelHolders
+	recorder string
+	// lacksBackhaul cuts the station off from the leader.
+	lacksBackhaul bool
+	// filterData, unless nil, returns what the holder gets of a data segment, or nil.
+	filterData func(holder string, sealed []byte) []byte
 	// observeUpdate, unless nil, sees each update before the station.
 	observeUpdate func(*segmentcache.Update)
 	onTime        func(received fleet.Time, maxAge time.Duration)
@@ -55,12 +63,13 @@ func deliverOnce(*side, []byte) []time.Duration { return []time.Duration{oneWayD
 
 func newPair(t testing.TB, seed uint64) *pair {
 	p := &pair{t: t, scheduler: loop.NewScheduler(seed), routeFrame: deliverOnce, onTime: func(fleet.Time, time.Duration) {}}
+	p.holders = modelHolders{stationName: {}}
 	groundKeys, spaceKeys := linktest.NewKeys(t)
 	p.ground.store, p.space.store = linktest.NewStore(t, p.scheduler), linktest.NewStore(t, p.scheduler)
 	clock := fleet.ClockFunc(func() fleet.Time { return fleet.Time(p.getTime()) })
 	p.groundLink = NewGround(GroundConfig{
 		Config: p.ground.buildConfig(groundKeys), Fence: fleet.Fence{Epoch: 1, Term: 5}, Clock: clock, LastOrder: new(uint64), IsStagingEnabled: true, SendUpdate: p.applyUpdate,
-		FindStation: func(fleet.ContactID) string { return "" },
+		Holders: p.holders, FindStation: func(fleet.ContactID) string { return "" },
 	})
 	p.spaceLink = NewSpace(SpaceConfig{
 		Config: p.space.buildConfig(spaceKeys), HopCounters: &p.spaceHop, DescribeBoot: func() session.Boot { return session.Boot{ID: 1, HasCounter: seed%2 == 1} },
@@ -113,6 +122,7 @@ func (p *pair) getTime() time.Duration { return time.Hour + p.scheduler.Now() }
 // setCarrier starts a contact of ten minutes, or a gap if number is 0.
 func (p *pair) setCarrier(number uint64, uplink, downlink airtime.Rate) {
 	p.restartStation()
+	p.holders[stationName].segments, p.holders[stationName].isReachable = nil, number != 0
 	if p.contacts, p.rates = nil, (airtime.Rates{Send: uplink, Receive: downlink}); number != 0 {
 		volumeBytes := uplink.CountBytes(10 * time.Minute)
 		p.contacts = []Contact{{
@@ -124,17 +134,12 @@ func (p *pair) setCarrier(number uint64, uplink, downlink airtime.Rate) {
 
 func (p *pair) runTick() {
 	now := p.getTime()
-	p.station.SetConditions(now, relay.Conditions{Rates: p.rates, HasGateway: true, MayTransmit: true})
-	p.station.TakeData()
-	for lane := range hop.LaneCount {
-		for stream, segment := range p.station.TakeSegments(lane) {
-			if stream != 0 && p.receiveDirect != nil {
-				p.receiveDirect(stream, segment)
-			} else {
-				p.groundLink.ReceiveSegment(now, segment)
-			}
-		}
+	conditions := relay.Conditions{Rates: p.rates, HasGateway: !p.lacksBackhaul, MayTransmit: true}
+	if p.recorder != "" {
+		conditions.RecorderTag = segment.ComputeHolderTag(p.recorder)
 	}
+	p.station.SetConditions(now, conditions)
+	p.forwardDownlink(now)
 	if status, _ := p.station.TakeStatus(now); status != nil {
 		status.LimitBytes = math.MaxInt
 		p.groundLink.ReceiveStatus(status)
@@ -151,6 +156,31 @@ func (p *pair) runTick() {
 			p.groundLink.ReceiveFrame(p.getTime(), received)
 		}
 	})
+}
+
+func (p *pair) forwardDownlink(now time.Duration) {
+	for sealed, isUnrecorded := p.station.TakeData(); sealed != nil; sealed, isUnrecorded = p.station.TakeData() {
+		holder := cmp.Or(p.recorder, stationName)
+		if isUnrecorded {
+			holder = stationName
+		}
+		if p.filterData != nil {
+			sealed = p.filterData(holder, sealed)
+		}
+		if sealed != nil {
+			p.holders[holder].addSegment(sealed)
+		}
+	}
+	for lane := range hop.LaneCount {
+		for _, sealed := range p.station.TakeSegments(lane) {
+			if !p.lacksBackhaul {
+				p.groundLink.ReceiveSegment(now, sealed)
+			}
+		}
+	}
+	for _, name := range p.holders.ListHolders(0) {
+		p.serveLeader(name, p.holders[name])
+	}
 }
 
 func (p *pair) transmitFrame(sender *side, frame []byte, receive func([]byte)) {

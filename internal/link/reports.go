@@ -32,6 +32,15 @@ func (r *reporter) markDue(s *reportState) {
 	}
 }
 
+// markStale follows a data segment, which says less than the report that it replaces.
+func (r *reporter) markStale(number uint64) {
+	if s := r.streams[number]; s != nil {
+		if s.isSent = false; isReportable(s.view) {
+			r.markDue(s)
+		}
+	}
+}
+
 // isReportable leaves the opening of a stream to an outbox, so that its first bytes arrive with it.
 func isReportable(view *custody.LinkStream) bool {
 	return view != nil && view.IsReleased && (view.Report.Spec == nil || !hasOutput(view))

@@ -11,8 +11,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
@@ -45,8 +47,10 @@ type Space struct {
 	corrections []timeCorrection
 	// postponedTime is nil unless the boot has received only imprecise times.
 	postponedTime *postponedTime
-	// inbox and tombstones outlive a session, because staged segments do.
+	// These outlive a session, because staged segments and data segments do.
 	inbox      *inbox
+	outbox     *outbox
+	downlink   downlink
 	tombstones tombstones
 	// channel is nil until the first session.
 	channel   *channel
@@ -62,11 +66,10 @@ type Space struct {
 	// nextListener is that of the last selected station, whose hop it outlives.
 	nextListener segmentcache.Window
 	// broadcast is set while no station can answer.
-	broadcast    *hop.Connection
-	nextRepeatAt time.Duration
+	broadcast *hop.Connection
 	// fadeBroadcastAt is the start of the first broadcast in a fade that repeatFadeBroadcast has not repeated, or airtime.Never.
 	fadeBroadcastAt time.Duration
-	// output is the connection that takes the session's segments, or nil.
+	// output is the connection that takes the segments, or nil.
 	output           *hop.Connection
 	pathID           uint64
 	interactiveUntil time.Duration
@@ -87,6 +90,7 @@ func NewSpace(config SpaceConfig) *Space {
 	if _, err := io.ReadFull(config.Keys.Entropy, s.secret[:]); err != nil {
 		panic(fmt.Sprintf("read the boot's secret: %v", err))
 	}
+	s.outbox, s.downlink.table = newOutbox(config.Store, 0, func(*custody.LinkStream) bool { return true }), held.NewTable()
 	s.inbox = newInbox(config.Store, func(stream *inboundStream) {
 		for _, listener := range s.stations {
 			listener.markChanged(stream)
@@ -108,7 +112,12 @@ func NewSpace(config SpaceConfig) *Space {
 
 func (s *Space) refreshStream(number uint64) {
 	view := readStream(s.config.Store, number)
-	s.channel.outbox.updateStream(number, view)
+	s.outbox.updateStream(number, view)
+	if committed := (segment.Range{Stream: number, End: segment.Finished}); !hasOutput(view) {
+		s.downlink.table.RemoveRange(committed, airtime.Never)
+	} else if committed.End = 1 + view.SendStart; view.Report.Spec == nil {
+		s.downlink.table.RemoveRange(committed, airtime.Never)
+	}
 	s.channel.reporter.updateStream(number, view)
 	s.inbox.updateStream(number, view)
 }
@@ -183,6 +192,12 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 	if err == nil {
 		s.tombstones.recordCloses(s.channel.fence, &received)
 		s.channel.receiveSegment(now, number, &received, s.inbox)
+		if received.dataSalt != 0 {
+			s.setDataKey(session.DeriveDataKey(s.secret, s.config.Keys.Public, s.channel.fence.Epoch, received.dataSalt))
+		}
+		if received.verdict != nil {
+			s.receiveVerdict(now, received.verdict)
+		}
 	}
 	return err
 }
@@ -191,13 +206,17 @@ func (s *Space) startSession(established *session.Session) {
 	s.inbox.flush(airtime.Never)
 	s.Stop()
 	s.config.Store.StartSession(custody.PeerBoot{GroundEpoch: s.responder.CandidateFence.Epoch + 1})
+	if s.channel != nil && s.channel.fence.Epoch != s.responder.CandidateFence.Epoch {
+		s.setDataKey(session.DataKey{})
+	}
 	s.channel = newChannel(&s.config.Config, established, s.responder.CandidateFence, &s.lastOrder)
 	if minSerial := s.config.Keys.GetMinSerial(); minSerial != s.minSerial {
 		s.minSerial = minSerial
 		s.forgetOrdersAbove(s.channel.fence)
 	}
 	s.channel.ages = segmentAges{sessionAt: s.respondedAt, receiptedAt: s.respondedAt}
-	s.channel.outbox = newOutbox(s.config.Store, 0, func(*custody.LinkStream) bool { return true })
+	s.channel.outbox, s.downlink.nextClaimAt = s.outbox, 0
+	s.resendUnheld()
 	earliest, _ := s.config.GetTimeBounds()
 	s.channel.tallies = &s.inbox.tallies
 	s.channel.tallies.startSession(earliest)
@@ -247,7 +266,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	hasListener, listenerDeadline := s.updateListener(now)
 	s.selectOutput(now, hasListener)
 	deadline = min(deadline, listenerDeadline)
-	sender, rate := s.channel.outbox, s.channel.path.rates.Send
+	sender, rate := s.outbox, s.downlink.rate
 	if rate == 0 {
 		return deadline
 	}
@@ -257,7 +276,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	}
 	liveBytes := max(rate.CountBytes(computeLiveHorizon(s.config.Store)), 2*custody.OpeningBytes)
 	deadline = min(deadline, sender.releaseBytes(now, horizon{rate: rate, liveBytes: liveBytes, unsealedBytes: math.MaxInt}), s.channel.advanceDatagrams(now, sender))
-	return min(deadline, s.repeatBroadcast(now))
+	return min(deadline, s.advanceResends(now))
 }
 
 // updateListener reports whether an announced receive-only contact is certain to be in progress, and returns when to call it again.
@@ -276,11 +295,11 @@ func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline ti
 	return earliest >= s.nextListener.Start, now + stationTimeout // No frame arrives in a fade.
 }
 
-// selectOutput leaves the downlink on board while no station could forward it.
+// selectOutput leaves the downlink on board while no station could forward or record it.
 func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsUplinkOnly || s.selected.state.HasListener))
 	if isOneWay {
-		s.repeatFadeBroadcast()
+		s.repeatFadeBroadcast(now)
 	} else if hasListener && !s.hasTwoWayHop(now) {
 		isOneWay, s.fadeBroadcastAt = true, min(s.fadeBroadcastAt, now)
 	}
@@ -288,25 +307,29 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		s.response = nil // The leader would change to a session whose first segment it cannot send.
 	}
 	if s.broadcast != nil && !isOneWay {
-		unprotectedCount := s.broadcast.CountUnprotectedMessages(now)
-		s.channel.flight.abandonSegments(func(_ *laneFlight, sent *sentSegment) bool {
-			return sent.number+unprotectedCount >= s.channel.nextNumber
-		}, s.channel.resendSegment)
-		s.broadcast = nil
+		s.stopBroadcast(now)
 	} else if s.broadcast == nil && isOneWay {
-		// No receipt can settle the segments of the last two-way pass now.
-		s.channel.flight.abandonSegments(func(lane *laneFlight, _ *sentSegment) bool { return lane.path != oneWayPath }, s.channel.resendSegment)
-		s.broadcast = hop.NewBroadcast(now, s.rates.Send, s.config.HopCounters, s.config.Keys.Entropy, s.config.Keys.GetVersions().Min)
+		s.startBroadcast(now)
 	}
-	output, next := s.broadcast, path{}
-	if isOneWay {
-		next.rates.Send = s.rates.Send
+	d, output, next := &s.downlink, s.broadcast, path{}
+	if d.rate = 0; isOneWay {
+		next.rates.Send, d.holder = s.rates.Send, held.Holder{IsBroadcast: true}
 		output.SetRates(next.rates)
-	} else if s.hasTwoWayHop(now) && s.selected.state.HasGateway {
-		output, next = s.selected.Connection, path{rates: s.rates, isReliable: !s.selected.state.IsEnding}
+	} else if s.hasTwoWayHop(now) && (s.selected.state.HasGateway || s.selected.state.RecorderTag != 0) {
+		state := &s.selected.state
+		if output, d.siteTag, d.holder = s.selected.Connection, state.RecorderTag, (held.Holder{RecorderTag: state.RecorderTag}); state.HasGateway {
+			next = path{rates: s.rates, isReliable: !state.IsEnding}
+		}
+		if state.HasGateway && output == s.output && now < d.bypassUntil {
+			d.holder = held.Holder{}
+		}
+	}
+	if output != nil {
+		d.rate = s.rates.Send
 	}
 	if output != nil && output != s.output {
 		s.output, s.pathID = output, s.pathID+1
+		d.repeats, d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = nil, false, 0, 0, 0, 0
 	}
 	next.id = s.pathID
 	s.channel.setPath(next)
@@ -325,7 +348,7 @@ func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 		s.hint.recordRepeat(now, s.rates.Send, len(noSessionHint))
 		return append(buffer, noSessionHint...)
 	}
-	if s.channel != nil && s.channel.path.rates.Send > 0 {
+	if s.downlink.rate > 0 {
 		s.fillLanes(now)
 	}
 	// The other stations need only acknowledgements and repairs, so they go first.
@@ -352,17 +375,10 @@ func (s *Space) getHintDeadline() time.Duration {
 	return airtime.Never
 }
 
-func (s *Space) sendSegment(lane hop.Lane, segment []byte) {
-	if segment != nil {
-		s.output.Send(lane, []byte{relay.KindSession}, segment)
+func (s *Space) sendSegment(lane hop.Lane, sealed []byte) {
+	if sealed != nil {
+		s.output.Send(lane, []byte{relay.KindSession}, sealed)
 	}
-}
-
-func selectLane(byteCount int, priority fleet.Priority) hop.Lane {
-	if byteCount <= custody.OpeningBytes && priority > fleet.PriorityBulk {
-		return hop.LaneCommand
-	}
-	return hop.LaneBulk
 }
 
 // fillLanes seals segments only for lanes that are about to run empty.
@@ -371,31 +387,15 @@ func (s *Space) fillLanes(now time.Duration) {
 	if s.output.NeedsMessage(hop.LaneControl) {
 		s.sendSegment(hop.LaneControl, c.sealControl(now))
 	}
-	datagramLane := selectLane(c.datagrams.takenBytes, fleet.PriorityNormal)
-	hasRoom := s.output.NeedsMessage(datagramLane)
-	// These probes go first, because other streams' direct segments can fill the lane without revealing any loss.
-	if s.output.NeedsMessage(hop.LaneBulk) {
-		s.sendSegment(hop.LaneBulk, c.sealProbe(now, hop.LaneBulk))
-		s.sendDirectProbes(now)
+	datagramLane := hop.LaneCommand
+	if c.datagrams.takenBytes > custody.OpeningBytes {
+		datagramLane = hop.LaneBulk
 	}
-	for next := c.outbox.peekCursor(); next != nil; next = c.outbox.peekCursor() {
-		lane, isDirect := hop.LaneBulk, c.path.rates.IsTwoWay() && next.isDirect()
-		if len(next.lost) == 0 && !isDirect {
-			lane = selectLane(next.countRemainingBytes(), next.view.Priority)
-		}
-		if !s.output.NeedsMessage(lane) {
-			break
-		}
-		if isDirect {
-			s.sendDirectBytes(now, next)
-			continue
-		}
-		builder := c.startSegment()
-		if entry, ranges := c.outbox.fillSegment(builder); len(ranges) > 0 {
-			if s.sendSegment(lane, c.sealSegment(now, lane, builder, &sentSegment{ranges: ranges})); entry.IsKeystroke() {
-				s.interactiveUntil = now + segmentcache.InteractiveTime
-			}
-		}
+	hasRoom := s.output.NeedsMessage(datagramLane)
+	if s.output.NeedsMessage(hop.LaneBulk) { // This probe goes first, because data segments can fill the lane.
+		s.sendSegment(hop.LaneBulk, c.sealProbe(now, hop.LaneBulk))
+	}
+	for next := s.outbox.peekCursor(); next != nil && s.sendStream(now, next); next = s.outbox.peekCursor() {
 	}
 	if hasRoom && len(c.datagrams.taken) > 0 {
 		s.sendSegment(datagramLane, c.sealDatagrams(now, datagramLane))
@@ -403,6 +403,27 @@ func (s *Space) fillLanes(now time.Duration) {
 	if s.output.NeedsMessage(hop.LaneCommand) {
 		s.sendSegment(hop.LaneCommand, c.sealProbe(now, hop.LaneCommand))
 	}
+}
+
+// sendStream reports false if the next segment has to wait for its lane or its key.
+func (s *Space) sendStream(now time.Duration, next *cursor) bool {
+	if !s.usesSession(next) {
+		isReady := s.downlink.cipher != nil && s.output.NeedsMessage(hop.LaneBulk)
+		if isReady {
+			s.sendDataSegment(now, next)
+		}
+		return isReady
+	}
+	if !s.output.NeedsMessage(hop.LaneCommand) {
+		return false
+	}
+	builder := s.channel.startSegment()
+	if entry, ranges := s.outbox.fillSegment(builder); len(ranges) > 0 {
+		if s.sendSegment(hop.LaneCommand, s.channel.sealSegment(now, hop.LaneCommand, builder, &sentSegment{ranges: ranges})); entry.IsKeystroke() {
+			s.interactiveUntil = now + segmentcache.InteractiveTime
+		}
+	}
+	return true
 }
 
 // GetSendDeadline returns when AppendFrame will have something to send although nothing else has happened.

@@ -148,8 +148,8 @@ func (s *station) buildRankKey(now time.Duration, rates airtime.Rates, other *st
 		rates.Receive = min(rates.Receive, s.state.UplinkRate) // The carrier has the rate of the fastest station.
 	}
 	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsUplinkOnly, !s.state.IsDraining
-	isResponsive := !s.isUnresponsive
-	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
+	isResponsive, hasRecorder := !s.isUnresponsive, s.state.RecorderTag != 0 && !s.state.HasGateway
+	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &hasRecorder, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
 }
 
 // findBestStation prefers best among equals, and ignores the loss of exempt. Both may be nil.

@@ -21,9 +21,8 @@ type Store interface {
 	// saved in it. On board, peer is the zero value. The link then sends every report again.
 	// Until the first call, the ground's peer is that of GetLastBoot.
 	StartSession(peer custody.PeerBoot)
-	// ShareDownlink follows StartSession on the ground. Until the next call, receive takes the direct segments that were opened with key.
-	// A segment whose bytes custody no longer needs comes without its plaintext.
-	ShareDownlink(key session.OpeningKey, receive func(now time.Duration, segment session.OpenedFrame))
+	// ShareDataKey gives the gateways of clients, on the ground, the key of the data segments.
+	ShareDataKey(key session.DataKey)
 	// SaveBoot commits, on the ground, what a later leader needs to stage without a session. GetLastBoot returns that.
 	SaveBoot(boot custody.KnownBoot)
 	GetLastBoot() custody.KnownBoot
@@ -38,6 +37,8 @@ type Store interface {
 	// GetStream returns false once the link has nothing more to do for the
 	// stream. For a stream that only the peer knows, it returns an IsUnknown report for a while.
 	GetStream(number uint64) (custody.LinkStream, bool)
+	// HasStreamEnded reports, for a stream without a view, that no opening can create it.
+	HasStreamEnded(number uint64) bool
 	// ReleaseStream commits IsReleased and a send limit of at least limit. It
 	// also releases the first custody.OpeningBytes of any stream that must connect earlier.
 	ReleaseStream(number, limit uint64)
@@ -53,10 +54,8 @@ type Store interface {
 	// SaveDeadlines commits the peer's marks, and takes ownership of them. It precedes the SaveData of their bytes.
 	SaveDeadlines(number uint64, marks []custody.DeadlineMark)
 	// SaveReports commits the peer's reports. For each stream, the link must
-	// never pass a report older than one that it passed before in this session.
+	// never pass a whole report older than one that it passed before in this session.
 	SaveReports(reports []custody.Report)
-	// SetSegmentEnd sets the SegmentEnd that the next SaveReports commits.
-	SetSegmentEnd(end uint64)
 	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
 	SaveTallies(tallies []custody.Tally)
 	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment. Bytes that are saved later count toward it.

@@ -80,6 +80,8 @@ type subscription struct {
 	receivedBytes, limitBytes uint64
 	recentBytes               float64
 	requestedAt               time.Duration
+	// A client's gateway takes streams from the leader only until heardUntil, because the holder may not reach it.
+	heardUntil time.Duration
 	// isUrgent says that the holder waits for the next request.
 	isUrgent bool
 	streams  map[uint64]*fetchedStream
@@ -125,7 +127,10 @@ func (s *subscription) computeCreditBytes() int {
 
 func (f *Fetcher) startEpoch(s *subscription) {
 	f.config.FirstEpoch++
-	*s = subscription{holder: s.holder, epoch: f.config.FirstEpoch, recentBytes: s.recentBytes, requestedAt: s.requestedAt, isUrgent: true, streams: map[uint64]*fetchedStream{}}
+	*s = subscription{
+		holder: s.holder, epoch: f.config.FirstEpoch, recentBytes: s.recentBytes, requestedAt: s.requestedAt,
+		heardUntil: s.heardUntil, isUrgent: true, streams: map[uint64]*fetchedStream{},
+	}
 }
 
 // ReceiveDelivery gives the segments to the consumer. Call Advance afterwards.
@@ -135,7 +140,8 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		return
 	}
 	s := f.subscriptions[index]
-	if delivery.IsOutOfSync || delivery.SentBytes != s.receivedBytes {
+	s.isUrgent = s.isUrgent || now >= s.heardUntil && f.config.ListStreams != nil
+	if s.heardUntil = now + ClientTimeout + RenewalInterval; delivery.IsOutOfSync || delivery.SentBytes != s.receivedBytes {
 		f.startEpoch(s)
 		return
 	}
@@ -217,8 +223,10 @@ func (f *Fetcher) sendRequest(now time.Duration, s *subscription) {
 		Spacecraft: f.config.Spacecraft, Epoch: s.epoch, Number: s.requestCount, IsLeader: f.config.ListStreams == nil,
 		Fence: f.config.Fence, KeyID: f.config.KeyID, LimitBytes: s.limitBytes, Discards: s.discards,
 	}
-	if s.requestCount, s.discards = s.requestCount+1, nil; !request.IsLeader {
+	if s.requestCount, s.discards = s.requestCount+1, nil; !request.IsLeader && now < s.heardUntil {
 		s.replaceStreams(f.config.ListStreams())
+	} else if !request.IsLeader {
+		s.replaceStreams(nil)
 	}
 	numbers := s.changed[:min(len(s.changed), MaxRangeCount)]
 	s.changed = s.changed[len(numbers):]

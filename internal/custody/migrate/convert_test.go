@@ -11,6 +11,7 @@ import (
 
 // removedFields says why no information is lost with each field that release 0.3 stored and the current types lack.
 var removedFields = map[string]string{
+	"KnownBoot.Downlink":              "the upgrade restarts the spacecraft, which ends that session",
 	"snapshot.Events":                 "frozen.RestoreMachine has moved the events of version 5 to History",
 	"snapshot.PackedVersion":          "the version is the snapshot's first byte",
 	"history.HasRevision3":            "an override that an earlier release did not record is applied once more, which is safe",

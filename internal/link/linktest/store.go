@@ -6,6 +6,7 @@ package linktest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"encoding/binary"
 	"math/rand/v2"
@@ -62,10 +63,8 @@ type Stream struct {
 
 // Store implements link.Store.
 type Store struct {
-	// DownlinkKey and ReceiveDirect are the arguments of the last ShareDownlink.
-	DownlinkKey   session.OpeningKey
-	ReceiveDirect func(time.Duration, session.OpenedFrame)
-
+	// DataKey is the argument of the last ShareDataKey.
+	DataKey session.DataKey
 	// Tallies has every tally that was saved.
 	Tallies []custody.Tally
 	// DownlinkSource is the latest argument of SetDownlinkSource.
@@ -76,6 +75,8 @@ type Store struct {
 	CongestionDelay time.Duration
 	// StorageClasses is indexed by stream number.
 	StorageClasses map[uint64]admission.StorageClass
+	// EndedStreams has the results of HasStreamEnded.
+	EndedStreams map[uint64]bool
 	// FullCustomer, if not 0, is the customer for which HasSpace is false, except with isSmall.
 	FullCustomer fleet.CustomerID
 	// UnheardBytes is the result of CountUnheardBytes.
@@ -196,10 +197,8 @@ func (s *Store) SaveOneWayProgress(positions []custody.StreamPosition) {
 // GetOneWayProgress implements link.Store.
 func (s *Store) GetOneWayProgress() []custody.StreamPosition { return s.oneWayProgress }
 
-// SetSegmentEnd implements link.Store.
-func (s *Store) SetSegmentEnd(end uint64) {
-	s.lastBoot.Downlink.SegmentEnd = max(s.lastBoot.Downlink.SegmentEnd, end)
-}
+// HasStreamEnded implements link.Store.
+func (s *Store) HasStreamEnded(number uint64) bool { return s.EndedStreams[number] }
 
 // CountUnheardBytes implements link.Store.
 func (s *Store) CountUnheardBytes() uint64 { return s.UnheardBytes }
@@ -274,11 +273,19 @@ func (s *Store) SaveReports(reports []custody.Report) {
 			}
 			if stream == nil {
 				s.t.Errorf("stream %d: the first report has no Spec", report.Number)
+			} else if report.IsPartial {
+				s.applyPartialReport(stream, report)
 			} else if !report.IsUnknown {
 				s.applyReport(stream, report)
 			}
 		}
 	})
+}
+
+func (s *Store) applyPartialReport(stream *Stream, report custody.Report) {
+	stream.PeerReport.Saved, stream.PeerReport.End = max(stream.PeerReport.Saved, report.Saved), cmp.Or(stream.PeerReport.End, report.End)
+	stream.IsReleased = stream.IsReleased || report.Spec != nil
+	s.onStream(report.Number)
 }
 
 func (s *Store) applyReport(stream *Stream, report custody.Report) {
@@ -401,7 +408,5 @@ func (s *Store) SetDownlinkSource(contact fleet.ContactID) { s.DownlinkSource = 
 // SaveTallies implements link.Store.
 func (s *Store) SaveTallies(tallies []custody.Tally) { s.Tallies = append(s.Tallies, tallies...) }
 
-// ShareDownlink implements link.Store.
-func (s *Store) ShareDownlink(key session.OpeningKey, receive func(time.Duration, session.OpenedFrame)) {
-	s.DownlinkKey, s.ReceiveDirect = key, receive
-}
+// ShareDataKey implements link.Store.
+func (s *Store) ShareDataKey(key session.DataKey) { s.DataKey = key }

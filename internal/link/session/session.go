@@ -1,9 +1,9 @@
 // Package session holds the link's cryptography. A Noise KK handshake makes the session between a
 // gateway and a spacecraft. A permit, which needs no round trip, makes the channel of one
-// contact's staged segments and the key of its hop. All use AES-GCM under a key that
-// changes with the message number.
+// contact's staged segments and the key of its hop. A DataKey seals the downlink's data segments.
+// All use AES-GCM under a key that changes with the message number.
 //
-// The ground always initiates. Keys live only in memory, so after a restart no
+// The ground always initiates. A spacecraft keeps its keys only in memory, so after a restart no
 // nonce repeats and no old frame is accepted. The package has no I/O, and is not
 // safe for concurrent use.
 package session
@@ -11,6 +11,7 @@ package session
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/flynn/noise"
 	"golang.zx2c4.com/wireguard/replay"
@@ -118,7 +119,7 @@ func (s *Session) Seal(buffer, plaintext []byte) ([]byte, uint64) {
 	return s.sealFrame(buffer, plaintext, s.nextNumber < s.shortHeaderEnd)
 }
 
-// SealLong is Seal with a long header, for an Opener that has seen none of the recent frames.
+// SealLong is Seal with a long header, for a peer that has seen none of the recent frames.
 func (s *Session) SealLong(buffer, plaintext []byte) ([]byte, uint64) {
 	return s.sealFrame(buffer, plaintext, false)
 }
@@ -161,8 +162,9 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 		return nil, 0, ErrUnauthentic
 	}
 	s.opener.cacheCipher(cipher)
-	if err := s.AcceptNumber(number); err != nil {
-		return nil, 0, err
+	if s.window != nil && !s.window.ValidateCounter(number, math.MaxUint64) {
+		return nil, 0, ErrReplayed
 	}
+	s.highestReceived = max(s.highestReceived, number)
 	return plaintext, number, nil
 }

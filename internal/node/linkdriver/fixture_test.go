@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
@@ -128,6 +129,9 @@ func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, pas
 		}
 		f.gateways[name] = NewGround(config)
 		routes.OnRouteChange(f.gateways[name].ObserveRoutes)
+		routes.OnHolderChange(f.gateways[name].ObserveRoutes)
+		routes.OnDelivery(f.gateways[name].ReceiveDelivery)
+		routes.OnInventory(f.gateways[name].ReceiveInventory)
 		routes.OnDownlink(f.gateways[name].ReceiveDownlink)
 		routes.OnSpoolStatus(f.gateways[name].ReceiveSpoolStatus)
 		f.OnChange(f.gateways[name].ObservePlan)
@@ -206,7 +210,7 @@ func (f *fixture) routeMessage(_, to transport.Peer, protocol transport.Protocol
 	if protocol == transport.ProtocolModem {
 		return 200 * time.Microsecond, true
 	}
-	if radio.GetKind(message) == backhaul.KindDownlink {
+	if kind := radio.GetKind(message); protocol == transport.ProtocolBackhaul && kind == backhaul.KindDownlink || protocol == transport.ProtocolHolder && kind == segment.KindDelivery {
 		f.downlinkMessageCount++
 	}
 	return f.backhaulDelay, to.Name != f.lossyStation

@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/route"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -67,12 +68,22 @@ func NewGround(config GroundConfig) *Ground {
 	return &Ground{config: config, links: map[fleet.SpacecraftID]*groundLink{}, lastOrders: map[fleet.SpacecraftID]*uint64{}}
 }
 
-// ObserveRoutes is the callback of Backhaul.OnRouteChange.
+// ObserveRoutes is the callback of Backhaul.OnRouteChange and Backhaul.OnHolderChange.
 func (g *Ground) ObserveRoutes(id fleet.SpacecraftID) { g.updateLink(id, func(*groundLink) {}) }
 
 // ReceiveDownlink is the callback of Backhaul.OnDownlink.
 func (g *Ground) ReceiveDownlink(id fleet.SpacecraftID, downlink *backhaul.Downlink) {
 	g.updateLink(id, func(served *groundLink) { served.receiveDownlink(downlink) })
+}
+
+// ReceiveDelivery is the callback of Backhaul.OnDelivery, for a leader's subscription.
+func (g *Ground) ReceiveDelivery(holder string, delivery *segment.Delivery) {
+	g.updateLink(delivery.Spacecraft, func(served *groundLink) { served.ReceiveDelivery(g.config.Loop.Now(), holder, delivery) })
+}
+
+// ReceiveInventory is the callback of Backhaul.OnInventory.
+func (g *Ground) ReceiveInventory(holder string, inventory *segment.Inventory) {
+	g.updateLink(inventory.Spacecraft, func(served *groundLink) { served.ReceiveInventory(holder, inventory) })
 }
 
 // ReceiveSpoolStatus is the callback of Backhaul.OnSpoolStatus.
@@ -103,7 +114,7 @@ func (g *Ground) Start(spacecraft *fleet.Spacecraft, fence fleet.Fence, store li
 	served.Ground = link.NewGround(link.GroundConfig{
 		Config: link.Config{Keys: keys, Store: store, Counters: &g.Counters, OnWork: served.scheduleRun},
 		Fence:  fence, Clock: g.config.Clock, LastOrder: g.lastOrders[spacecraft.ID], IsStagingEnabled: g.config.StagingLead > 0,
-		SendUpdate: g.config.Backhaul.SendSpoolUpdate, FindStation: served.findStation,
+		Spacecraft: spacecraft.ID, Holders: g.config.Backhaul, SendUpdate: g.config.Backhaul.SendSpoolUpdate, FindStation: served.findStation,
 	})
 	g.links[spacecraft.ID] = served
 	g.config.Backhaul.Subscribe(spacecraft.ID, fence)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,48 +12,42 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// A gateway takes its clients' large downloads straight from the station. It is only a cache: the spacecraft gets a
-// receipt for a segment once this gateway has handed it to the leader, and otherwise sends its bytes again.
-// See journal/direct-downlink.md.
+// A gateway fetches its clients' large downloads straight from their holders. Those keep the bytes until the
+// client's ACK is committed, so a stream that leaves the subscription continues through its leader. See journal/direct-downlink.md.
 
 const (
 	// maxSubscribedStreams bounds a subscription's size. The oldest streams go first, as they do on the radio.
 	maxSubscribedStreams = 256
-	// A receiver without streams stays this long, for the segments in transit and the next download.
+	// A receiver without streams stays this long, for the next download.
 	directIdleTimeout = 5 * time.Second
 )
 
-// SubscribeStreams is backhaul.Backhaul.SubscribeStreams, except that receive runs on the host's loop.
-type SubscribeStreams func(spacecraft fleet.SpacecraftID, fence fleet.Fence, streams map[uint64]uint64, receive func(segments [][]byte))
-
-// directReceiver subscribes to one spacecraft's direct segments, opens them, and gives each to its stream's buffer.
+// directReceiver fetches one spacecraft's data segments, opens them, and gives each to its stream's buffer. It implements segment.Consumer.
 type directReceiver struct {
 	host       *Host
 	spacecraft fleet.SpacecraftID
-	key        session.OpeningKey
-	// opener is nil until the leader has sent a key.
-	opener      session.Opener
+	// fetcher and cipher are nil until the leader has sent a key.
+	fetcher     *segment.Fetcher
+	cipher      *session.DataCipher
 	cancelWatch func()
-	handoff     *handoffQueue
 	memory      credit.Accounts
 
 	buffers map[uint64]*directBuffer
-	// streams has the keys of buffers, oldest first. isSubscriptionStale says that the stations have another list.
-	streams                   []uint64
-	isSubscriptionStale       bool
-	awaitedHandoffCount       int
-	subscribeTimer, idleTimer loop.Timer
+	// streams has the buffers that fetch, oldest first. extended has those to which the current delivery has added.
+	streams               []uint64
+	extended              []*directBuffer
+	fetchTimer, idleTimer loop.Timer
 }
 
 func (h *Host) ensureDirectReceiver(spacecraft fleet.SpacecraftID) *directReceiver {
 	if h.directReceivers[spacecraft] == nil {
 		r := &directReceiver{host: h, spacecraft: spacecraft, buffers: map[uint64]*directBuffer{}, memory: credit.NewAccounts(h.budgets.directMemory)}
-		r.subscribeTimer, r.idleTimer = h.config.Loop.NewTimer(r.updateSubscription), h.config.Loop.NewTimer(r.stopReceiver)
-		r.handoff = newHandoffQueue(h, spacecraft, r.observeHandoff)
-		r.watchKey()
+		r.fetchTimer, r.idleTimer = h.config.Loop.NewTimer(r.advanceFetcher), h.config.Loop.NewTimer(r.stopReceiver)
+		r.watchKey(0)
 		h.directReceivers[spacecraft] = r
 	}
 	return h.directReceivers[spacecraft]
@@ -60,97 +55,112 @@ func (h *Host) ensureDirectReceiver(spacecraft fleet.SpacecraftID) *directReceiv
 
 func (r *directReceiver) stopReceiver() {
 	r.cancelWatch()
-	r.isSubscriptionStale = false
-	r.host.config.SubscribeStreams(r.spacecraft, r.key.Fence, nil, nil)
+	r.fetchTimer.Stop()
 	delete(r.host.directReceivers, r.spacecraft)
 }
 
-func (r *directReceiver) watchKey() {
-	request := protocol.DownlinkKeyRequest{Spacecraft: r.spacecraft, KnownSessionID: r.key.SessionID}
-	r.cancelWatch = protocol.MethodWatchDownlinkKey.Call(r.host.router, r.host.FindShard(r.spacecraft), request, rpc.Options{IsLongPoll: true},
-		func(key session.OpeningKey, _ []byte, err error) {
-			if err == nil {
-				r.startSession(key)
-				r.watchKey()
+// watchKey discards the segments of the last key, because the spacecraft sends them again.
+func (r *directReceiver) watchKey(knownKeyID uint32) {
+	config, request := &r.host.config, protocol.DataKeyRequest{Spacecraft: r.spacecraft, KnownKeyID: knownKeyID}
+	r.cancelWatch = protocol.MethodWatchDataKey.Call(r.host.router, r.host.FindShard(r.spacecraft), request, rpc.Options{IsLongPoll: true},
+		func(key session.DataKey, _ []byte, err error) {
+			if err != nil {
+				return
 			}
+			for _, number := range slices.Sorted(maps.Keys(r.buffers)) {
+				r.buffers[number].releaseSegments(len(r.buffers[number].segments))
+				r.buffers[number].publishStatus()
+			}
+			r.cipher, r.fetcher = key.NewCipher(), segment.NewFetcher(segment.FetcherConfig{
+				Network: config.Holders, Consumer: r, Spacecraft: r.spacecraft, KeyID: key.ID, FirstEpoch: config.Random.Uint64(),
+				ListStreams: func() []uint64 { return r.streams[:min(len(r.streams), maxSubscribedStreams)] },
+			})
+			r.advanceFetcher()
+			r.watchKey(key.ID)
 		})
 }
 
-// startSession discards the segments of the last session, because the spacecraft starts again from custody's offsets.
-func (r *directReceiver) startSession(key session.OpeningKey) {
-	r.key, r.opener, r.isSubscriptionStale = key, key.NewOpener(), true
-	for _, number := range r.streams {
-		r.buffers[number].releaseSegments(len(r.buffers[number].segments))
-		r.buffers[number].publishStatus()
-	}
-	r.handoff.startSession(key.SessionID)
-	r.updateSubscription()
+func (r *directReceiver) advanceFetcher() {
+	now := r.host.config.Loop.Now()
+	r.fetchTimer.Reset(min(r.fetcher.Advance(now)-now, segment.RenewalInterval))
 }
 
-func (r *directReceiver) addBuffer(number uint64, buffer *directBuffer) {
-	r.buffers[number], r.streams, r.isSubscriptionStale = buffer, append(r.streams, number), true
-	r.idleTimer.Stop()
-	loop.ArmTimer(r.subscribeTimer, 0)
-}
-
-// removeBuffer ends the subscription only after the buffer's handoff. A segment that overtook those would make them seem lost.
-func (r *directReceiver) removeBuffer(number uint64) {
-	delete(r.buffers, number)
+// setFetching tells the holders at once that a stream has joined or left the subscription. They first get the last position of one that leaves.
+func (r *directReceiver) setFetching(number uint64, isFetching bool) {
 	index := slices.Index(r.streams, number)
-	if r.streams, r.isSubscriptionStale = slices.Delete(r.streams, index, index+1), true; len(r.streams) == 0 {
+	switch {
+	case isFetching == (index >= 0):
+		return
+	case isFetching:
+		r.streams = append(r.streams, number)
+	default:
+		r.sendRequests()
+		r.streams = slices.Delete(r.streams, index, index+1)
+	}
+	r.sendRequests()
+}
+
+func (r *directReceiver) sendRequests() {
+	if r.fetcher != nil {
+		r.fetcher.SendRequests(r.host.config.Loop.Now())
+	}
+}
+
+func (r *directReceiver) removeBuffer(number uint64) {
+	r.setFetching(number, false)
+	if delete(r.buffers, number); len(r.buffers) == 0 {
 		r.idleTimer.Reset(directIdleTimeout)
 	}
-	r.awaitedHandoffCount = r.handoff.addedCount
-	r.observeHandoff()
-}
-
-func (r *directReceiver) observeHandoff() {
-	if r.isSubscriptionStale && r.handoff.finishedCount >= r.awaitedHandoffCount {
-		loop.ArmTimer(r.subscribeTimer, 0)
-	}
-}
-
-func (r *directReceiver) updateSubscription() {
-	if !r.isSubscriptionStale || r.opener == nil {
-		return
-	}
-	r.isSubscriptionStale = false
-	streams := map[uint64]uint64{}
-	for _, number := range r.streams[:min(len(r.streams), maxSubscribedStreams)] {
-		streams[number] = r.buffers[number].handle.ownerEpoch
-	}
-	r.host.config.SubscribeStreams(r.spacecraft, r.key.Fence, streams, r.receiveSegments)
 }
 
 // hasMemory allows for one burst of the spacecraft's downlink.
 func (r *directReceiver) hasMemory(customer fleet.CustomerID) bool {
 	if record := r.host.GetRegistry().GetSpacecraft(r.spacecraft); record != nil && r.memory.IsExhausted(customer) {
-		burstBytes, now := int64(r.host.ComputeBurstBytes(record)), r.host.config.Loop.Now()
-		r.memory.ExtendCapacity(burstBytes, now)
-		r.handoff.memory.ExtendCapacity(2*burstBytes, now) // A handoff takes that burst, and what arrives until it ends.
+		r.memory.ExtendCapacity(int64(r.host.ComputeBurstBytes(record)), r.host.config.Loop.Now())
 	}
 	return !r.memory.IsExhausted(customer)
 }
 
-func (r *directReceiver) receiveSegments(segments [][]byte) {
-	var extended []*directBuffer
-	for _, sealed := range segments {
-		segment, err := link.OpenDirectSegment(r.opener, sealed)
-		switch buffer := r.buffers[segment.Stream]; {
-		case err != nil:
-			r.host.Counters.DroppedDirectSegments.Add(1)
-		case buffer == nil:
-			r.handoff.addSegment(segment.OpenedFrame)
-		default:
-			if buffer.addSegment(segment); !slices.Contains(extended, buffer) {
-				extended = append(extended, buffer)
-			}
-		}
+// ReceiveDelivery takes a holder's delivery to the subscription of this gateway's clients, and owns its segments.
+func (h *Host) ReceiveDelivery(holder string, delivery *segment.Delivery) {
+	r := h.directReceivers[delivery.Spacecraft]
+	if r == nil || r.fetcher == nil {
+		return
 	}
-	for _, buffer := range extended {
+	r.fetcher.ReceiveDelivery(h.config.Loop.Now(), holder, delivery)
+	for _, buffer := range r.extended {
 		buffer.finishBatch()
 	}
+	r.extended = nil
+	r.advanceFetcher()
 }
+
+func (r *directReceiver) ReceiveSegment(_ fleet.ContactID, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
+	buffer := r.buffers[label.Stream]
+	if !slices.Contains(r.streams, label.Stream) {
+		return segment.ResultAccepted // The leader gets it again.
+	}
+	received, err := link.OpenDataSegment(r.cipher, label, sealed, labelBytes)
+	if err != nil {
+		r.host.Counters.DroppedDirectSegments.Add(1)
+		return segment.ResultInvalid
+	}
+	if !buffer.addSegment(received.Offset, received.Data) {
+		return segment.ResultGap
+	}
+	if !slices.Contains(r.extended, buffer) {
+		r.extended = append(r.extended, buffer)
+	}
+	return segment.ResultAccepted
+}
+
+func (r *directReceiver) GetPosition(number uint64) segment.Position {
+	b := r.buffers[number]
+	return segment.Position{Stream: number, Committed: 1 + b.leaderStatus.Delivered, Next: 1 + b.getNextOffset(), OwnerEpoch: b.handle.ownerEpoch}
+}
+
+// CountBacklogBytes is 0, because a stream whose client is behind leaves the subscription.
+func (*directReceiver) CountBacklogBytes() int { return 0 }
 
 const (
 	// After a repair on the radio and one on the backhaul, up to burstTime of a downlink arrives at once.

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
@@ -25,16 +25,15 @@ type directState struct {
 	retryRead func()
 }
 
-// directBuffer holds a stream's direct segments until their ACK is committed, and extends the leader's status by them.
+// directBuffer holds a stream's fetched bytes until their ACK is committed or the leader has them, and extends the leader's status by them.
 type directBuffer struct {
 	handle   *Handle
 	receiver *directReceiver
 	// leaderStatus is the latest from the leader.
 	leaderStatus shard.Status
-	// segments are contiguous, and end at endOffset. The leader has been handed the first handedOffCount.
+	// segments are contiguous, and end at endOffset.
 	segments       []heldSegment
 	endOffset      uint64
-	handedOffCount int
 	requestedLimit uint64
 	// progressAt is when the last ACK was committed.
 	progressAt time.Duration
@@ -42,13 +41,16 @@ type directBuffer struct {
 }
 
 type heldSegment struct {
-	link.DirectSegment
+	offset     uint64
+	data       []byte
 	receivedAt time.Duration
 }
 
 // applyDirect follows a new status from the leader, and returns the status to publish.
 func (h *Handle) applyDirect(status shard.Status) shard.Status {
-	if h.direct.buffer == nil && status.Announced >= status.Readable+link.MinDirectBytes && h.host.config.Loop.Now() >= h.direct.retryAt {
+	now := h.host.config.Loop.Now()
+	mayStart := status.Announced >= status.Readable+protocol.MinDirectBytes && now >= h.direct.retryAt
+	if h.direct.buffer == nil && mayStart {
 		h.startDirect()
 	}
 	b := h.direct.buffer
@@ -56,17 +58,21 @@ func (h *Handle) applyDirect(status shard.Status) shard.Status {
 		return status
 	}
 	if status.Delivered > b.leaderStatus.Delivered {
-		b.progressAt = h.host.config.Loop.Now()
+		b.progressAt = now
 	}
 	b.leaderStatus = status
-	if b.releaseSegments(b.findSegment(status.Delivered)); status.Announced == 0 {
+	if b.releaseSegments(b.findSegment(status.Delivered)); mayStart || status.Announced == 0 {
+		b.receiver.setFetching(h.info.ID.Number, mayStart)
+	}
+	// A stream that has left the subscription keeps the bytes that the leader lacks, because their pass may have ended.
+	if !slices.Contains(b.receiver.streams, h.info.ID.Number) && (b.getNextOffset() == status.Readable || !status.HasMore) {
 		h.stopDirect()
 	}
 	return b.extendStatus(status)
 }
 
 func (h *Handle) startDirect() {
-	if h.host.config.SubscribeStreams == nil {
+	if h.host.config.Holders == nil {
 		return
 	}
 	receiver := h.host.ensureDirectReceiver(h.info.ID.Spacecraft)
@@ -74,17 +80,17 @@ func (h *Handle) startDirect() {
 		return // An earlier attachment has yet to close.
 	}
 	b := &directBuffer{handle: h, receiver: receiver}
-	b.timer = h.host.config.Loop.NewTimer(b.checkTimeout)
-	receiver.addBuffer(h.info.ID.Number, b)
+	b.timer, receiver.buffers[h.info.ID.Number] = h.host.config.Loop.NewTimer(b.checkTimeout), b
+	receiver.idleTimer.Stop()
 	h.setDirectBuffer(b)
 }
 
-// stopDirect hands the buffer, if there is one, to the leader.
+// stopDirect discards the buffer, if there is one.
 func (h *Handle) stopDirect() {
 	if b := h.direct.buffer; b != nil {
+		b.receiver.removeBuffer(h.info.ID.Number)
 		b.releaseSegments(len(b.segments))
 		b.timer.Stop()
-		b.receiver.removeBuffer(h.info.ID.Number)
 		h.setDirectBuffer(nil)
 	}
 }
@@ -98,50 +104,47 @@ func (h *Handle) setDirectBuffer(buffer *directBuffer) {
 // findSegment returns the index of the first segment that ends after offset, or the number of segments.
 func (b *directBuffer) findSegment(offset uint64) int {
 	return sort.Search(len(b.segments), func(index int) bool {
-		return b.segments[index].Offset+uint64(len(b.segments[index].Data)) > offset
+		return b.segments[index].offset+uint64(len(b.segments[index].data)) > offset
 	})
 }
 
-// addSegment hands the first segment after a gap to the leader, whose receipt for it tells the spacecraft what is lost.
-func (b *directBuffer) addSegment(segment link.DirectSegment) {
-	h, hasGap := b.handle, len(segment.Data) > 0 && segment.Offset != b.endOffset
-	if hasGap {
+// getNextOffset returns the end of the bytes that the client can get from the buffer or from the leader.
+func (b *directBuffer) getNextOffset() uint64 {
+	if len(b.segments) == 0 {
+		return b.leaderStatus.Readable
+	}
+	return max(b.endOffset, b.leaderStatus.Readable)
+}
+
+// addSegment reports false if earlier bytes are missing.
+func (b *directBuffer) addSegment(offset uint64, data []byte) bool {
+	h, next := b.handle, b.getNextOffset()
+	if offset > next || offset+uint64(len(data)) <= next {
+		return offset <= next
+	}
+	if next != b.endOffset {
 		b.releaseSegments(len(b.segments))
 	}
-	if len(segment.Data) == 0 {
-		segment.Offset = b.endOffset
-	}
-	b.receiver.memory.ChargeBytes(h.info.Spec.Customer, int64(len(segment.Data)))
+	data = data[next-offset:]
+	b.receiver.memory.ChargeBytes(h.info.Spec.Customer, int64(len(data)))
 	h.mutex.Lock()
-	b.segments, b.endOffset = append(b.segments, heldSegment{segment, h.host.config.Loop.Now()}), segment.Offset+uint64(len(segment.Data))
-	h.mutex.Unlock()
-	if hasGap || segment.HasProbe {
-		b.handOffSegments(len(b.segments))
-	}
+	defer h.mutex.Unlock()
+	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, h.host.config.Loop.Now()}), next+uint64(len(data))
+	return true
 }
 
-// handOffSegments gives the leader the first count segments, without the bytes of those whose ACK it has committed.
-func (b *directBuffer) handOffSegments(count int) {
-	for deliveredCount := b.findSegment(b.leaderStatus.Delivered); b.handedOffCount < count; b.handedOffCount++ {
-		segment := b.segments[b.handedOffCount]
-		if b.handedOffCount < deliveredCount {
-			segment.Plaintext = nil
-			b.handle.host.Counters.DirectBytes.Add(uint64(len(segment.Data)))
-		}
-		b.receiver.handoff.addSegment(segment.OpenedFrame)
-	}
-}
-
-// releaseSegments hands off and removes the first count segments.
+// releaseSegments removes the first count segments.
 func (b *directBuffer) releaseSegments(count int) {
-	for _, segment := range b.segments[:count] {
-		b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, -int64(len(segment.Data)))
+	for _, released := range b.segments[:count] {
+		b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, -int64(len(released.data)))
+		if released.offset+uint64(len(released.data)) <= b.leaderStatus.Delivered {
+			b.handle.host.Counters.DirectBytes.Add(uint64(len(released.data)))
+		}
 	}
-	b.handOffSegments(count)
 	b.handle.mutex.Lock()
 	defer b.handle.mutex.Unlock()
 	clear(b.segments[:count])
-	b.segments, b.handedOffCount = b.segments[count:], b.handedOffCount-count
+	b.segments = b.segments[count:]
 }
 
 // finishBatch follows calls of addSegment. It keeps the read limit ahead of them, and wakes the reader.
@@ -149,7 +152,6 @@ func (b *directBuffer) finishBatch() {
 	h := b.handle
 	if !b.receiver.hasMemory(h.info.Spec.Customer) {
 		b.fallBackToLeader()
-		return
 	}
 	b.raiseReadLimit(protocol.ReadLimitLeadBytes / 2)
 	loop.ArmTimer(b.timer, protocol.BufferTimeout)
@@ -161,7 +163,7 @@ func (b *directBuffer) computeLeadBytes() uint64 {
 	if len(b.segments) == 0 {
 		return 0
 	}
-	return protocol.ReadLimitLeadBytes/2 + b.endOffset - b.segments[0].Offset
+	return protocol.ReadLimitLeadBytes/2 + b.endOffset - b.segments[0].offset
 }
 
 // raiseReadLimit requests a higher limit unless the last is minLeadBytes beyond the buffer.
@@ -187,8 +189,7 @@ func (b *directBuffer) checkTimeout() {
 
 func (b *directBuffer) fallBackToLeader() {
 	b.handle.direct.retryAt = b.handle.host.config.Loop.Now() + directRetryDelay
-	b.handle.stopDirect()
-	b.publishStatus()
+	b.receiver.setFetching(b.handle.info.ID.Number, false)
 }
 
 func (b *directBuffer) publishStatus() { b.handle.publishStatus(b.extendStatus(b.handle.status)) }
@@ -197,7 +198,7 @@ func (b *directBuffer) publishStatus() { b.handle.publishStatus(b.extendStatus(b
 func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
 	leader := &b.leaderStatus
 	status.Readable, status.HasMore, status.IsReadableFinal = leader.Readable, leader.HasMore, leader.IsReadableFinal
-	if end := min(b.endOffset, leader.ReadLimit); len(b.segments) > 0 && b.segments[0].Offset <= leader.Readable && end > leader.Readable {
+	if end := min(b.endOffset, leader.ReadLimit); len(b.segments) > 0 && b.segments[0].offset <= leader.Readable && end > leader.Readable {
 		status.Readable, status.HasMore, status.IsReadableFinal = end, end < leader.Announced, end >= leader.Announced && leader.IsAnnouncedFinal
 	}
 	return status
@@ -208,11 +209,11 @@ func (h *Handle) ReadDirect(offset, maxBytes uint64) (parts [][]byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	b := h.direct.buffer
-	if b == nil || len(b.segments) == 0 || offset < b.segments[0].Offset {
+	if b == nil || len(b.segments) == 0 || offset < b.segments[0].offset {
 		return nil
 	}
 	for index, end := b.findSegment(offset), min(b.endOffset, h.status.Readable, offset+maxBytes); offset < end; index++ {
-		data := b.segments[index].Data[offset-b.segments[index].Offset:]
+		data := b.segments[index].data[offset-b.segments[index].offset:]
 		data = data[:min(uint64(len(data)), end-offset)]
 		parts, offset = append(parts, data), offset+uint64(len(data))
 	}
@@ -225,7 +226,7 @@ func (h *Handle) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]b
 }
 
 // StartRead is Attachment.Read for code on the loop. Bytes that a leader has lost can arrive again in
-// direct segments, so a read that waits for the leader also waits for those.
+// the buffer, so a read that waits for the leader also waits for those.
 func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
 	if parts := h.ReadDirect(offset, maxBufferedBytes); len(parts) > 0 {
 		timer := h.host.config.Loop.NewTimer(func() { done(parts[0], nil) })

@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -28,8 +29,8 @@ type Config struct {
 	GetPlan     func() *plan.Plan
 	// FindReplica returns this node's replica of a shard, or nil.
 	FindReplica func(fleet.GroupID) LocalReplica
-	// SubscribeStreams is nil on board. Without it, every download goes through its leader.
-	SubscribeStreams SubscribeStreams
+	// Holders is nil on board. Without it, every download goes through its leader.
+	Holders segment.Network
 	// RefusalFile, if its FS is set, keeps the events of refusals without a quorum across a restart.
 	RefusalFile vfs.AtomicFile
 	// StreamLimit is as in GetStreamLimit. 0 means the default.
@@ -56,7 +57,6 @@ type Host struct {
 	Datagrams    *datagramClient
 
 	directReceivers map[fleet.SpacecraftID]*directReceiver
-	handoffWindow   *credit.Window
 }
 
 func (n *Node) addHost(config Config) {
@@ -70,7 +70,7 @@ func (n *Node) addHost(config Config) {
 	}
 	host.Notices, host.Datagrams = &noticeRouter{host: host, pending: map[fleet.DeviceID]*pendingNotices{}}, newDatagramClient(host)
 	host.writes, host.quorumTimers = newWriteScheduler(host), newQuorumTimers(config.Loop)
-	host.directReceivers, host.handoffWindow = map[fleet.SpacecraftID]*directReceiver{}, credit.NewWindow(config.Loop, n.budgets.handoffNetwork)
+	host.directReceivers = map[fleet.SpacecraftID]*directReceiver{}
 	protocol.NoticeNotification.Handle(host.router, host.Notices.deliverNotice)
 	protocol.ShutdownNotification.Handle(host.router, n.recordShutdown)
 }

@@ -23,7 +23,7 @@ type Counters struct {
 	PassedThroughBytes, StoredReceivedBytes atomic.Uint64
 	// DirectBytes came straight from a station, and were acknowledged without reaching their leader.
 	DirectBytes atomic.Uint64
-	// DroppedDirectSegments could not be opened, or exceeded the memory limit.
+	// DroppedDirectSegments could not be opened.
 	DroppedDirectSegments atomic.Uint64
 }
 

@@ -7,9 +7,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
 const (
@@ -189,7 +189,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 	}
 	if status.HasMore && t.side.passesThrough() {
 		w.status.Delivered = status.Delivered // During a download it waits for another change.
-		if in.PeerSaved >= link.MinDirectBytes && t.receiver.hasCurrentReader(stream) {
+		if in.PeerSaved >= protocol.MinDirectBytes && t.receiver.hasCurrentReader(stream) {
 			status.Announced, status.IsAnnouncedFinal = in.PeerSaved, in.PeerEnd != custody.EndNone
 		}
 	}

@@ -25,7 +25,7 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 	if save := custody.GetOperation[custody.SaveReports](command); save != nil {
 		return !slices.ContainsFunc(save.Reports, func(report custody.PeerReport) bool {
 			known := r.machine.GetStream(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: report.Number})
-			return known == nil || report.End != known.In.PeerEnd || report.Stop != known.Out.Stop
+			return known == nil || report.End != known.In.PeerEnd || report.Stop != known.Out.Stop && !report.IsPartial
 		})
 	}
 	stream := r.machine.GetStream(command.Stream)

@@ -85,7 +85,7 @@ func FuzzCalls(f *testing.F) {
 		sendFuzzCall(protocol.MethodOpen), sendFuzzCall(protocol.MethodAppend), sendFuzzCall(protocol.MethodWatch), sendFuzzCall(protocol.MethodGetStream), sendFuzzCall(protocol.MethodRead),
 		sendFuzzCall(protocol.MethodSendDatagrams), sendFuzzCall(protocol.MethodClaimDevice), sendFuzzCall(protocol.MethodGetDevice), sendFuzzCall(protocol.MethodListDevices),
 		sendFuzzCall(protocol.MethodListConnections), sendFuzzCall(protocol.MethodListStreams), sendFuzzCall(protocol.MethodListEvents), sendFuzzCall(protocol.MethodListQueues),
-		sendFuzzCall(protocol.MethodHandOffSegments), sendFuzzCall(protocol.MethodWatchDownlinkKey), sendFuzzCall(protocol.MethodPeekConnections), sendFuzzCall(protocol.MethodIsLinkConfirmed),
+		sendFuzzCall(protocol.MethodWatchDataKey), sendFuzzCall(protocol.MethodPeekConnections), sendFuzzCall(protocol.MethodIsLinkConfirmed),
 		sendFuzzCall(protocol.MethodReturnCredit),
 		sendFuzzCall(protocol.MethodListSpools), sendFuzzCall(protocol.MethodListRecords), sendFuzzCall(protocol.MethodListRecentKeys), sendFuzzCall(protocol.MethodListArchivedKeys),
 		sendFuzzCall(protocol.MethodListPasses), sendFuzzCall(protocol.MethodListUsage), sendFuzzCall(protocol.MethodListLatestEvents), sendFuzzCall(protocol.MethodListBacklog),

@@ -24,6 +24,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
@@ -60,8 +61,8 @@ type Config struct {
 	IsInContact func(fleet.SpacecraftID) bool
 	// Routes is nil on board. Without it, no pass is recorded.
 	Routes shard.Routes
-	// SubscribeStreams is nil on board. Without it, every download goes through its leader.
-	SubscribeStreams client.SubscribeStreams
+	// Holders is nil on board. Without it, every download goes through its leader.
+	Holders segment.Network
 	// IsPlanCurrent is false until GetPlan has caught up after a restart. It is required with Routes.
 	IsPlanCurrent func() bool
 	// IsOverrideReplayed, if not nil, is false while GetRegistry may lack a change that the recovery override of epoch can replay.
@@ -124,7 +125,7 @@ func (h *Host) buildClientConfig() client.Config {
 	return client.Config{
 		Name: c.Name, Loop: c.Loop, Router: c.Router, Clock: c.Clock, Random: c.Random,
 		GetRegistry: func() *fleet.Registry { return c.GetRegistry() }, GetPlan: func() *plan.Plan { return c.GetPlan() },
-		SubscribeStreams: c.SubscribeStreams, RefusalFile: c.RefusalFile, StreamLimit: c.StreamLimit, BusyWriterCount: c.BusyWriterCount, BootID: c.BootID, FindReplica: h.findReplica,
+		Holders: c.Holders, RefusalFile: c.RefusalFile, StreamLimit: c.StreamLimit, BusyWriterCount: c.BusyWriterCount, BootID: c.BootID, FindReplica: h.findReplica,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
 const (
@@ -24,15 +25,14 @@ type linkStore struct {
 	*receiver
 
 	peer           custody.PeerBoot
-	downlink       sharedDownlink
+	dataKey        session.DataKey
 	downlinkSource fleet.ContactID
 	// unknown has the latest streams that only the peer knows. They stay until
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown         recentSet
 	requestedLimits map[uint64]uint64
-	// tallies and segmentEnd wait for the next SaveReports.
-	tallies    []custody.Tally
-	segmentEnd uint64
+	// tallies wait for the next SaveReports.
+	tallies []custody.Tally
 }
 
 var _ link.Store = (*linkStore)(nil)
@@ -136,10 +136,12 @@ func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
 	}
 }
 
-func (s *linkStore) SetSegmentEnd(end uint64) { s.segmentEnd = end }
+func (s *linkStore) HasStreamEnded(number uint64) bool {
+	return s.shard.machine.HasStreamEnded(s.buildID(number))
+}
 
 func (s *linkStore) SaveReports(reports []custody.Report) {
-	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies, SegmentEnd: s.segmentEnd}
+	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies}
 	s.tallies = nil
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)

@@ -1,0 +1,98 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file encodes the downlink's data segments. One can arrive hours late, so it has only what stays true for as long as its key lasts.
+
+// DataSegment is an opened data segment.
+type DataSegment struct {
+	// Data, which can be empty, is at Offset of the label's stream.
+	Offset uint64
+	Data   []byte
+
+	deadlines []custody.DeadlineMark
+	// facts has the fields that custody.Report.IsPartial names. Its Spec is set only at position 0.
+	facts custody.Report
+	// sealedAt is valid with that Spec.
+	sealedAt fleet.Time
+}
+
+func (f *specFields) listNumbers() []*uint64 {
+	return []*uint64{&f.device.high, &f.device.low, &f.device.port, &f.payload.high, &f.payload.low, &f.payload.port, &f.customer, &f.engineer, &f.priority, &f.lifetime, &f.deadline}
+}
+
+// getOffset returns the offset of the first byte at or after position.
+func getOffset(position uint64) uint64 { return max(position, 1) - 1 }
+
+// sealDataSegment takes the bytes as parts, of length bytes in all, instead of d.Data.
+func (d *DataSegment) sealDataSegment(cipher *session.DataCipher, label *segment.Label, parts [][]byte, length int) []byte {
+	facts, added := &d.facts, byteRange{label.Stream, d.Offset, d.Offset + uint64(length)}
+	header := wire.AppendVarints(make([]byte, 0, 64), facts.Saved-added.end, uint64(facts.End))
+	header = wire.AppendBytes(header, encodeDeadlines(added, d.deadlines))
+	if label.Start == 0 {
+		header = wire.AppendVarints(header, uint64(d.sealedAt)/deadlineUnit, wire.PackFlags(&facts.IsConnected, &facts.IsUnattended))
+		for _, number := range new(buildSpecFields(facts.Spec)).listNumbers() {
+			header = wire.AppendVarints(header, *number)
+		}
+	}
+	const paddingBytes = 2 * session.MaxOverheadBytes // The header's length, and the tag.
+	sealed := label.AppendTo(make([]byte, 0, segment.MaxLabelBytes+len(header)+length+paddingBytes))
+	labelBytes := len(sealed)
+	sealed = wire.AppendBytes(sealed, header)
+	for _, part := range parts {
+		sealed = append(sealed, part...)
+	}
+	return cipher.Seal(sealed, labelBytes, label.Number)
+}
+
+// OpenDataSegment decrypts sealed in place. It starts with label, in labelBytes bytes.
+func OpenDataSegment(cipher *session.DataCipher, label *segment.Label, sealed []byte, labelBytes int) (DataSegment, error) {
+	plaintext, err := cipher.Open(sealed, labelBytes, label.Number)
+	if err != nil {
+		return DataSegment{}, err
+	}
+	return decodeDataSegment(label, plaintext)
+}
+
+func decodeDataSegment(label *segment.Label, plaintext []byte) (DataSegment, error) {
+	outer := wire.NewUnversionedReader(plaintext)
+	header := chunkReader{wire.NewUnversionedReader(outer.ReadBytes())}
+	d := DataSegment{Offset: getOffset(label.Start), Data: outer.ReadFixedBytes(outer.CountUnreadBytes())}
+	end := d.Offset + uint64(len(d.Data))
+	d.facts = custody.Report{Number: label.Stream, IsPartial: true, Saved: end + header.ReadVarint(maxOffset), End: custody.End(header.ReadVarint(uint64(custody.EndReset)))}
+	deadlines := chunkReader{wire.NewUnversionedReader(header.ReadBytes())}
+	if d.deadlines = deadlines.readDeadlines(d.Offset); label.Start == 0 {
+		d.sealedAt = fleet.Time(header.ReadVarint(2*maxOffset/deadlineUnit) * deadlineUnit)
+		header.ReadFlags(&d.facts.IsConnected, &d.facts.IsUnattended)
+		var fields specFields
+		for _, number := range fields.listNumbers() {
+			*number = header.ReadVarint(math.MaxUint64)
+		}
+		header.RejectIf(!fields.isValid())
+		d.facts.Spec = fields.buildSpec()
+	}
+	if outer.HasFailed() || header.HasFailed() || deadlines.HasFailed() || label.End != getEndPosition(&d.facts, end) || d.facts.Saved > maxOffset {
+		return DataSegment{}, errMalformedChunk
+	}
+	return d, nil
+}
+
+// getEndPosition returns the end of a segment whose bytes end at offset.
+func getEndPosition(report *custody.Report, offset uint64) uint64 {
+	if offset == report.Saved && report.End != custody.EndNone {
+		return offset + 2
+	}
+	return offset + 1
+}
+
+// maxOpeningAge is far below custody.Retention, for which the ground remembers that a stream has ended. An older opening is sent again.
+const maxOpeningAge = 7 * 24 * time.Hour

@@ -1,0 +1,124 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/held"
+	"github.com/kovarra-orbital/passvpn/internal/link/relay"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+)
+
+// This file sends a spacecraft's data segments. resend.go decides when a range goes again.
+
+// minResendDelay bounds how often a range is sent because its lifetime is at risk.
+const minResendDelay = time.Minute
+
+// downlink is the spacecraft's state of data segments. It outlives sessions and passes.
+type downlink struct {
+	// cipher is nil until the ground has sent its salt.
+	key        session.DataKey
+	cipher     *session.DataCipher
+	nextNumber uint64
+	// rate is 0 while no holder could take a segment. Otherwise they go to holder.
+	rate   airtime.Rate
+	holder held.Holder
+	// siteTag is the recorder that the station names. Until bypassUntil, a station that has a gateway is the holder instead.
+	siteTag     uint32
+	bypassUntil time.Duration
+	table       *held.Table
+	// unsettled has the segments that their hop may yet lose, oldest first.
+	unsettled []unsettledSegment
+	// repeats has the ranges that idle airtime sends again.
+	repeats                                []segment.Range
+	nextSweepAt, nextClaimAt, nextRepeatAt time.Duration
+	// hasVerdict says that the ground has answered a claim over the current output, so the table lacks what it has committed.
+	hasVerdict bool
+}
+
+type unsettledSegment struct {
+	segment.Range
+	connection *hop.Connection
+	// hopEnd is the position of the segment's end in the bulk lane.
+	hopEnd uint64
+	sentAt time.Duration
+}
+
+// setDataKey forgets what was sent under another key, because the ground refuses that.
+func (s *Space) setDataKey(key session.DataKey) {
+	d := &s.downlink
+	if key == d.key {
+		return
+	}
+	hadEntries := !d.table.IsEmpty()
+	if d.key, d.cipher, d.table, d.unsettled, d.repeats = key, nil, held.NewTable(), nil, nil; key.ID != 0 {
+		d.cipher = key.NewCipher()
+	}
+	if hadEntries {
+		s.resendUnheld()
+	}
+}
+
+// usesSession reports whether a stream's next bytes go to the leader in a segment of the session, with their report.
+// That is for commands and keystrokes. A recorder takes even small files, so that a slow backhaul does not delay the radio.
+func (s *Space) usesSession(c *cursor) bool {
+	view, offset := c.view, c.getNextRange().start
+	isRecorded := s.downlink.holder.RecorderTag != 0 && view.IsForInbox && view.Priority != fleet.PriorityExpedited
+	return s.channel.path.rates.IsTwoWay() && !isRecorded && offset >= c.dataEnd && view.SendEnd <= offset+custody.OpeningBytes && view.Priority > fleet.PriorityBulk
+}
+
+// sendDataSegment sends a stream's first lost range, or else new bytes. It sends nothing while they are loaded from disk.
+func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
+	o, d, view := s.outbox, &s.downlink, c.view
+	defer o.rankCursor(c)
+	added, maxBytes := c.getNextRange(), o.segmentBytes
+	if c.needsOpening() && added.start > 0 {
+		added, maxBytes = byteRange{number: c.number}, 0
+	}
+	parts, length := o.readBytes(c, added.start, int(min(added.end-added.start, uint64(maxBytes))))
+	if added.end = added.start + uint64(length); c.isLoading && length == 0 {
+		return
+	}
+	content := DataSegment{Offset: added.start, facts: view.Report}
+	label := segment.Label{
+		KeyID: d.key.ID, Number: d.nextNumber, Customer: view.Customer, Priority: view.Priority, IsAwaited: !view.IsForInbox,
+		Range: segment.Range{Stream: c.number, Start: 1 + added.start, End: getEndPosition(&view.Report, added.end)},
+	}
+	entry := held.Entry{Holder: d.holder, SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0}
+	entry.IsUrgent = label.IsAwaited || view.Priority == fleet.PriorityExpedited
+	earliest, latest := s.config.GetTimeBounds()
+	if added.start == 0 && view.Report.Spec != nil {
+		label.Start, content.sealedAt, c.isOpened = 0, earliest, true
+	}
+	if content.deadlines = o.store.ListDeadlines(c.number, added.start, added.end); len(content.deadlines) > 0 {
+		label.Expiry = content.deadlines[len(content.deadlines)-1].Deadline
+		entry.Deadline = now + max(content.deadlines[0].Deadline.Sub(latest)/2, minResendDelay)
+	}
+	if label.End > 1+added.end {
+		c.reportedEnd = view.Report.End
+	}
+	if label.Start == 0 || added.end > c.reportedSaved { // The leader does not see the segments that a client's gateway takes.
+		s.channel.reporter.markStale(c.number)
+		c.reportedSaved = view.Report.Saved
+	}
+	if c.dataEnd = view.SendEnd; maxBytes > 0 {
+		o.advanceCursor(c, added)
+	}
+	if entry.Range = label.Range; label.Start == label.End {
+		return
+	}
+	sealed := content.sealDataSegment(d.cipher, &label, parts, length)
+	o.ready.Charge(c.item.GetRank(), len(sealed))
+	kind := byte(relay.KindData)
+	if d.holder == (held.Holder{}) {
+		kind = relay.KindUnrecordedData
+	}
+	s.output.Send(hop.LaneBulk, []byte{kind}, sealed)
+	s.config.Counters.SentSegments++
+	d.nextNumber, d.unsettled = d.nextNumber+1, append(d.unsettled, unsettledSegment{label.Range, s.output, s.output.GetPosition()[hop.LaneBulk], now})
+	d.table.AddEntry(entry)
+}

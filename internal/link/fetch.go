@@ -1,0 +1,220 @@
+package link
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/held"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+)
+
+// This file is the leader's side of data segments: it fetches them from their holders, and checks the spacecraft's claims. It needs no session and no pass.
+
+// queryTimeout exceeds the round trip of the slowest backhaul.
+const queryTimeout = 2 * time.Second
+
+// fetch implements segment.Consumer.
+type fetch struct {
+	*segment.Fetcher
+	ground *Ground
+	key    session.DataKey
+	cipher *session.DataCipher
+	// claims is nil unless a query is in progress. unanswered lists its holders, and available has their ranges so far.
+	claims        *held.Claims
+	queryID       uint64
+	queryDeadline time.Duration
+	unanswered    []string
+	available     []segment.Range
+}
+
+func (g *Ground) readRandomNumber() (number uint64) {
+	if err := binary.Read(g.config.Keys.Entropy, binary.BigEndian, &number); err != nil {
+		panic(fmt.Sprintf("read a random number: %v", err))
+	}
+	return number
+}
+
+// startFetch begins new subscriptions under the key of g.peer, if that has one.
+func (g *Ground) startFetch() {
+	key := session.DeriveDataKey(g.peer.Secret, g.config.Keys.PeerPublic, g.config.Fence.Epoch, g.peer.DataSalt)
+	if key.ID == 0 {
+		return
+	}
+	g.fetch = &fetch{ground: g, key: key, cipher: key.NewCipher(), queryID: g.readRandomNumber()}
+	g.fetch.Fetcher = segment.NewFetcher(segment.FetcherConfig{
+		Network: g.config.Holders, Consumer: g.fetch, Spacecraft: g.config.Spacecraft, Fence: g.config.Fence, KeyID: key.ID, FirstEpoch: g.fetch.queryID,
+	})
+	g.config.Store.ShareDataKey(key)
+}
+
+func (g *Ground) ensureInbox() {
+	if g.inbox == nil {
+		g.inbox = newInbox(g.config.Store, func(s *inboundStream) { g.fetch.MarkChanged(s.number) })
+		g.inbox.isGround = true
+	}
+}
+
+// ReceiveDelivery takes ownership of the segments. Call Advance after a batch of deliveries.
+func (g *Ground) ReceiveDelivery(now time.Duration, holder string, delivery *segment.Delivery) {
+	if g.fetch != nil {
+		g.ensureInbox()
+		g.fetch.ReceiveDelivery(now, holder, delivery)
+	}
+}
+
+func (f *fetch) ReceiveSegment(contact fleet.ContactID, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
+	g := f.ground
+	received, err := OpenDataSegment(f.cipher, label, sealed, labelBytes)
+	if g.config.Counters.countError(err); err != nil {
+		return segment.ResultInvalid
+	}
+	g.config.Counters.ReceivedSegments++
+	if label.Start > f.GetPosition(label.Stream).Next {
+		g.config.Counters.DeferredSegments++
+		return segment.ResultGap
+	}
+	s := g.inbox.findStream(label.Stream)
+	switch {
+	case s != nil:
+	case g.config.Store.HasStreamEnded(label.Stream):
+		return segment.ResultAccepted
+	case g.config.Clock.Now().Sub(received.sealedAt) > maxOpeningAge:
+		return segment.ResultInvalid
+	default:
+		s = g.inbox.openStream(&received.facts)
+		defer g.inbox.adoptOrphans(s)
+	}
+	if !s.isReceiving {
+		return segment.ResultAccepted
+	}
+	data := streamData{number: s.number, offset: received.Offset, data: received.Data, deadlines: received.deadlines}
+	end := data.offset + uint64(len(data.data))
+	if g.inbox.receiveFacts(s, &received.facts, end); end <= s.contiguousEnd {
+		return segment.ResultAccepted
+	}
+	if !g.inbox.hasSpace(s, data) || g.config.Store.IsBufferFull() {
+		g.config.Counters.DeferredSegments++
+		return segment.ResultDeferred
+	}
+	g.config.Store.SetDownlinkSource(contact)
+	g.inbox.appendContiguous(s, data)
+	g.inbox.drainReordered(s)
+	f.MarkChanged(s.number)
+	return segment.ResultAccepted
+}
+
+func (f *fetch) GetPosition(number uint64) segment.Position {
+	s, position := f.ground.inbox.findStream(number), segment.Position{Stream: number}
+	switch {
+	case s != nil && s.isReceiving:
+		if position.Next, position.IsPaused = 1+s.contiguousEnd, s.isPaused; !s.isOpening {
+			position.Committed = 1 + s.durable
+		}
+	case s != nil || f.ground.config.Store.HasStreamEnded(number):
+		position.Committed, position.Next = segment.Finished, segment.Finished
+	}
+	return position
+}
+
+func (f *fetch) CountBacklogBytes() int { return f.ground.config.Store.CountPendingBytes() }
+
+// advanceFetch returns when to call it again.
+func (g *Ground) advanceFetch(now time.Duration) time.Duration {
+	f := g.fetch
+	if f == nil {
+		return airtime.Never
+	}
+	deadline := f.Advance(now)
+	if g.inbox != nil {
+		g.inbox.creditBytes = f.CountCreditBytes()
+	}
+	if f.claims != nil && (len(f.unanswered) == 0 || now >= f.queryDeadline) {
+		f.judgeClaims()
+	}
+	if f.claims != nil {
+		deadline = min(deadline, f.queryDeadline)
+	}
+	return deadline
+}
+
+// listReceived returns what the leader does not need of the claimed streams. A paused stream needs nothing for now.
+func (f *fetch) listReceived() (received []segment.Range) {
+	for _, claim := range f.claims.Claims {
+		position := f.GetPosition(claim.Stream)
+		if s := f.ground.inbox.streams[claim.Stream]; position.IsPaused {
+			position.Next = segment.Finished
+		} else if s != nil && s.knownEnd != custody.EndNone && s.contiguousEnd == s.knownSaved {
+			position.Next = max(position.Next, s.contiguousEnd+2)
+		}
+		received = append(received, segment.Range{Stream: claim.Stream, End: position.Next})
+	}
+	return received
+}
+
+// receiveClaims asks the holders for the claimed ranges that the leader lacks. The spacecraft repeats the claims that arrive meanwhile.
+func (f *fetch) receiveClaims(now time.Duration, claims *held.Claims) {
+	if f.claims != nil {
+		return
+	}
+	config := &f.ground.config
+	f.claims, f.queryID, f.queryDeadline, f.unanswered, f.available = claims, f.queryID+1, now+queryTimeout, nil, nil
+	query, received := &segment.Query{Spacecraft: config.Spacecraft, ID: f.queryID, KeyID: f.key.ID}, segment.NewRangeSet(f.listReceived())
+	for _, claim := range claims.Claims {
+		if inbox := f.ground.inbox; inbox.findStream(claim.Stream) == nil && config.Store.HasStreamEnded(claim.Stream) {
+			// A spacecraft on an old disk still has the stream. Custody answers this report with a close.
+			inbox.reports = append(inbox.reports, custody.Report{Number: claim.Stream, IsPartial: true})
+		}
+		if !claim.IsDue {
+			query.Ranges = received.AppendMissing(query.Ranges, claim.Range)
+		}
+	}
+	if len(query.Ranges) > 0 {
+		f.unanswered = slices.Clone(config.Holders.ListHolders(config.Spacecraft))
+	}
+	for _, holder := range slices.Clone(f.unanswered) {
+		config.Holders.SendQuery(holder, query)
+	}
+}
+
+// ReceiveInventory processes a holder's answer to a query.
+func (g *Ground) ReceiveInventory(holder string, inventory *segment.Inventory) {
+	if f := g.fetch; f != nil && inventory.QueryID == f.queryID && slices.Contains(f.unanswered, holder) {
+		f.unanswered = slices.DeleteFunc(f.unanswered, func(other string) bool { return other == holder })
+		f.available = append(f.available, inventory.Ranges...)
+	}
+}
+
+func (f *fetch) judgeClaims() {
+	g, received := f.ground, segment.NewRangeSet(f.listReceived())
+	g.channel.setVerdict(held.JudgeClaims(f.claims, received, segment.NewRangeSet(append(f.available, received...)), func(tag uint32) bool {
+		return g.config.Holders.IsHolderReachable(tag) && !slices.ContainsFunc(f.unanswered, func(holder string) bool { return segment.ComputeHolderTag(holder) == tag })
+	}))
+	f.claims, f.unanswered, f.available = nil, nil, nil
+}
+
+// receiveFacts tells custody of a stream's opening and end, and of its length once the bytes up to offset exceed the last one.
+func (i *inbox) receiveFacts(s *inboundStream, facts *custody.Report, offset uint64) {
+	if facts.Spec != nil && s.isOpening || offset > s.knownSaved || facts.End != custody.EndNone && s.knownEnd == custody.EndNone {
+		s.knownSaved, s.knownEnd, s.peerSaved = max(s.knownSaved, facts.Saved), cmp.Or(s.knownEnd, facts.End), max(s.peerSaved, facts.Saved)
+		i.reports = append(i.reports, *facts)
+	}
+}
+
+// completeReport adds what a data segment has said that overtook the report. Custody would take a lower length for a rollback on board.
+func (s *inboundStream) completeReport(report *custody.Report) {
+	if report.Saved < s.knownSaved {
+		if report.LastDeadline != 0 {
+			s.addDeadlines([]custody.DeadlineMark{{End: report.Saved, Deadline: report.LastDeadline}})
+		}
+		report.Saved, report.LastDeadline = s.knownSaved, 0
+	}
+	report.End = cmp.Or(report.End, s.knownEnd)
+	s.knownSaved, s.knownEnd = report.Saved, report.End
+}

@@ -1,0 +1,101 @@
+package held
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+const never = time.Duration(1 << 62)
+
+func TestTableMatchesAHolderForEachPosition(t *testing.T) {
+	const positionCount = 200
+	random, table := rand.New(rand.NewPCG(1, 2)), NewTable()
+	var expected [positionCount]uint32
+	for step := range 5000 {
+		now, start := time.Duration(step)*100*time.Millisecond, random.Uint64N(positionCount)
+		target, tag := segment.Range{Stream: 3, Start: start, End: min(start+1+random.Uint64N(30), positionCount)}, random.Uint32N(4)
+		if tag == 0 {
+			table.RemoveRange(target, now)
+		} else {
+			table.AddEntry(Entry{Range: target, Holder: Holder{RecorderTag: tag}, SentAt: now})
+		}
+		for position := target.Start; position < target.End; position++ {
+			expected[position] = tag
+		}
+		table.CompactEntries(now)
+		var actual [positionCount]uint32
+		table.ListRanges(func(entry *Entry) bool {
+			for position := entry.Start; position < entry.End; position++ {
+				actual[position] += entry.RecorderTag
+			}
+			return false
+		})
+		if actual != expected {
+			t.Fatalf("after step %d the holders are %v, expected %v", step, actual, expected)
+		}
+	}
+}
+
+func TestRangeIsDueAfterSixHoursWithoutWordOfItsHolder(t *testing.T) {
+	table, current := NewTable(), Holder{RecorderTag: 9}
+	table.AddEntry(Entry{Range: segment.Range{Stream: 3, End: 100}, Holder: Holder{RecorderTag: 7}, SentAt: time.Hour, Deadline: never})
+	table.ApplyVerdict(2*time.Hour, &Verdict{HeardTags: []uint32{7}})
+	table.ApplyVerdict(3*time.Hour, &Verdict{SilentTags: []uint32{7}})
+	for now, expected := range map[time.Duration]bool{8*time.Hour - time.Second: false, 8 * time.Hour: true} {
+		if claims := table.BuildClaims(now, now, current, 10).Claims; len(claims) != 1 || claims[0].IsDue != expected {
+			t.Errorf("the claims at %s are %+v, expected one with IsDue %t", now, claims, expected)
+		}
+	}
+}
+
+func TestLateVerdictSparesARangeThatWasSentAgain(t *testing.T) {
+	table := NewTable()
+	table.AddEntry(Entry{Range: segment.Range{Stream: 3, End: 100}, SentAt: time.Second})
+	table.AddEntry(Entry{Range: segment.Range{Stream: 3, End: 60}, SentAt: 5 * time.Second})
+	lost := table.ApplyVerdict(6*time.Second, &Verdict{SentBy: 2 * time.Second, Lost: []segment.Range{{Stream: 3, End: 100}}})
+	if len(lost) != 1 || lost[0].Range != (segment.Range{Stream: 3, Start: 60, End: 100}) {
+		t.Errorf("the lost entries are %+v, expected positions 60 to 100", lost)
+	}
+}
+
+func TestClaimsReachEveryStreamInTurn(t *testing.T) {
+	table := NewTable()
+	for stream := range uint64(10) {
+		table.AddEntry(Entry{Range: segment.Range{Stream: 1 + stream, End: 100}, Deadline: never})
+	}
+	var streams []uint64
+	for range 4 {
+		for _, claim := range table.BuildClaims(time.Second, time.Second, Holder{}, 3).Claims {
+			streams = append(streams, claim.Stream)
+		}
+	}
+	if expected := []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 1, 2}; !slices.Equal(streams, expected) {
+		t.Errorf("the claimed streams are %v, expected %v", streams, expected)
+	}
+}
+
+func FuzzClaimsAndVerdict(f *testing.F) {
+	ranges := []segment.Range{{Stream: 1 << 63, Start: 5, End: 9}, {Stream: 3, End: 1}}
+	f.Add((&Claims{time.Second, []Claim{{ranges[0], 7, true}, {ranges[1], 0, false}}}).Encode())
+	f.Add((&Verdict{time.Second, []uint32{7}, []uint32{8}, ranges}).Encode(2))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		reader := wire.NewUnversionedReader(body)
+		if claims := ReadClaims(&reader); !reader.HasFailed() {
+			if again := ReadClaims(new(wire.NewUnversionedReader(claims.Encode()))); !reflect.DeepEqual(again, claims) {
+				t.Fatalf("decoded %+v, expected %+v", again, claims)
+			}
+		}
+		reader = wire.NewUnversionedReader(body)
+		if verdict := ReadVerdict(&reader); !reader.HasFailed() {
+			if again := ReadVerdict(new(wire.NewUnversionedReader(verdict.Encode(len(verdict.Lost))))); !reflect.DeepEqual(again, verdict) {
+				t.Fatalf("decoded %+v, expected %+v", again, verdict)
+			}
+		}
+	})
+}
