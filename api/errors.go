@@ -18,6 +18,7 @@ const (
 	CodeConflict         ErrorCode = "conflict"           // 409
 	CodeContentMismatch  ErrorCode = "content_mismatch"   // 409: the idempotency key was used for other content
 	CodeKeyUnverifiable  ErrorCode = "key_unverifiable"   // 409: the idempotency key may have been in history that is lost
+	CodeBlobMissing      ErrorCode = "blob_missing"       // 409: the customer's store lacks the content of a push
 	CodeForceRequired    ErrorCode = "force_required"     // 409
 	CodeStreamCut        ErrorCode = "stream_cut"         // 410: the direction ended without a FIN
 	CodeReleased         ErrorCode = "released"           // 410: the bytes were delivered or expired

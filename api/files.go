@@ -7,7 +7,8 @@ type JobState string
 
 // The states. Those from JobInstalled on change only by a retry.
 const (
-	JobSaving        JobState = "saving"
+	JobPlanned       JobState = "planned" // only in a dry run
+	JobSaving        JobState = "saving"  // the gateways compute its delta, and have yet to admit it
 	JobQueued        JobState = "queued"
 	JobActive        JobState = "active"
 	JobUnconfirmed   JobState = "unconfirmed"
@@ -16,7 +17,7 @@ const (
 	JobCompleted     JobState = "completed"      // a deletion or a listing succeeded
 	JobCommandFailed JobState = "command_failed" // installed, but the command got no complete reply; it is never repeated
 	JobSuperseded    JobState = "superseded"
-	JobInterrupted   JobState = "interrupted" // the gateways lack the bytes with which to resume
+	JobInterrupted   JobState = "interrupted" // the gateways lack the content
 	JobFailed        JobState = "failed"
 	JobExpired       JobState = "expired"
 	JobCancelled     JobState = "cancelled"
@@ -49,6 +50,10 @@ type Job struct {
 	FileBytes int64     `json:"file_bytes"`
 	// UplinkBytes is the sum over all targets.
 	UplinkBytes int64 `json:"uplink_bytes"`
+	// UploadedBytes is what a command has sent to the gateways. The API omits it.
+	UploadedBytes *int64 `json:"uploaded_bytes,omitempty"`
+	// JobOptions are those of a push. Operators do not see them.
+	JobOptions
 	// StreamID is set if there is one target.
 	StreamID string      `json:"stream_id,omitempty"`
 	Targets  []JobTarget `json:"targets"`
@@ -60,7 +65,7 @@ type Job struct {
 type JobTarget struct {
 	Target     string `json:"target"`
 	Spacecraft string `json:"spacecraft,omitempty"`
-	// State is saving, queued, active, unconfirmed, delivered, installed, completed, command_failed, superseded, interrupted, failed, expired or cancelled.
+	// State is planned, saving, queued, active, unconfirmed, delivered, installed, completed, command_failed, superseded, interrupted, failed, expired or cancelled.
 	State   JobState `json:"state"`
 	Message string   `json:"message,omitempty"`
 	// Reply answers the command that follows a push. Operators do not see it.
@@ -72,20 +77,10 @@ type JobTarget struct {
 	DeliveredBytes    int64      `json:"delivered_bytes"`
 	EstimatedDelivery *time.Time `json:"estimated_delivery"`
 	Attempt           int        `json:"attempt"`
-	// IsUploadIncomplete says that the sender's upload was cut, and the gateways only ask the payload for its offset. The target needs another attempt.
-	IsUploadIncomplete bool `json:"is_upload_incomplete,omitempty"`
-	// Upload is what a sender needs to continue. Operators do not see it.
-	Upload *JobUpload `json:"upload,omitempty"`
-}
-
-// JobUpload describes the stream of an attempt.
-type JobUpload struct {
-	// Stream has an idempotency key only in a response to the attempt's sender.
-	Stream OpenStreamRequest `json:"stream"`
-	// Request is the message to the file agent with which the stream starts. Upload the one of the response, to which the gateways add the deadline.
-	Request []byte `json:"request"`
-	// ResumeOffset, in a response, is the offset in the body from which the next attempt should send.
-	ResumeOffset int64 `json:"resume_offset,omitempty"`
+	// Deadline ends the attempts and the command. Only a retry sets a new one.
+	Deadline time.Time `json:"deadline,omitzero"`
+	// Refusal says why a failed target was not admitted.
+	Refusal *Error `json:"refusal,omitempty"`
 }
 
 // JobList holds jobs, newest first.
@@ -93,31 +88,87 @@ type JobList struct {
 	Jobs []Job `json:"jobs"`
 }
 
-// CreateJobRequest records a push. A repeat changes nothing.
+// JobOptions says how a push is delivered and installed.
+type JobOptions struct {
+	// Priority, LifetimeSeconds, After and IsUnstaged are as in OpenStreamRequest.
+	Priority        string  `json:"priority,omitempty"`
+	LifetimeSeconds float64 `json:"lifetime_s,omitempty"`
+	After           string  `json:"after,omitempty"`
+	IsUnstaged      bool    `json:"is_unstaged,omitempty"`
+	// Mode has the file's permission bits. The default is 420, which is 644 in octal.
+	Mode    *uint32     `json:"mode,omitempty"`
+	Command *JobCommand `json:"command,omitempty"`
+}
+
+// JobCommand is text that the agent sends to a port of its payload, at most once, after it has installed a push.
+type JobCommand struct {
+	Port uint16 `json:"port"`
+	Text string `json:"text"`
+}
+
+// JobContent is a file in the customer's blob store.
+type JobContent struct {
+	// Blob is the SHA-256 of the uploaded bytes.
+	Blob string `json:"blob"`
+	// IsCompressed says that the blob is zstd of the file, with a window of at most 16 MiB. SHA256 and Bytes are then required, and describe the file.
+	IsCompressed bool   `json:"is_compressed,omitempty"`
+	SHA256       string `json:"sha256,omitempty"`
+	Bytes        int64  `json:"bytes,omitempty"`
+}
+
+// CreateJobRequest starts a push. A repeat changes nothing.
 type CreateJobRequest struct {
 	// ID has up to 64 lower-case letters, digits and hyphens.
+	ID      string   `json:"job_id,omitempty"`
+	Targets []string `json:"targets"`
+	Path    string   `json:"path"`
+	// Operation is push, the default, push_image or push_directory.
+	Operation string      `json:"operation,omitempty"`
+	ImageID   string      `json:"image_id,omitempty"`
+	Content   *JobContent `json:"content"`
+	// Base, if present, replaces the gateways' choice of the version that is on board.
+	Base *JobContent `json:"base,omitempty"`
+	JobOptions
+	// IsAttended says that the caller waits for the outcome, so a closed port of the agent is reported at once.
+	IsAttended bool `json:"is_attended,omitempty"`
+	// IsDryRun queues nothing, and needs no ID. Repeat the request until no target is saving.
+	IsDryRun bool `json:"is_dry_run,omitempty"`
+}
+
+// RetryJobRequest gives a new lifetime to the targets that are interrupted, failed, expired, cancelled or unconfirmed.
+type RetryJobRequest struct {
+	// Attempts, if present, selects the targets that still have these attempts, which a cancellation also raises. So a late repeat changes nothing.
+	Attempts map[string]int `json:"attempts,omitzero"`
+	// Content is needed only after blob_missing.
+	Content    *JobContent `json:"content,omitempty"`
+	IsAttended bool        `json:"is_attended,omitempty"`
+}
+
+// CancelJobRequest stops what a job has not delivered.
+type CancelJobRequest struct {
+	// IsDiscarding also lets the gateways collect the job's content, so that a retry may have to upload it.
+	IsDiscarding bool `json:"is_discarding,omitempty"`
+}
+
+// ImportJobRequest moves a job that release 0.1 kept on its sender's machine to the gateways.
+type ImportJobRequest struct {
 	ID      string `json:"job_id"`
 	ImageID string `json:"image_id,omitempty"`
-	// Signature lets a sender without a copy of this content make a delta from it.
-	Signature []byte `json:"signature,omitempty"`
-	// FileSizes is ignored.
-	FileSizes map[string]int64 `json:"file_sizes,omitempty"`
-	// Targets need only upload. Those of an imported job may also have attempt, and a final state with its message and reply.
-	Targets []JobTarget `json:"targets"`
+	// Content is absent if the job has ended, or the machine has no copy.
+	Content *JobContent      `json:"content,omitempty"`
+	Targets []ImportedTarget `json:"targets"`
 }
 
-// StartAttemptRequest opens a stream for a target that is saving or can be retried.
-type StartAttemptRequest struct {
-	// Attempt is the target's current attempt, which a cancellation also raises. With any other, the request changes nothing.
-	Attempt int       `json:"attempt"`
-	Upload  JobUpload `json:"upload"`
-	// KeepsDeadline resumes the target within the lifetime of its earlier attempt, or ends it expired. Without it, the attempt is a retry, with a new lifetime.
-	KeepsDeadline bool `json:"keeps_deadline,omitempty"`
-}
-
-// JobSignature holds the block hashes of a push's content.
-type JobSignature struct {
-	Signature []byte `json:"signature"`
+// ImportedTarget is one file of such a job.
+type ImportedTarget struct {
+	Stream OpenStreamRequest `json:"stream"`
+	// Request is the message to the file agent.
+	Request      []byte   `json:"request"`
+	StreamID     string   `json:"stream_id,omitempty"`
+	State        JobState `json:"state,omitempty"`
+	Message      string   `json:"message,omitempty"`
+	Reply        string   `json:"reply,omitempty"`
+	ResumeOffset int64    `json:"resume_offset,omitempty"`
 }
 
 // DeleteFilesRequest removes a path from a payload.

@@ -31,14 +31,19 @@ func (c *Client) GetJob(ctx context.Context, id string) (api.Job, error) {
 	return callJSON[api.Job](ctx, c, http.MethodGet, buildJobPath(id), nil)
 }
 
-// CreateJob records a push, whose targets then need StartAttempt.
+// CreateJob starts a push of a blob. Targets that are still saving in the result are admitted later.
 func (c *Client) CreateJob(ctx context.Context, request api.CreateJobRequest) (api.Job, error) {
 	return callJSON[api.Job](ctx, c, http.MethodPost, "/v1/jobs", request)
 }
 
-// StartAttempt opens a target's stream. If the result's Upload.Stream has an idempotency key, Send with it fills the stream.
-func (c *Client) StartAttempt(ctx context.Context, id string, request api.StartAttemptRequest) (api.JobTarget, error) {
-	return callJSON[api.JobTarget](ctx, c, http.MethodPost, buildJobPath(id)+"/attempts", request)
+// RetryJob is CreateJob for the targets that have ended without their effect.
+func (c *Client) RetryJob(ctx context.Context, id string, request api.RetryJobRequest) (api.Job, error) {
+	return callJSON[api.Job](ctx, c, http.MethodPost, buildJobPath(id)+"/retry", request)
+}
+
+// ImportJob is for the job files of release 0.1.
+func (c *Client) ImportJob(ctx context.Context, request api.ImportJobRequest) (api.Job, error) {
+	return callJSON[api.Job](ctx, c, http.MethodPost, "/v1/job-imports", request)
 }
 
 // CancelJob discards a job's undelivered bytes.
@@ -46,9 +51,9 @@ func (c *Client) CancelJob(ctx context.Context, id string) (api.Job, error) {
 	return callJSON[api.Job](ctx, c, http.MethodPost, buildJobPath(id)+"/cancel", nil)
 }
 
-// GetJobSignature returns the signature with which a job was created.
-func (c *Client) GetJobSignature(ctx context.Context, id string) (api.JobSignature, error) {
-	return callJSON[api.JobSignature](ctx, c, http.MethodGet, buildJobPath(id)+"/signature", nil)
+// DiscardJob is CancelJob that also lets the gateways collect the job's content.
+func (c *Client) DiscardJob(ctx context.Context, id string) (api.Job, error) {
+	return callJSON[api.Job](ctx, c, http.MethodPost, buildJobPath(id)+"/cancel", api.CancelJobRequest{IsDiscarding: true})
 }
 
 func buildFilesPath(target string) string { return "/v1/targets/" + escapeSegment(target) + "/files" }

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -67,6 +69,7 @@ func TestNoInterfaceReachesAnotherCustomer(t *testing.T) {
 	f.checkReadsHideRecords()
 	f.checkRequestsForRecordsFail()
 	f.checkFileTransfers(profilePath)
+	f.checkBlobs(content)
 	f.checkPackets()
 	if streams, records := f.readState(); !reflect.DeepEqual(streams, f.streams) || !reflect.DeepEqual(records, f.records) {
 		t.Errorf("the state is %+v and %+v, expected %+v and %+v", streams, records, f.streams, f.records)
@@ -194,7 +197,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 	parameter := regexp.MustCompile(`(\w+)/(\{\w+\})`)
 	for path, methods := range f.listEndpoints() {
 		match := parameter.FindStringSubmatch(path)
-		if match == nil {
+		if match == nil || match[1] == "blobs" { // Any digest names a blob of the caller's own store.
 			continue
 		} else if len(keys[match[1]]) == 0 {
 			f.t.Errorf("the test has no record for %s", path)
@@ -204,6 +207,19 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 				f.requireDenial(method, strings.Replace(path, match[2], key, 1), map[string]string{"patch": `{"priority": "bulk"}`, "post": "{}", "put": "bytes"}[method])
 			}
 		}
+	}
+}
+
+func (f *tenantFixture) checkBlobs(content []byte) {
+	digest := fmt.Sprintf("%x", sha256.Sum256(content))
+	_, err := f.createClient(f.BuildProfile(cluster.DemoEngineer)).UploadBlob(f.ctx, digest, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil)
+	requireSuccess(f.t, err)
+	if stored, err := f.createClient(f.otherProfile).GetBlob(f.ctx, digest); err != nil || stored != (api.Blob{SHA256: digest}) {
+		f.t.Errorf("the other customer sees the blob %+v with error %v, expected nothing of it", stored, err)
+	}
+	job := fmt.Sprintf(`{"job_id": "copy", "targets": ["sat-001"], "path": "copy", "content": {"blob": %q}}`, digest)
+	if status, response := f.callAPI(http.MethodPost, "/v1/jobs", job); status != http.StatusConflict {
+		f.t.Errorf("the other customer's push of the blob returned %d, expected 409: %s", status, response)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -111,7 +110,7 @@ func TestCommandOfADeltaThatReplacedItsBaseOutlastsAShutdown(t *testing.T) {
 	request, _ := buildPushWithCommand()
 	base := []byte("factory")
 	var body bytes.Buffer
-	err := protocol.Compress(&body, zstd.SpeedFastest, func(encoder *zstd.Encoder) error { return delta.Encode(encoder, base, strings.NewReader("firmware")) })
+	err := protocol.Compress(&body, zstd.SpeedFastest, func(encoder *zstd.Encoder) error { return delta.Encode(encoder, base, []byte("firmware"), nil) })
 	if err := errors.Join(err, os.WriteFile(filepath.Join(config.Directory, request.Path), base, 0o600)); err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ func encodePush(t *testing.T, operation protocol.Operation, name string, version
 			return protocol.CopyFrom(bytes.NewReader(content))(encoder)
 		}
 		request.Base = sha256.Sum256(base)
-		return delta.Encode(encoder, base, bytes.NewReader(content))
+		return delta.Encode(encoder, base, content, nil)
 	}))
 	request.BodyBytes = int64(body.Len())
 	return request, bodyConnection{body: body}

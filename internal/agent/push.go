@@ -7,30 +7,39 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-const syncInterval = time.Second
+const (
+	syncInterval = time.Second
+	// requestDelay is how much later than a delta the request of its base may be read, although it was connected first.
+	requestDelay = time.Second
+)
 
 type activePush struct {
 	connection net.Conn
-	ended      chan struct{}
+	request    protocol.Request
+	// replaced is closed when a later connection has the same body.
+	replaced, ended chan struct{}
 }
 
 // lockPartial closes an earlier connection for the same body, which a reboot of the spacecraft can leave half-open.
-func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
-	current := &activePush{connection, make(chan struct{})}
+func (a *agent) lockPartial(name string, current *activePush) (unlock func()) {
 	a.pushMutex.Lock()
 	previous := a.pushes[name]
 	a.pushes[name] = current
 	a.pushMutex.Unlock()
 	if previous != nil {
+		close(previous.replaced)
 		_ = previous.connection.Close()
 		<-previous.ended
 	}
@@ -45,7 +54,8 @@ func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
 
 func (a *agent) receivePush(ctx context.Context, connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
 	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
-	defer a.lockPartial(name, connection)()
+	active := &activePush{connection, request, make(chan struct{}), make(chan struct{})}
+	defer a.lockPartial(name, active)()
 	unlockSpace := func() {}
 	defer func() { unlockSpace() }() // It follows the closing of the files, which frees their space.
 	failedName := path.Join(partialDirectory, getFailedPrefix(request.Path)+path.Base(name))
@@ -70,7 +80,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		receipt, err = a.installVerifiedFile(ctx, request, verifiedName)
 		return a.finishInstallation(request, name, receipt, err)
 	}
-	base := a.openBase(request)
+	base := a.waitForBase(ctx, active)
 	if base != nil {
 		defer base.Close()
 	} else if !request.Base.IsZero() {
@@ -139,6 +149,29 @@ func storeBody(body *os.File, input io.Reader, request protocol.Request) (int64,
 			return max(storedBytes, offset), err
 		}
 	}
+}
+
+// waitForBase is openBase after the earlier push that installs the base, if one is in progress.
+func (a *agent) waitForBase(ctx context.Context, delta *activePush) *os.File {
+	waitForPushes := func() {
+		a.pushMutex.Lock()
+		pushes := slices.Collect(maps.Values(a.pushes))
+		a.pushMutex.Unlock()
+		for _, earlier := range pushes {
+			if earlier.request.Digest == delta.request.Base && earlier.request.Version < delta.request.Version {
+				select {
+				case <-earlier.ended:
+				case <-delta.replaced:
+				}
+			}
+		}
+	}
+	waitForPushes()
+	if base := a.openBase(delta.request); base != nil || delta.request.Base.IsZero() || sleep.For(ctx, requestDelay) != nil {
+		return base
+	}
+	waitForPushes()
+	return a.openBase(delta.request)
 }
 
 // openBase returns nil unless it finds a file with the digest request.Base.

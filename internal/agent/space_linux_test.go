@@ -155,7 +155,7 @@ func TestLinuxBaseIsEvictedToUnpackItsDelta(t *testing.T) {
 				return protocol.CopyFrom(bytes.NewReader(archive.Bytes()))(encoder)
 			}
 			request.Base = sha256.Sum256(base)
-			return delta.Encode(encoder, base, bytes.NewReader(archive.Bytes()))
+			return delta.Encode(encoder, base, archive.Bytes(), nil)
 		}))
 		request.BodyBytes, base = int64(body.Len()), archive.Bytes()
 		// A directory in place of its record stops the first attempt between the delta and the link of its result, as a crash can.

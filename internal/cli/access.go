@@ -145,12 +145,13 @@ func newQuotaCommand(customers collection[api.Customer]) *cobra.Command {
 	command.Flags().Uint32Var(&quota.TokenCount, "tokens", 0, "maximum number of tokens and invitations")
 	command.Flags().Uint32Var(&quota.EventCount, "events", 0, "maximum number of events in 30 days for each spacecraft")
 	command.Flags().Var((*sizeValue)(&quota.QueueBytes), "queue", "limit of undelivered uplink bytes for each spacecraft")
+	command.Flags().Var((*sizeValue)(&quota.BlobBytes), "blobs", "limit of the blob store, which has the content of pushes")
 	return command
 }
 
 func formatQuota(quota api.Quota) string {
-	return fmt.Sprintf("%d accounts, %d devices, %d tokens%s, %d events", quota.AccountCount, quota.DeviceCount, quota.TokenCount,
-		selectText(quota.QueueBytes > 0, ", "+humanize.IBytes(quota.QueueBytes), ""), quota.EventCount)
+	return fmt.Sprintf("%d accounts, %d devices, %d tokens%s, %d events, %s of blobs", quota.AccountCount, quota.DeviceCount, quota.TokenCount,
+		selectText(quota.QueueBytes > 0, ", "+humanize.IBytes(quota.QueueBytes), ""), quota.EventCount, humanize.IBytes(quota.BlobBytes))
 }
 
 // refreshGatewayKey keeps a rotated key out of the profiles that are derived from this session's.

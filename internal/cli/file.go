@@ -81,7 +81,7 @@ func (s *session) refreshManifest(transfers *filetransfer.Client, target string,
 		ctx, cancel = context.WithTimeout(ctx, listingTimeout)
 		defer cancel()
 	}
-	if err := transfers.WaitForJob(ctx, &job, func(api.JobTarget) {}); ctx.Err() == nil {
+	if err := transfers.WaitForJob(ctx, &job, func(api.Job) {}); ctx.Err() == nil {
 		if state := job.Targets[0].State; err == nil && state != api.JobCompleted {
 			return fmt.Errorf("listing %s is %s: %s", job.ID, state, job.Targets[0].Message)
 		}

@@ -19,19 +19,13 @@ import (
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
-// omitUploads removes what only a sender's program needs.
-func omitUploads(job api.Job) api.Job {
-	job.Targets = slices.Clone(job.Targets)
-	for index := range job.Targets {
-		job.Targets[index].Upload = nil
-	}
-	return job
-}
-
 func (s *session) printJob(job api.Job) error {
-	return s.printResult(omitUploads(job), func(output *table) {
+	return s.printResult(job, func(output *table) {
 		summary := fmt.Sprintf("%s, %s, %s", job.Path, formatBytes(job.FileBytes), selectText(job.ImageID == "", "SHA-256 "+job.SHA256, "image ID "+job.ImageID))
 		output.addRow(cmp.Or(job.ID, "dry run") + ": " + selectText(job.SHA256 == "", job.Operation+" "+job.Path, summary))
+		if job.UploadedBytes != nil {
+			output.addRow("uploaded " + formatBytes(*job.UploadedBytes))
+		}
 		output.addRow("TARGET", "STATE", "ENCODING", "UPLINK", "DELIVERED", "ARRIVAL", "STREAM", "DETAIL")
 		for _, target := range job.Targets {
 			output.addRow(target.Target, target.State, selectText(target.IsDelta, "delta", selectText(job.SHA256 == "", "", "zstd")), formatBytes(target.UplinkBytes),
@@ -41,18 +35,25 @@ func (s *session) printJob(job api.Job) error {
 	})
 }
 
-// runJob queues what the job lacks, optionally waits for the receipts, and prints the result.
-func (s *session) runJob(transfers *filetransfer.Client, job api.Job, isWaiting bool) error {
-	progress := s.startPushProgress(job)
-	err := transfers.QueueJob(s.ctx, &job, isWaiting, progress.updateTarget)
-	if isWaiting && s.ctx.Err() == nil {
-		err = errors.Join(err, transfers.WaitForJob(s.ctx, &job, progress.updateTarget))
+// runJob follows the job that start creates or retries until it is admitted, or with isWaiting has its receipts, and prints the result.
+func (s *session) runJob(transfers *filetransfer.Client, isWaiting bool, start func() (api.Job, error)) error {
+	progress := s.startPushProgress(transfers)
+	job, err := start()
+	if err == nil && isWaiting {
+		err = transfers.WaitForJob(s.ctx, &job, progress.updateJob)
+	} else if err == nil {
+		err = transfers.WaitForAdmission(s.ctx, &job, progress.updateJob)
 	}
-	progress.stop()
-	if s.ctx.Err() != nil {
-		err = fmt.Errorf("interrupted; saved bytes stay queued; to continue, run: passvpn job retry %s", job.ID)
-	}
-	if err == nil && !slices.ContainsFunc(job.Targets, filetransfer.NeedsAttempt) {
+	switch progress.stop(); {
+	case s.ctx.Err() != nil && job.ID == "":
+		return errors.New("interrupted; nothing is queued; repeat the push to continue its upload")
+	case s.ctx.Err() != nil && job.Targets == nil:
+		return fmt.Errorf("interrupted; the gateways may have the job, and then finish it; see: passvpn job show %s", job.ID)
+	case s.ctx.Err() != nil:
+		err = fmt.Errorf("interrupted; the gateways continue the job; to follow it, run: passvpn job show --wait %s", job.ID)
+	case job.Targets == nil:
+		return err
+	case err == nil && !slices.ContainsFunc(job.Targets, filetransfer.NeedsRetry):
 		defer transfers.MarkReported(job)
 	}
 	return cmp.Or(err, getJobError(job), s.printJob(job))
@@ -60,8 +61,8 @@ func (s *session) runJob(transfers *filetransfer.Client, job api.Job, isWaiting 
 
 func (s *session) showJob(transfers *filetransfer.Client, job api.Job, isWaiting bool) (err error) {
 	if isWaiting {
-		progress := s.startPushProgress(job)
-		err = transfers.WaitForJob(s.ctx, &job, progress.updateTarget)
+		progress := s.startPushProgress(transfers)
+		err = transfers.WaitForJob(s.ctx, &job, progress.updateJob)
 		progress.stop()
 		err = cmp.Or(err, getJobError(job))
 	}
@@ -73,7 +74,7 @@ func (s *session) showJob(transfers *filetransfer.Client, job api.Job, isWaiting
 
 func getJobError(job api.Job) error {
 	failures := slices.DeleteFunc(slices.Clone(job.Targets), func(target api.JobTarget) bool {
-		return target.State == api.JobInstalled || target.State == api.JobCompleted || !target.State.IsFinal() && !filetransfer.NeedsAttempt(target)
+		return target.State == api.JobInstalled || target.State == api.JobCompleted || !target.State.IsFinal() && !filetransfer.NeedsRetry(target)
 	})
 	if len(failures) == 0 && job.MissingTargetCount > 0 {
 		return fmt.Errorf("the gateways no longer keep the records of %d other targets of job %s", job.MissingTargetCount, job.ID)
@@ -81,7 +82,10 @@ func getJobError(job api.Job) error {
 		return nil
 	}
 	err := fmt.Errorf("not finished on %d of %d targets (%s)", len(failures), len(job.Targets), summarizeStates(failures))
-	if filetransfer.NeedsAttempt(failures[0]) {
+	if index := slices.IndexFunc(failures, func(target api.JobTarget) bool { return target.Refusal != nil }); index >= 0 {
+		err = fmt.Errorf("%w; %s: %w", err, failures[index].Target, failures[index].Refusal)
+	}
+	if filetransfer.NeedsRetry(failures[0]) {
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job.ID)
 	}
 	if failures[0].State == api.JobExpired {
@@ -116,7 +120,7 @@ func newJobSubcommand(use, summary string, run func(*session, *filetransfer.Clie
 }
 
 func newJobCommand() *cobra.Command {
-	var isWaiting bool
+	var isWaiting, isDiscarding bool
 	var filter client.JobFilter
 	list := newTransferCommand("list", "List the customer's jobs, newest first", func(s *session, _ *filetransfer.Client) error { return s.listJobs(filter) })
 	list.Flags().IntVar(&filter.Limit, "limit", 20, "the number of jobs")
@@ -125,13 +129,18 @@ func newJobCommand() *cobra.Command {
 		return s.showJob(transfers, job, isWaiting)
 	})
 	cancel := newJobSubcommand("cancel ID", "Discard what is not delivered", func(s *session, _ *filetransfer.Client, job api.Job) (err error) {
-		if job, err = s.client.CancelJob(s.ctx, job.ID); err != nil {
+		cancelJob := s.client.CancelJob
+		if isDiscarding {
+			cancelJob = s.client.DiscardJob
+		}
+		if job, err = cancelJob(s.ctx, job.ID); err != nil {
 			return err
 		}
 		return s.printJob(job)
 	})
+	cancel.Flags().BoolVar(&isDiscarding, "discard", false, "also free the content that the gateways keep for a retry")
 	retry := newJobSubcommand("retry ID", "Send what is missing to each target that lacks the file", func(s *session, transfers *filetransfer.Client, job api.Job) error {
-		return s.runJob(transfers, job, isWaiting)
+		return s.runJob(transfers, isWaiting, func() (api.Job, error) { return transfers.RetryJob(s.ctx, job, isWaiting) })
 	})
 	for _, command := range []*cobra.Command{show, retry} {
 		command.Flags().BoolVar(&isWaiting, "wait", false, "wait for each payload's receipt")
@@ -143,9 +152,6 @@ func (s *session) listJobs(filter client.JobFilter) error {
 	list, err := s.client.ListJobs(s.ctx, filter)
 	if err != nil {
 		return err
-	}
-	for index, job := range list.Jobs {
-		list.Jobs[index] = omitUploads(job)
 	}
 	return s.printResult(list, func(output *table) {
 		output.addRow("JOB", "CREATED", "PATH", "SIZE", "UPLINK", "OPERATION", "ENGINEER", "TARGETS")

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"net"
@@ -14,8 +13,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
@@ -121,16 +118,13 @@ func TestOnlyARetryGivesAJobANewLifetime(t *testing.T) {
 	f := startTransferFixture(t)
 	listCommands := recordCommands(t, f)
 	editBaseOfTable(t, f)
-	f.SetContact(true)
 	job := outlastPush(t, f, "push table sat-001: --then 9001=fire")
+	f.SetContact(true)
 	runCommandCases(t, commandCase{line: "job show --wait " + job.ID, code: exitExpired, stdout: "expired"})
 	expectCommands(t, listCommands())
 	Run(t.Context(), []string{"job", "retry", job.ID}, nil, io.Discard, io.Discard)
-	getDeadline := func(job api.Job) fleet.Time {
-		return requireResult(protocol.ReadMessage[protocol.Request](bytes.NewReader(job.Targets[0].Upload.Request))).Deadline
-	}
-	if actual := getDeadline(waitForJobTarget(t, f, func(api.JobTarget) bool { return true })); actual <= getDeadline(job) {
-		t.Errorf("the retry has the deadline %s, expected one after %s", actual, getDeadline(job))
+	if actual := waitForJobTarget(t, f, func(api.JobTarget) bool { return true }).Targets[0].Deadline; !actual.After(job.Targets[0].Deadline) {
+		t.Errorf("the retry has the deadline %s, expected one after %s", actual, job.Targets[0].Deadline)
 	}
 }
 

@@ -13,8 +13,6 @@ import (
 	"testing/fstest"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
 // queueCancelledJob returns the ID of a job that reaches the payload after later ones, once it is retried. It needs a gap.
@@ -92,25 +90,20 @@ func TestOrdinaryDirectoryIsPushedBelowItsPath(t *testing.T) {
 	expectFileContent(t, "payload/releases/v2/project/build/main", content)
 }
 
-func TestShortestKnownBaseIsUsed(t *testing.T) {
+func TestBaseOptionNamesAVersionThatNoPushHasSent(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
-	content := writeRandomFile("app/main", 1<<20, 1)
-	runForJob(t, "push app sat-001:app --wait", "installed")
+	content := writeRandomFile("payload/main", 1<<20, 1)
+	writeRandomFile("first", 1<<20, 1)
 	content[0]++
 	requireSuccess(os.WriteFile("second", content, 0o600))
-	runForJob(t, "push second sat-001:app/main --wait", "installed")
-	t.Setenv(stateVariable, t.TempDir())
-	for index := 0; index < len(content); index += 200 {
-		content[index]++
+	whole := runForJob(t, "push second sat-001:main --dry-run", "planned")
+	if job := runForJob(t, "push second sat-001:main --base first --wait", "installed"); whole.UplinkBytes < 1<<20 || job.UplinkBytes > 1000 {
+		t.Errorf("uplink_bytes is %d with --base, and %d without", job.UplinkBytes, whole.UplinkBytes)
 	}
-	requireSuccess(os.WriteFile("third", content, 0o600))
-	fromSignature := runForJob(t, "push third sat-001:app/main --dry-run", "planned")
-	if job := runForJob(t, "push third sat-001:app/main --base second --wait", "installed"); job.UplinkBytes > fromSignature.UplinkBytes/10 {
-		t.Errorf("uplink_bytes is %d with --base, and %d without", job.UplinkBytes, fromSignature.UplinkBytes)
-	}
+	expectFileContent(t, "payload/main", content)
 }
 
-func TestFilesOfADirectoryAreNotBases(t *testing.T) {
+func TestFileOfADirectoryIsSentWholeIfThePayloadHasChangedIt(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("app/main", 1<<20, 1)
 	runForJob(t, "push app sat-001:app --wait", "installed")
@@ -128,25 +121,10 @@ func TestFilesOfADirectoryAreNotBases(t *testing.T) {
 	requireSuccess(os.Remove(bases[0])) // The agent evicts the batch.
 	content[0]++
 	requireSuccess(os.WriteFile("app/main", content, 0o600))
-	if target := runForJob(t, "push app/main sat-001:app/ --wait", "installed").Targets[0]; target.Attempt > 0 {
-		t.Errorf("the target is %+v, expected the first attempt to install the file", target)
+	if target := runForJob(t, "push app/main sat-001:app/ --wait", "installed").Targets[0]; target.UplinkBytes > int64(len(content))+2000 {
+		t.Errorf("the target is %+v, expected a short delta and then the whole file", target)
 	}
 	expectFileContent(t, "payload/app/main", content)
-}
-
-func TestOnlyTheSignaturesOfReplacedVersionsAreFreed(t *testing.T) {
-	f := startTransferFixture(t)
-	f.SetContact(true)
-	var jobIDs []string
-	for index, name := range []string{"firmware", "table", "table", "table"} {
-		requireSuccess(os.WriteFile(name, bytes.Repeat([]byte{byte(index)}, 1<<20), 0o600))
-		jobIDs = append(jobIDs, runForJob(t, "push "+name+" sat-001: --wait", "installed").ID)
-	}
-	for index, isExpected := range []bool{true, false, true, true} {
-		if _, err := f.NewClient(apitest.Engineer).GetJobSignature(t.Context(), jobIDs[index]); (err == nil) != isExpected {
-			t.Errorf("the signature of push %d gave the error %v, expected its presence to be %t", index, err, isExpected)
-		}
-	}
 }
 
 func TestImageThatOvertakesJobsReplacesOnlyItsLayout(t *testing.T) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -11,20 +10,10 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
-
-// createUnsentJob returns a push that is recorded on the gateways, and has no stream yet.
-func createUnsentJob(t *testing.T, f *transferFixture) (*filetransfer.Client, api.Job) {
-	writeRandomFile("firmware", 1000, 1)
-	transfers := requireResult(filetransfer.NewClient(f.NewClient(apitest.Engineer), t.TempDir()))
-	t.Cleanup(func() { _ = transfers.Close() })
-	options := filetransfer.PushOptions{SourcePaths: []string{"firmware"}, RemotePath: "firmware", Operation: protocol.OperationPush, Targets: []string{"demo-payload"}}
-	return transfers, requireResult(transfers.CreateJob(t.Context(), requireResult(transfers.PrepareJob(t.Context(), options))))
-}
 
 func waitForJobTarget(t *testing.T, f *transferFixture, isExpected func(api.JobTarget) bool) api.Job {
 	t.Helper()
@@ -39,17 +28,19 @@ func waitForJobTarget(t *testing.T, f *transferFixture, isExpected func(api.JobT
 	}
 }
 
-func TestRunningPushDoesNotReviveACancelledTarget(t *testing.T) {
+func TestLateRetryDoesNotReviveACancelledTarget(t *testing.T) {
 	f := startTransferFixture(t)
-	transfers, job := createUnsentJob(t, f)
-	for range 2 { // The second sender is a retry that is cancelled too.
+	writeRandomFile("firmware", 1000, 1)
+	transfers := requireResult(filetransfer.NewClient(f.NewClient(apitest.Engineer), t.TempDir()))
+	t.Cleanup(func() { _ = transfers.Close() })
+	job := runForJob(t, "job cancel "+runForJob(t, "push firmware sat-001:", "queued").ID, "cancelled")
+	for range 2 { // The retry has read the job before this cancellation.
 		runForJob(t, "job cancel "+job.ID, "cancelled")
-		requireSuccess(transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {}))
-		if state := job.Targets[0].State; state != api.JobCancelled {
-			t.Fatalf("the target is %s, expected it to stay cancelled", state)
+		if job = requireResult(transfers.RetryJob(t.Context(), job, false)); job.Targets[0].State != api.JobCancelled {
+			t.Fatalf("the target is %s, expected it to stay cancelled", job.Targets[0].State)
 		}
 	}
-	requireSuccess(transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {}))
+	requireResult(transfers.RetryJob(t.Context(), job, false))
 	runForJob(t, "job show "+job.ID, "queued")
 }
 
@@ -149,28 +140,6 @@ func TestPushAfterAnUnconfirmedCancellationIsInstalled(t *testing.T) {
 	f.SetContact(true)
 	runForJob(t, "job show --wait "+job.ID, "installed")
 	expectFileContent(t, "payload/firmware", content)
-}
-
-func TestRetrySavesTheBodyOfACutUpload(t *testing.T) {
-	f := startTransferFixture(t)
-	transfers, job := createUnsentJob(t, f)
-	engineer := f.NewClient(apitest.Engineer)
-	upload := requireResult(engineer.StartAttempt(t.Context(), job.ID, api.StartAttemptRequest{Upload: *job.Targets[0].Upload})).Upload
-	body, bodyWriter := io.Pipe()
-	defer bodyWriter.Close()
-	go func() {
-		_, _ = engineer.Send(t.Context(), upload.Stream, io.MultiReader(bytes.NewReader(upload.Request), body))
-	}()
-	f.pausesAfterReset.Store(true)
-	f.bytesUntilReset.Store(1)
-	f.SetContact(true)
-	job = waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.Attempt > 0 })
-	err := transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {})
-	f.agentPause.Unlock()
-	job = waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsFinal() })
-	if state := job.Targets[0].State; err != nil || state != api.JobInstalled {
-		t.Errorf("the retry gave %v, and the job ended %s; expected it to be installed", err, state)
-	}
 }
 
 func TestDependentPushFollowsAResumedJob(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/modem"
 	"github.com/kovarra-orbital/passvpn/internal/recorder"
@@ -24,6 +25,12 @@ func newNodeCommands() []*cobra.Command {
 	recorderCommand.Hidden = true
 	return []*cobra.Command{
 		recorderCommand,
+		{
+			Use: encoder.WorkerCommand + " DIRECTORY", Short: "Compute the body of a push for a gateway", Hidden: true, Args: cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				return encoder.ServeTask(command.InOrStdin(), arguments[0])
+			},
+		},
 		newNodeCommand(fleet.RoleGateway, "Run a gateway", gateway.RunFromFile),
 		newNodeCommand(fleet.RoleSpacecraft, "Run the process on board a spacecraft", adaptRunFunction(spacecraft.Run)),
 		newNodeCommand(fleet.RoleStation, "Run a ground station", adaptRunFunction(station.Run)),

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 )
 
 // progressBars shows named byte counts and a status. On a terminal it draws bars;
@@ -66,28 +66,31 @@ func (p *progressBars) stop() {
 	}
 }
 
-// pushProgress sums the transfers of a job. It is safe for concurrent use.
+// pushProgress shows the upload of a push, and then the sums of its job. It is safe for concurrent use.
 type pushProgress struct {
 	*progressBars
-	mutex   sync.Mutex
-	jobID   string
-	targets map[string]api.JobTarget
+	mutex sync.Mutex
 }
 
-func (s *session) startPushProgress(job api.Job) *pushProgress {
-	p := &pushProgress{progressBars: s.startProgressBars("saved", "delivered"), jobID: job.ID, targets: map[string]api.JobTarget{}}
-	for _, target := range job.Targets {
-		p.targets[target.Target] = target
+// minReportedUploadBytes keeps the line of a short upload from delaying that of its job.
+const minReportedUploadBytes = 64 << 20
+
+func (s *session) startPushProgress(transfers *filetransfer.Client) *pushProgress {
+	p := &pushProgress{progressBars: s.startProgressBars("saved", "delivered")}
+	transfers.ReportUpload = func(offset, totalBytes int64) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.container != nil || totalBytes >= minReportedUploadBytes {
+			p.updateBars("uploading "+formatBytes(totalBytes), totalBytes, offset, 0)
+		}
 	}
-	p.updateTarget(job.Targets[0])
 	return p
 }
 
-func (p *pushProgress) updateTarget(changed api.JobTarget) {
+func (p *pushProgress) updateJob(job api.Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.targets[changed.Target] = changed
-	targets := slices.Collect(maps.Values(p.targets))
+	targets := job.Targets
 	var totalBytes, savedBytes, deliveredBytes int64
 	var arrival time.Time
 	for _, target := range targets {
@@ -96,9 +99,9 @@ func (p *pushProgress) updateTarget(changed api.JobTarget) {
 			arrival = *estimate
 		}
 	}
-	status := fmt.Sprintf("%s: %s", p.jobID, summarizeStates(targets))
-	if len(targets) == 1 && changed.Message != "" {
-		status += " (" + changed.Message + ")"
+	status := fmt.Sprintf("%s: %s", job.ID, summarizeStates(targets))
+	if len(targets) == 1 && targets[0].Message != "" {
+		status += " (" + targets[0].Message + ")"
 	}
 	if !arrival.IsZero() && !slices.ContainsFunc(targets, func(target api.JobTarget) bool { return target.State == api.JobSaving }) {
 		status += ", estimated arrival " + display.FormatTime(arrival)

@@ -66,7 +66,7 @@ func newPushCommand() *cobra.Command {
 	options.addQueueFlags(command)
 	flags := command.Flags()
 	flags.BoolVar(&options.isWaiting, "wait", false, "wait for each payload's receipt")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the uplink bytes and arrival times, and queue nothing")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "upload the content, print the uplink bytes and arrival times, and queue nothing")
 	flags.BoolVar(&options.isRaw, "raw", false, "send an image archive as a plain file")
 	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
 	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
@@ -101,16 +101,16 @@ func parseDestinations(arguments []string, defaultName string) (targets []string
 	return targets, remotePath, nil
 }
 
-func parseCommand(flag string) (protocol.Command, error) {
+func parseCommand(flag string) (*api.JobCommand, error) {
 	portText, text, hasText := strings.Cut(flag, "=")
 	switch {
 	case flag == "":
-		return protocol.Command{}, nil
+		return nil, nil
 	case !hasText || len(text) >= protocol.MaxCommandBytes:
-		return protocol.Command{}, newUsageError("--then is %.40q, expected PORT=TEXT with under %d bytes of TEXT", flag, protocol.MaxCommandBytes)
+		return nil, newUsageError("--then is %.40q, expected PORT=TEXT with under %d bytes of TEXT", flag, protocol.MaxCommandBytes)
 	}
 	port, err := parsePort(portText)
-	return protocol.Command{Port: port, Text: text + "\n"}, err
+	return &api.JobCommand{Port: port, Text: text + "\n"}, err
 }
 
 // countSources returns how many arguments are local paths. The first that does not exist, or that names a target, starts the targets.
@@ -148,9 +148,9 @@ func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.
 	}
 }
 
-// prepareJob abandons only the read of a FIFO at a stop. That of a file ends by itself, and removes its temporary files.
-func (s *session) prepareJob(transfers *filetransfer.Client, push filetransfer.PushOptions) (api.Job, error) {
-	prepare := func() (api.Job, error) { return transfers.PrepareJob(s.ctx, push) }
+// preparePush abandons only the read of a FIFO at a stop. That of a file ends by itself, and removes its temporary files.
+func (s *session) preparePush(transfers *filetransfer.Client, push filetransfer.PushOptions) (*filetransfer.Push, error) {
+	prepare := func() (*filetransfer.Push, error) { return transfers.PreparePush(s.ctx, push) }
 	for _, path := range []string{push.SourcePaths[0], push.BasePath} {
 		if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
 			return runInterruptibly(s.ctx, "the read of "+path, prepare)
@@ -160,13 +160,13 @@ func (s *session) prepareJob(transfers *filetransfer.Client, push filetransfer.P
 }
 
 func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err error) {
-	o.request.LifetimeSeconds = o.lifetime.Seconds()
 	sourceCount, err := s.countSources()
 	if err != nil {
 		return err
 	}
 	operation, defaultName := o.selectOperation(s.arguments[:sourceCount])
-	push := filetransfer.PushOptions{SourcePaths: s.arguments[:sourceCount], Operation: operation, BasePath: o.basePath, Stream: o.request}
+	push := filetransfer.PushOptions{SourcePaths: s.arguments[:sourceCount], Operation: operation, BasePath: o.basePath, IsAttended: o.isWaiting}
+	push.JobOptions = api.JobOptions{Priority: o.request.Priority, LifetimeSeconds: o.lifetime.Seconds(), After: o.request.After, IsUnstaged: o.request.IsUnstaged}
 	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[sourceCount:], defaultName); err != nil {
 		return err
 	}
@@ -176,19 +176,19 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 	if push.Targets, err = transfers.ResolveTargets(s.ctx, push.Targets); err != nil {
 		return err
 	}
-	job, err := s.prepareJob(transfers, push)
+	prepared, err := s.preparePush(transfers, push)
 	if err != nil {
 		return err
 	}
 	if o.isDryRun {
-		err := transfers.EstimateDelivery(s.ctx, &job)
+		job, err := transfers.PlanPush(s.ctx, prepared)
+		if job.Targets == nil {
+			return err
+		}
 		return cmp.Or(err, s.printJob(job))
 	}
-	if job.ID != "" {
-		s.printNotice("continuing the equal job %s", job.ID)
+	if prepared.Continued.ID != "" {
+		s.printNotice("continuing the equal job %s", prepared.Continued.ID)
 	}
-	if job, err = transfers.CreateJob(s.ctx, job); err != nil {
-		return err
-	}
-	return s.runJob(transfers, job, o.isWaiting)
+	return s.runJob(transfers, o.isWaiting, func() (api.Job, error) { return transfers.StartPush(s.ctx, prepared) })
 }

@@ -60,7 +60,7 @@ func (t *transaction) fillStream(stream *Stream, command *Fill) {
 	stream.confirmOpen()
 	stream.Out.Source, stream.Out.End, stream.ActiveAt = new(command.Source), EndFIN, t.now
 	stream.Out.appendExtent(Extent{Index: SourceIndex, End: command.Source.CountBytes(), Deadline: command.Deadline})
-	stream.ExpectedBytes, stream.Spec.ConnectDeadline = stream.Out.Saved, command.Deadline
+	stream.ExpectedBytes, stream.Spec.ConnectDeadline, stream.Out.IsHashed = stream.Out.Saved, command.Deadline, false
 }
 
 // FindExtents is that of Buffer, but ends the extent of a Source with the chunk that holds offset.

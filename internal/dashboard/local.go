@@ -91,9 +91,10 @@ func removeJobContent(response json.RawMessage) (json.RawMessage, error) {
 	if err := json.Unmarshal(response, &list); err != nil {
 		return nil, err
 	}
-	for _, job := range list.Jobs {
+	for jobIndex, job := range list.Jobs {
+		list.Jobs[jobIndex].Command = nil
 		for index := range job.Targets {
-			job.Targets[index].Reply, job.Targets[index].Upload = "", nil
+			job.Targets[index].Reply = ""
 		}
 	}
 	return json.Marshal(list)

@@ -34,8 +34,9 @@ func (s *outageSource) GetJSON(ctx context.Context, pathAndQuery string) (json.R
 		spools := []api.Spool{{Station: "gs-02", StagedBytes: 2048, IsCutOff: true}}
 		return json.Marshal(api.QueueList{Queues: []api.Queue{{Spacecraft: "sat-002", LimitBytes: 1 << 20, UplinkBytes: 3072, Customers: []api.QueueUsage{}, Spools: spools}}})
 	case path == "/v1/jobs":
-		target := api.JobTarget{Target: "demo.sat-001", State: api.JobFailed, Message: "no space left", Reply: "secret-reply", Upload: &api.JobUpload{}}
-		return json.Marshal(api.JobList{Jobs: []api.Job{{ID: "job-1", Operation: "push", Path: markupLabel, Targets: []api.JobTarget{target}}}})
+		target := api.JobTarget{Target: "demo.sat-001", State: api.JobFailed, Message: "no space left", Reply: "secret-reply"}
+		options := api.JobOptions{Command: &api.JobCommand{Port: 7, Text: "secret-command"}}
+		return json.Marshal(api.JobList{Jobs: []api.Job{{ID: "job-1", Operation: "push", Path: markupLabel, JobOptions: options, Targets: []api.JobTarget{target}}}})
 	case path == "/v1/events/latest":
 		return json.Marshal(api.EventList{Events: []api.Event{{Kind: "job_failed", Reason: "cancelled: by alice", Spacecraft: "sat-001", Path: "main.bin"}}})
 	case path == "/v1/passes":
@@ -68,7 +69,7 @@ func TestFailedJobShowsItsFileButNoStreamData(t *testing.T) {
 	evaluateScript[bool](tab, `!!fetch("v1/jobs", {headers: {Authorization: "Bearer " + sessionStorage["passvpn-token"]}})
 		.then(response => response.text()).then(text => document.body.append(text))`)
 	tab.waitForText("body", `"message":"no space left"`)
-	tab.expectNoText("secret-reply", `"upload"`)
+	tab.expectNoText("secret-reply", "secret-command")
 }
 
 func TestLargeFleetIsPagedSortedAndSearched(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// MaxBaseBytes limits the base, which the encoder holds in memory.
+	// MaxBaseBytes limits the base, of which a longer one would be indexed too sparsely.
 	MaxBaseBytes = 4 << 30
 	windowBytes  = 16 << 20
 )
@@ -36,9 +36,10 @@ type Compressor interface {
 	Flush() error
 }
 
-// Encode writes the difference of target from base to output.
-func Encode(output Compressor, base []byte, target io.Reader) error {
-	base, target, spans, err := inflatePair(base, target)
+// Encode writes the difference of content from base to output. joinParts concatenates byte slices, one of which is base.
+// Beyond what that allocates, Encode needs under 1 GiB, whatever the length of the inputs.
+func Encode(output Compressor, base, content []byte, joinParts func(...[]byte) ([]byte, error)) error {
+	base, target, spans, err := inflatePair(base, content, joinParts)
 	if err := cmp.Or(err, binary.Write(output, binary.LittleEndian, uint8(len(spans))), binary.Write(output, binary.LittleEndian, spans)); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 func verifyRoundTrip(t *testing.T, base, target []byte) int {
 	t.Helper()
 	var patch, actual bytes.Buffer
-	encodeErr := Encode(bufio.NewWriter(&patch), base, bytes.NewReader(target))
+	encodeErr := Encode(bufio.NewWriter(&patch), base, target, func(parts ...[]byte) ([]byte, error) { return slices.Concat(parts...), nil })
 	if err := errors.Join(encodeErr, Apply(&actual, bytes.NewReader(base), bytes.NewReader(patch.Bytes()))); err != nil || !bytes.Equal(actual.Bytes(), target) {
 		t.Fatalf("decoded %d bytes with error %v, expected %d matching bytes", actual.Len(), err, len(target))
 	}
@@ -63,39 +63,5 @@ func FuzzDelta(f *testing.F) {
 		if err := Apply(io.Discard, bytes.NewReader(base), bytes.NewReader(data)); err != nil && !errors.Is(err, ErrMalformed) {
 			t.Fatalf("error is %v, expected ErrMalformed", err)
 		}
-	})
-}
-
-type flushedBuffer struct{ bytes.Buffer }
-
-func (*flushedBuffer) Flush() error { return nil }
-
-// applySignatureDelta returns the number of bytes in the delta that are not zero.
-func applySignatureDelta(t *testing.T, base, target []byte) int {
-	t.Helper()
-	var patch, actual flushedBuffer
-	signature, err := ComputeSignature(bytes.NewReader(base), int64(len(base)))
-	err = errors.Join(err, EncodeFromSignature(&patch, signature, bytes.NewReader(target)))
-	if err := errors.Join(err, Apply(&actual, bytes.NewReader(base), bytes.NewReader(patch.Bytes()))); err != nil || !bytes.Equal(actual.Bytes(), target) {
-		t.Fatalf("the delta gave %d bytes with error %v, expected %d matching bytes", actual.Len(), err, len(target))
-	}
-	return patch.Len() - bytes.Count(patch.Bytes(), []byte{0})
-}
-
-func TestSignatureFindsShiftedBlocksAcrossWindows(t *testing.T) {
-	base := make([]byte, 20<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(base)
-	const blockBytes = 20 << 20 / maxSignatureBlockCount
-	if byteCount := applySignatureDelta(t, base, slices.Concat(base[:9999], []byte("inserted"), base[9999:])); byteCount > blockBytes+100 {
-		t.Errorf("the delta has %d bytes, expected one block of %d", byteCount, blockBytes)
-	}
-}
-
-func FuzzSignature(f *testing.F) {
-	f.Add(bytes.Repeat([]byte("firmware"), 99), bytes.Repeat([]byte("warefirm"), 150))
-	f.Add([]byte{0, 1, 0, 0}, []byte{})
-	f.Fuzz(func(t *testing.T, base, target []byte) {
-		applySignatureDelta(t, base, target)
-		_ = EncodeFromSignature(new(flushedBuffer), base, bytes.NewReader(target))
 	})
 }

@@ -19,7 +19,7 @@ import (
 // is taken between the inflated sections, and Apply deflates them again.
 
 const (
-	// Encode holds the scanned bytes of the target in memory, and Apply the inflated sections of the base.
+	// Encode holds the inflated sections of both files in memory, and Apply those of the base.
 	maxScannedBytes  = 1 << 30
 	maxInflatedBytes = 128 << 20
 	maxFileCount     = 10_000
@@ -82,12 +82,11 @@ func (f *sectionFinder) addFile(content io.ReaderAt, fileOffset int64) {
 	}
 }
 
-func joinSections(sections []zlibSection) []byte {
-	var parts [][]byte
+func listInflated(sections []zlibSection) (parts [][]byte) {
 	for _, section := range sections {
 		parts = append(parts, section.inflated)
 	}
-	return slices.Concat(parts...)
+	return parts
 }
 
 // extendedBase is the inflated sections of a base, followed by the base.
@@ -115,35 +114,29 @@ func deflateSection(output io.Writer, input io.Reader, byteCount int64) error {
 // sectionSpan locates an inflated section, which starts SkippedBytes after the previous one.
 type sectionSpan struct{ SkippedBytes, InflatedBytes uint32 }
 
-func inflateFile(content []byte, sections []zlibSection) (inflated []byte, spans []sectionSpan) {
-	var offset uint64
-	for _, section := range sections {
-		inflated = append(append(inflated, content[offset:section.start]...), section.inflated...)
-		spans, offset = append(spans, sectionSpan{uint32(section.start - offset), uint32(len(section.inflated))}), section.end
-	}
-	return append(inflated, content[offset:]...), spans
-}
-
 // inflatePair inflates target and extends base, if deflateSection restores any section of target.
-func inflatePair(base []byte, target io.Reader) ([]byte, io.Reader, []sectionSpan, error) {
+func inflatePair(base, target []byte, joinParts func(...[]byte) ([]byte, error)) (_ []byte, _ io.Reader, spans []sectionSpan, err error) {
 	baseSections := findZlibSections(bytes.NewReader(base))
 	if len(baseSections) == 0 {
-		return base, target, nil, nil
+		return base, bytes.NewReader(target), nil, nil
 	}
-	content, err := io.ReadAll(io.LimitReader(target, maxScannedBytes))
-	inflated, spans := inflateFile(content, slices.DeleteFunc(findZlibSections(bytes.NewReader(content)), func(section zlibSection) bool {
+	var parts []io.Reader
+	var offset uint64
+	for _, section := range findZlibSections(bytes.NewReader(target)) {
 		var deflated bytes.Buffer
-		err := deflateSection(&deflated, bytes.NewReader(section.inflated), int64(len(section.inflated)))
-		return err != nil || !bytes.Equal(deflated.Bytes(), content[section.start:section.end])
-	}))
-	if len(spans) > 0 {
-		base = slices.Concat(joinSections(baseSections), base)
+		if deflateSection(&deflated, bytes.NewReader(section.inflated), int64(len(section.inflated))) == nil && bytes.Equal(deflated.Bytes(), target[section.start:section.end]) {
+			parts = append(parts, bytes.NewReader(target[offset:section.start]), bytes.NewReader(section.inflated))
+			spans, offset = append(spans, sectionSpan{uint32(section.start - offset), uint32(len(section.inflated))}), section.end
+		}
 	}
-	return base, io.MultiReader(bytes.NewReader(inflated), target), spans, err
+	if len(spans) > 0 {
+		base, err = joinParts(append(listInflated(baseSections), base)...)
+	}
+	return base, io.MultiReader(append(parts, bytes.NewReader(target[offset:]))...), spans, err
 }
 
 func applyInflated(output io.Writer, base io.ReaderAt, patch io.Reader, spans []sectionSpan) error {
-	base = extendedBase{joinSections(findZlibSections(base)), base}
+	base = extendedBase{slices.Concat(listInflated(findZlibSections(base))...), base}
 	inflated, writer := io.Pipe()
 	applied := make(chan struct{})
 	go func() {

@@ -1,9 +1,8 @@
 // Package filetransfer is the client of the file agent: push, pull and the inbox.
 //
-// A transfer is an ordinary stream, so it queues without a round trip. Jobs are
-// kept on the gateways (package fileservice). The state directory has copies of pushed
-// files as bases for deltas, and the progress of pulls. Losing it costs link
-// bytes, never a file or a job. A Client is safe for concurrent use.
+// A push uploads its content to the customer's blob store once, and the gateways do the rest (package job).
+// The state directory has copies of pushed content, for a retry after a restore, and the progress of pulls.
+// Losing it costs bytes, never a file or a job. A Client is safe for concurrent use.
 package filetransfer
 
 import (
@@ -14,8 +13,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -33,11 +30,11 @@ type Client struct {
 	// ClusterID, unless empty, identifies the cluster, and says that the siblings of the state directory
 	// are those of this user's other tokens, whose unfinished work the Client may continue.
 	ClusterID string
+	// ReportUpload gets the progress of an upload to the blob store, on any goroutine.
+	ReportUpload func(offset, totalBytes int64)
 
-	api         *client.Client
-	state       *os.Root
-	encodings   singleflight.Group
-	encoderSlot chan struct{}
+	api   *client.Client
+	state *os.Root
 }
 
 // NewClient creates stateDirectory if it is absent.
@@ -46,7 +43,7 @@ func NewClient(apiClient *client.Client, stateDirectory string) (*Client, error)
 		return nil, err
 	}
 	state, err := os.OpenRoot(stateDirectory)
-	return &Client{api: apiClient, state: state, encoderSlot: make(chan struct{}, 1)}, err
+	return &Client{api: apiClient, state: state, ReportUpload: func(int64, int64) {}}, err
 }
 
 // Close closes the state directory.

@@ -57,8 +57,7 @@ func (c *Client) importJob(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	var job api.CreateJobRequest
-	var running []api.StartAttemptRequest
+	var job api.ImportJobRequest
 	for _, entry := range entries {
 		local, err := loadRecord[localTransfer](c, path.Join(directory, entry.Name()))
 		if err == nil {
@@ -70,19 +69,18 @@ func (c *Client) importJob(ctx context.Context, directory string) error {
 			return err
 		}
 		local.Options.Target, job.ID, job.ImageID = local.Target, local.JobID, local.ImageID
-		upload := api.JobUpload{Stream: local.Options, Request: protocol.EncodeMessage(local.Request.StampVersion()), ResumeOffset: local.Receipt.Offset}
-		job.Targets = append(job.Targets, api.JobTarget{State: local.State, Message: local.Message, Reply: string(local.Receipt.CommandReply), Attempt: local.Attempt, Upload: &upload})
-		if !local.State.IsFinal() && local.Stream.ID != "" {
-			running = append(running, api.StartAttemptRequest{Attempt: local.Attempt, Upload: upload})
+		if job.Content == nil && !local.State.IsFinal() {
+			if job.Content, err = c.uploadContent(ctx, local.Request.Digest, local.Request.Bytes, new(int64)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
+		job.Targets = append(job.Targets, api.ImportedTarget{
+			Stream: local.Options, Request: protocol.EncodeMessage(local.Request), StreamID: local.Stream.ID,
+			State: local.State, Message: local.Message, Reply: string(local.Receipt.CommandReply), ResumeOffset: local.Receipt.Offset,
+		})
 	}
 	if len(job.Targets) > 0 {
-		_, err = c.api.CreateJob(ctx, job)
-	}
-	for _, attempt := range running {
-		if err == nil {
-			_, err = c.api.StartAttempt(ctx, job.ID, attempt) // Its idempotency key finds the existing stream.
-		}
+		_, err = c.api.ImportJob(ctx, job)
 	}
 	return err
 }

@@ -326,7 +326,7 @@ func (p *pull) mayBeOutdated(ctx context.Context) bool {
 		cleaned, _ := protocol.CleanPath(source.RemotePath) // The payload reports an invalid path.
 		paths = append(paths, cleaned)
 	}
-	job, err := p.findLatestChange(ctx, p.progress.Stream.Payload, newPathSet(paths), func(target api.JobTarget) bool {
+	job, err := p.findLatestChange(ctx, p.progress.Stream.Payload, newPathSet(paths), func(_ protocol.Request, target api.JobTarget) bool {
 		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(p.progress.Stream.OpenedAt)
 	})
 	return err != nil || job.ID != ""

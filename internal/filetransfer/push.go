@@ -1,209 +1,215 @@
 package filetransfer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 const (
-	// maxStalledAttempts limits consecutive attempts that bring no new byte to the other side.
-	maxStalledAttempts = 6
-	// A wait polls at most once in minPollInterval for each running target.
-	minPollInterval = 20 * time.Millisecond
-	maxPollInterval = time.Second
+	// Once no target is saving, a wait polls at most once in minPollInterval for each running one.
+	minPollInterval      = 20 * time.Millisecond
+	maxPollInterval      = time.Second
+	maxConcurrentTargets = 16
 )
 
-// NeedsAttempt reports whether a target cannot be relied on to finish unless its sender starts another attempt.
-func NeedsAttempt(target api.JobTarget) bool {
-	return target.State == api.JobSaving || target.State == api.JobUnconfirmed || target.State.IsRetryable() || target.IsUploadIncomplete
+// PushOptions describes a push.
+type PushOptions struct {
+	// SourcePaths has a file, an image, a directory whose content goes to RemotePath, or several paths that go into it.
+	SourcePaths []string
+	RemotePath  string
+	// BasePath optionally names a local copy of the version that is on board.
+	BasePath  string
+	Operation protocol.Operation
+	// Targets is a result of ResolveTargets.
+	Targets []string
+	api.JobOptions
+	// IsAttended says that WaitForJob follows.
+	IsAttended bool
 }
 
-// QueueJob saves the bytes for every target that needs them: a new one, one whose
-// upload stopped, or one that ended without its effect. report gets each
-// change. isWaiting says that WaitForJob follows.
-func (c *Client) QueueJob(ctx context.Context, job *api.Job, isWaiting bool, report func(api.JobTarget)) error {
-	err := visitTargets(job, func(target *api.JobTarget) error {
-		if !NeedsAttempt(*target) {
-			return nil
-		}
-		return c.sendAttempt(ctx, job.ID, target, attemptOptions{isWaiting: isWaiting}, report)
-	})
-	if isWaiting && err == nil {
-		return c.refreshAfterOutage(ctx, job, report)
+// Push is a copy of the sources, which a later edit cannot change.
+type Push struct {
+	PushOptions
+	file, base protocol.File
+	imageID    string
+	// Continued, unless it has no ID, is an equal push that is unfinished.
+	Continued api.Job
+}
+
+// PreparePush sends nothing.
+func (c *Client) PreparePush(ctx context.Context, options PushOptions) (_ *Push, err error) {
+	protocol.PruneDirectory(c.state, contentDirectory, contentLimitBytes, minContentAge)
+	push := &Push{PushOptions: options}
+	if push.file, push.imageID, err = c.storeContent(options.SourcePaths, options.Operation); err == nil && options.BasePath != "" {
+		push.base, _, err = c.storeContent([]string{options.BasePath}, options.Operation)
 	}
-	return cmp.Or(err, c.refreshJob(ctx, job, report))
-}
-
-// refreshJob keeps the message of an upload that failed here.
-func (c *Client) refreshJob(ctx context.Context, job *api.Job, report func(api.JobTarget)) error {
-	latest, err := c.api.GetJob(ctx, job.ID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for index, target := range latest.Targets {
-		if target.State == api.JobSaving && index < len(job.Targets) {
-			latest.Targets[index].Message = job.Targets[index].Message
-		}
-		report(target)
-	}
-	*job = latest
-	return nil
+	push.Mode = new(uint32(push.file.Mode))
+	push.Continued, err = c.findRepeatedJob(ctx, push)
+	return push, err
 }
 
-// buildNextRequest continues from the target's resume offset if this machine can produce the same body.
-func (c *Client) buildNextRequest(ctx context.Context, target *api.JobTarget) (protocol.Request, error) {
-	request, err := decodeRequest(target)
-	if err != nil {
-		return request, err
+// uploadPush returns the request for a job, without its ID.
+func (c *Client) uploadPush(ctx context.Context, push *Push, uploadedBytes *int64) (request api.CreateJobRequest, err error) {
+	request = api.CreateJobRequest{
+		Operation: push.Operation.GetName(), Path: push.RemotePath, ImageID: push.imageID, Targets: push.Targets, JobOptions: push.JobOptions, IsAttended: push.IsAttended,
 	}
-	if target.State != api.JobSaving {
-		request.Offset = target.Upload.ResumeOffset
-	}
-	if request.Offset == request.BodyBytes {
-		return request, nil
-	}
-	previous := request
-	if !request.Base.IsZero() && !c.hasBase(request.Base) {
-		if request.Base, err = c.findBase(ctx, target.Target, request); err != nil {
-			return request, err
-		}
-	}
-	if request.BodyBytes, err = c.encodeBody(request.File, request.Base); request != previous {
-		request.Offset = 0
+	if request.Content, err = c.uploadContent(ctx, push.file.Digest, push.file.Bytes, uploadedBytes); err == nil && push.BasePath != "" {
+		request.Base, err = c.uploadContent(ctx, push.base.Digest, push.base.Bytes, uploadedBytes)
 	}
 	return request, err
 }
 
-type attemptOptions struct{ isWaiting, keepsDeadline bool }
-
-func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobTarget, options attemptOptions, report func(api.JobTarget)) (err error) {
-	defer func() {
-		if err != nil {
-			target.Message = err.Error()
+// PlanPush returns the job that StartPush would create, without an ID, or the one that it would continue. It uploads the content, but queues nothing.
+func (c *Client) PlanPush(ctx context.Context, push *Push) (job api.Job, err error) {
+	var uploadedBytes int64
+	if job = push.Continued; job.ID == "" {
+		var request api.CreateJobRequest
+		request, err = c.uploadPush(ctx, push, &uploadedBytes)
+		for request.IsDryRun = true; err == nil && (job.Targets == nil || slices.ContainsFunc(job.Targets, isSaving)); {
+			job, err = c.api.CreateJob(ctx, request)
 		}
-	}()
-	request, err := c.buildNextRequest(ctx, target)
-	if err != nil {
-		return err
 	}
-	upload := api.JobUpload{Stream: target.Upload.Stream, Request: protocol.EncodeMessage(request.StampVersion())}
-	upload.Stream.IsUnattended = !options.isWaiting
-	started, err := c.api.StartAttempt(ctx, jobID, api.StartAttemptRequest{Attempt: target.Attempt, Upload: upload, KeepsDeadline: options.keepsDeadline})
-	if err != nil {
-		return err
+	if job.UploadedBytes = &uploadedBytes; err == nil {
+		err = c.estimateDelivery(ctx, &job)
 	}
-	*target = started
-	uploaded := request
-	// Another process may have started an attempt of its own.
-	if request, err = decodeRequest(target); err != nil || started.Upload.Stream.IdempotencyKey == "" || !request.HasSameUpload(uploaded) {
-		return err
-	}
-	source := io.Reader(bytes.NewReader(started.Upload.Request))
-	if request.Offset < request.BodyBytes {
-		body, err := protocol.OpenForReading(c.state, c.getBodyName(request.Digest, request.Base))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		source = io.MultiReader(source, io.NewSectionReader(body, request.Offset, request.BodyBytes))
-	}
-	_, err = c.api.Send(ctx, started.Upload.Stream, source, client.WithProgress(func(savedBytes uint64) {
-		target.SavedBytes = target.UplinkBytes - request.CountStreamBytes() + int64(savedBytes)
-		report(*target)
-	}))
-	if client.HasCode(err, api.CodeStreamCut) && options.isWaiting {
-		return nil
-	} else if client.HasCode(err, api.CodeStreamCut) {
-		return c.waitForDecision(ctx, jobID, target)
-	}
-	return err
+	return job, err
 }
 
-// waitForDecision follows an upload that was cut. The gateways lack bytes, so its sender must not take the job for queued.
-func (c *Client) waitForDecision(ctx context.Context, jobID string, target *api.JobTarget) error {
-	for {
-		job, err := c.api.GetJob(ctx, jobID)
-		if err != nil || slices.ContainsFunc(job.Targets, func(latest api.JobTarget) bool { return latest.Target == target.Target && latest.State.IsFinal() }) {
-			return err
+// StartPush uploads what the gateways lack, and creates or retries the job. From then on they need no client.
+// With an error, the job has an ID if it may exist.
+func (c *Client) StartPush(ctx context.Context, push *Push) (api.Job, error) {
+	if job := push.Continued; job.ID != "" {
+		if err := c.markUnreported(job.ID, push); err != nil {
+			return job, err
 		}
-		if !slices.ContainsFunc(job.Targets, func(latest api.JobTarget) bool {
-			return latest.StreamID == target.StreamID && latest.State == api.JobActive
-		}) {
-			return fmt.Errorf("the upload was cut; once the job is interrupted, run: passvpn job retry %s", jobID)
-		}
-		if err := sleep.For(ctx, maxPollInterval/10); err != nil {
-			return err
-		}
+		return c.RetryJob(ctx, job, push.IsAttended)
 	}
+	var uploadedBytes int64
+	request, err := c.uploadPush(ctx, push, &uploadedBytes)
+	if request.ID = "job-" + strings.ToLower(rand.Text()[:10]); err == nil {
+		err = c.markUnreported(request.ID, push)
+	}
+	if err != nil {
+		return api.Job{}, err
+	}
+	job, err := c.api.CreateJob(ctx, request)
+	job.ID, job.UploadedBytes = request.ID, &uploadedBytes
+	return job, err
 }
 
-// WaitForJob waits for the outcomes, and sends what the gateways lack to resume.
-// It skips the targets whose bytes are not all saved.
-func (c *Client) WaitForJob(ctx context.Context, job *api.Job, report func(api.JobTarget)) (resumeErr error) {
-	type resumption struct {
-		stalledCount int
-		offset       int64
-	}
-	resumptions := map[string]*resumption{}
+// NeedsRetry reports whether a target cannot be relied on to finish without a retry.
+func NeedsRetry(target api.JobTarget) bool {
+	return target.State == api.JobUnconfirmed || target.State.IsRetryable()
+}
+
+func isSaving(target api.JobTarget) bool { return target.State == api.JobSaving }
+
+// RetryJob queues the targets that need it, unless they have changed since job was read. It uploads this machine's copy if the gateways lack the content.
+func (c *Client) RetryJob(ctx context.Context, job api.Job, isAttended bool) (api.Job, error) {
+	request := api.RetryJobRequest{Attempts: map[string]int{}, IsAttended: isAttended}
 	for _, target := range job.Targets {
-		resumptions[target.Target] = &resumption{}
+		if NeedsRetry(target) {
+			request.Attempts[target.Target] = target.Attempt
+		}
 	}
+	if job.UploadedBytes = new(int64); len(request.Attempts) == 0 {
+		return job, nil
+	}
+	retried, err := c.api.RetryJob(ctx, job.ID, request)
+	if digest, digestErr := fleet.ParseDigest(job.SHA256); digestErr == nil && client.HasCode(err, api.CodeBlobMissing) {
+		if request.Content, err = c.uploadContent(ctx, digest, job.FileBytes, job.UploadedBytes); err == nil {
+			retried, err = c.api.RetryJob(ctx, job.ID, request)
+		}
+	}
+	if err != nil {
+		return job, err
+	}
+	retried.UploadedBytes = job.UploadedBytes
+	return retried, nil
+}
+
+// WaitForAdmission updates job until each target is queued, or has ended. report gets each update.
+func (c *Client) WaitForAdmission(ctx context.Context, job *api.Job, report func(api.Job)) error {
+	return c.followJob(ctx, job, isSaving, report)
+}
+
+// WaitForJob is WaitForAdmission until each target has ended.
+func (c *Client) WaitForJob(ctx context.Context, job *api.Job, report func(api.Job)) error {
+	return c.followJob(ctx, job, func(target api.JobTarget) bool { return !target.State.IsFinal() }, report)
+}
+
+// followJob outlasts an outage of all gateways, which only delays the outcomes.
+func (c *Client) followJob(ctx context.Context, job *api.Job, isAwaited func(api.JobTarget) bool, report func(api.Job)) error {
 	for startedAt := time.Now(); ; {
-		var runningCount atomic.Int64
-		resumeErr = errors.Join(resumeErr, visitTargets(job, func(target *api.JobTarget) error {
-			state := resumptions[target.Target]
-			if target.State != api.JobInterrupted || state == nil || target.Upload == nil {
-				if !target.State.IsFinal() && target.State != api.JobSaving {
-					runningCount.Add(1)
-				}
-				return nil
-			}
-			if state.stalledCount++; target.Upload.ResumeOffset > state.offset {
-				*state = resumption{offset: target.Upload.ResumeOffset}
-			}
-			if state.stalledCount > maxStalledAttempts {
-				return nil
-			}
-			runningCount.Add(1)
-			err := c.sendAttempt(ctx, job.ID, target, attemptOptions{isWaiting: true, keepsDeadline: true}, report)
-			if err != nil {
-				state.stalledCount = maxStalledAttempts
-			}
-			return err
-		}))
-		if runningCount.Load() == 0 {
-			return resumeErr
+		report(*job)
+		awaitedCount := len(job.Targets) - len(slices.DeleteFunc(slices.Clone(job.Targets), isAwaited))
+		if awaitedCount == 0 {
+			return nil
 		}
-		if err := sleep.For(ctx, max(min(time.Since(startedAt)/10, maxPollInterval), time.Duration(runningCount.Load())*minPollInterval)); err != nil {
+		interval := max(min(time.Since(startedAt)/10, maxPollInterval), time.Duration(awaitedCount)*minPollInterval)
+		if slices.ContainsFunc(job.Targets, isSaving) {
+			interval = min(interval, maxPollInterval)
+		}
+		if err := sleep.For(ctx, interval); err != nil {
 			return err
 		}
-		if err := c.refreshAfterOutage(ctx, job, report); err != nil {
-			return err
+		latest, err := c.api.GetJob(ctx, job.ID)
+		if client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeNotFound) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		} else if err == nil {
+			latest.UploadedBytes = job.UploadedBytes
+			*job = latest
 		}
 	}
 }
 
-// refreshAfterOutage outlasts an outage of all gateways, which only delays the outcomes.
-func (c *Client) refreshAfterOutage(ctx context.Context, job *api.Job, report func(api.JobTarget)) error {
-	for {
-		err := c.refreshJob(ctx, job, report)
-		if err == nil || client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeNotFound) {
-			return err
+// estimateDelivery sets each planned target's estimate from the free volume of its passes.
+func (c *Client) estimateDelivery(ctx context.Context, job *api.Job) error {
+	return visitTargets(job, func(target *api.JobTarget) error {
+		list, err := c.api.ListPasses(ctx, target.Target, 0)
+		remainingBytes := uint64(target.UplinkBytes - target.DeliveredBytes)
+		for _, pass := range list.Passes {
+			if remainingBytes > pass.FreeUplinkBytes {
+				remainingBytes -= pass.FreeUplinkBytes
+			} else if target.EstimatedDelivery == nil {
+				duration := min(pass.End.Sub(pass.Start), pass.End.Sub(list.Time))
+				unusedFraction := float64(pass.FreeUplinkBytes-remainingBytes) / float64(pass.UplinkBytes)
+				target.EstimatedDelivery = new(pass.End.Add(-time.Duration(unusedFraction * float64(duration))))
+			}
 		}
-		if err := sleep.For(ctx, maxPollInterval); err != nil {
-			return err
-		}
+		return err
+	})
+}
+
+// visitTargets calls visit concurrently for all targets, and joins the errors.
+func visitTargets(job *api.Job, visit func(*api.JobTarget) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentTargets)
+	errs := make([]error, len(job.Targets))
+	for index := range job.Targets {
+		group.Go(func() error {
+			if err := visit(&job.Targets[index]); err != nil {
+				errs[index] = fmt.Errorf("%s: %w", job.Targets[index].Target, err)
+			}
+			return nil
+		})
 	}
+	return cmp.Or(group.Wait(), errors.Join(errs...))
 }

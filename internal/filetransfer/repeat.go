@@ -1,12 +1,16 @@
 package filetransfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
+	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -28,8 +32,104 @@ type unreportedJob struct {
 	Command protocol.Command
 }
 
-func (c *Client) markUnreported(jobID string, request protocol.Request) error {
-	if request.Command.Port == 0 {
+// findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its
+// sender's intent: the sender has not had the earlier job's result, or that job is unfinished and no later one is known to change its files.
+func (c *Client) findRepeatedJob(ctx context.Context, push *Push) (api.Job, error) {
+	job, err := c.findUnfinishedJob(ctx, push, true)
+	if err != nil || job.ID != "" || push.Command == nil {
+		return job, err
+	}
+	if job, err = c.findUnreportedJob(ctx, push); err != nil {
+		return api.Job{}, err
+	} else if job.ID != "" && !hasRunningTarget(job) {
+		return api.Job{}, fmt.Errorf("nothing was sent: job %[1]s has the same content and command, and ended after its push had stopped; "+
+			"for its result, run: passvpn job show %[1]s; after that, this push sends the file and the command again", job.ID)
+	} else if job.ID == "" {
+		if job, err = c.findUnfinishedJob(ctx, push, false); err != nil || !hasRunningTarget(job) {
+			return api.Job{}, err
+		}
+	}
+	return api.Job{}, fmt.Errorf("nothing was sent: the unfinished job %[1]s has the same content and command, but has other options, or a later job may change its files; "+
+		"to continue it, run: passvpn job retry %[1]s; before a new job, run: passvpn job cancel %[1]s, or passvpn job show --wait %[1]s", job.ID)
+}
+
+func hasRunningTarget(job api.Job) bool {
+	return slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return !target.State.IsFinal() })
+}
+
+// getRequest returns the parts of the agent's request that decide what a push does.
+func (p *Push) getRequest() protocol.Request {
+	request := protocol.Request{Operation: p.Operation, File: p.file, Command: protocol.Command(*cmp.Or(p.Command, &api.JobCommand{}))}
+	request.Path = p.RemotePath
+	return request
+}
+
+// convertToRequest is Push.getRequest for a stored job.
+func convertToRequest(job api.Job) protocol.Request {
+	digest, _ := fleet.ParseDigest(job.SHA256) // Only a push has one.
+	return protocol.Request{
+		Operation: protocol.ParseOperation(job.Operation), Command: protocol.Command(*cmp.Or(job.Command, &api.JobCommand{})),
+		File: protocol.File{Path: job.Path, Bytes: job.FileBytes, Digest: digest, Mode: fs.FileMode(*cmp.Or(job.Mode, new(uint32)))},
+	}
+}
+
+// findUnfinishedJob returns the zero job unless an equal push is the latest job for its files on every target, and is unfinished on one.
+// With countsPossibleChanges, a job that failed changes its files, and a directory push of which this machine has no copy changes all below its path.
+func (c *Client) findUnfinishedJob(ctx context.Context, push *Push, countsPossibleChanges bool) (api.Job, error) {
+	expected := push.getRequest()
+	paths := newPathSet(c.listChangedPaths(expected))
+	findLatestID := func(target string) (string, error) {
+		job, err := c.findLatestChange(ctx, target, paths, func(request protocol.Request, other api.JobTarget) bool {
+			if request == expected {
+				return true
+			}
+			if _, err := c.state.Stat(getContentName(request.Digest)); !countsPossibleChanges &&
+				(other.State.IsRetryable() || err != nil && request.Operation == protocol.OperationPushDirectory) {
+				return false
+			}
+			return other.DeliveredBytes > 0 || other.State != api.JobCancelled && other.State != api.JobExpired
+		})
+		if err != nil || job.SHA256 != expected.Digest.String() {
+			return "", err
+		}
+		return job.ID, nil
+	}
+	// Most pushes have new content, which the latest job for the path shows without a search of the history.
+	latest, err := c.api.ListJobs(ctx, client.JobFilter{Target: push.Targets[0], Path: expected.Path, Limit: 1})
+	if err != nil || len(latest.Jobs) == 0 || push.Command == nil && push.Operation != protocol.OperationPushDirectory && latest.Jobs[0].SHA256 != expected.Digest.String() {
+		return api.Job{}, err
+	}
+	id, err := findLatestID(push.Targets[0])
+	if id == "" {
+		return api.Job{}, err
+	}
+	job, err := c.api.GetJob(ctx, id)
+	isEqual := convertToRequest(job) == expected && reflect.DeepEqual(job.JobOptions, push.JobOptions) &&
+		slices.EqualFunc(job.Targets, push.Targets, func(target api.JobTarget, name string) bool {
+			return target.Target == name && target.State != api.JobSuperseded
+		})
+	if err != nil || !isEqual || !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
+		return !target.State.IsInstalled() && target.State != api.JobCancelled
+	}) {
+		return api.Job{}, err
+	}
+	var isReplaced atomic.Bool
+	err = visitTargets(&job, func(target *api.JobTarget) error {
+		latestID, err := findLatestID(target.Target)
+		if latestID != id {
+			isReplaced.Store(true)
+		}
+		return err
+	})
+	if isReplaced.Load() {
+		return api.Job{}, err
+	}
+	return job, err
+}
+
+func (c *Client) markUnreported(jobID string, push *Push) error {
+	request := push.getRequest()
+	if push.Command == nil {
 		return nil
 	}
 	protocol.PruneDirectory(c.state, unreportedDirectory, 0, fleet.MaxLifetime)
@@ -40,11 +140,11 @@ func getUnreportedName(jobID string) string {
 	return path.Join(unreportedDirectory, protocol.HashNames(jobID))
 }
 
-// findUnreportedJob returns an unreported job with the file and command of request, whose command has run or may run on one of targets, or the zero job.
+// findUnreportedJob returns an unreported job with the file and command of push, whose command has run or may run on one of its targets, or the zero job.
 // It reads the records of all tokens: job IDs are random, so the gateways find no job of another customer or cluster.
-func (c *Client) findUnreportedJob(ctx context.Context, targets []string, request protocol.Request) (api.Job, error) {
+func (c *Client) findUnreportedJob(ctx context.Context, push *Push) (api.Job, error) {
 	for tokenState := range c.iterateTokenStates {
-		if job, err := tokenState.findOwnUnreportedJob(ctx, targets, request); job.ID != "" || err != nil {
+		if job, err := tokenState.findOwnUnreportedJob(ctx, push.Targets, push.getRequest()); job.ID != "" || err != nil {
 			return job, err
 		}
 	}
@@ -73,9 +173,9 @@ func (c *Client) findOwnUnreportedJob(ctx context.Context, targets []string, req
 }
 
 // MarkReported records that the user has had a job's result. Until then, no push with the same file and command creates a new job.
-// An operator's view of the job, which has no Upload, does not count.
+// An operator's view of the job, which lacks the command, does not count.
 func (c *Client) MarkReported(job api.Job) {
-	if !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return target.Upload != nil }) {
+	if job.Command == nil {
 		return
 	}
 	for tokenState := range c.iterateTokenStates {
@@ -140,13 +240,13 @@ func (c *Client) listChangedPaths(request protocol.Request) (paths []string) {
 }
 
 // findLatestChange returns target's latest push or deletion that overlaps paths and satisfies isRelevant, or the zero job.
-func (c *Client) findLatestChange(ctx context.Context, target string, paths pathSet, isRelevant func(api.JobTarget) bool) (api.Job, error) {
+func (c *Client) findLatestChange(ctx context.Context, target string, paths pathSet, isRelevant func(protocol.Request, api.JobTarget) bool) (api.Job, error) {
 	for _, limit := range jobSearchLimits {
 		list, err := c.api.ListJobs(ctx, client.JobFilter{Target: target, Limit: limit})
 		for _, job := range list.Jobs {
-			request, err := decodeRequest(&job.Targets[0])
-			if err != nil || request.Operation != protocol.OperationList && isRelevant(job.Targets[0]) && slices.ContainsFunc(c.listChangedPaths(request), paths.overlapsPath) {
-				return job, err
+			request := convertToRequest(job)
+			if request.Operation != protocol.OperationList && isRelevant(request, job.Targets[0]) && slices.ContainsFunc(c.listChangedPaths(request), paths.overlapsPath) {
+				return job, nil
 			}
 		}
 		if len(list.Jobs) < limit {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
@@ -211,7 +213,15 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
 	})
 	blobs := blob.Start(filesContext, blob.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
-	jobs := job.Start(filesContext, job.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
+	bodies, err := encoder.Start(encoder.Config{
+		Store: blobs, Directory: filepath.Join(config.DataDirectory, "encoding"), GetFreeBytes: c.Replication.GetFreeBytes,
+		RunWorker: encoder.NewProcessRunner(encoder.WorkerCommand), Logger: runtime.Logger,
+	})
+	if err != nil {
+		stopFiles()
+		return nil, errors.Join(err, listener.Close(), customerEdge.Close())
+	}
+	jobs := job.Start(filesContext, job.Config{Shards: c.Shards, Blobs: blobs, Encoder: bodies, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Blobs: blobs, Jobs: jobs, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),

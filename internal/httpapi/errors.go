@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job"
@@ -26,6 +27,7 @@ var statusByCode = map[api.ErrorCode]int{
 	api.CodeConflict:         http.StatusConflict,
 	api.CodeContentMismatch:  http.StatusConflict,
 	api.CodeKeyUnverifiable:  http.StatusConflict,
+	api.CodeBlobMissing:      http.StatusConflict,
 	api.CodeForceRequired:    http.StatusConflict,
 	api.CodeStreamCut:        http.StatusGone,
 	api.CodeReleased:         http.StatusGone,
@@ -43,6 +45,11 @@ var codesByCause = []struct {
 }{
 	{shard.ErrNotFound, api.CodeNotFound},
 	{job.ErrJobNotFound, api.CodeNotFound},
+	{job.ErrJobTooLarge, api.CodeInvalidRequest},
+	{job.ErrContentMissing, api.CodeBlobMissing},
+	{blob.ErrOffset, api.CodeConflict},
+	{blob.ErrDigestMismatch, api.CodeContentMismatch},
+	{blob.ErrDerivation, api.CodeConflict},
 	{shard.ErrRecordLimit, api.CodeRefused},
 	{shard.ErrRevoked, api.CodeUnauthenticated},
 	{shard.ErrForbidden, api.CodeForbidden},

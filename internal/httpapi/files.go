@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
 func parseRemotePath(remotePath string) (string, error) {
@@ -56,21 +57,11 @@ func (r *request) deleteFiles() (any, error) {
 func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 	target, key := r.incoming.PathValue("target"), cmp.Or(r.incoming.Header.Get(api.IdempotencyKeyHeader), rand.Text())
 	jobID := "job-" + protocol.HashNames(r.account.Name, target, key, fmt.Sprint(message))[:12]
-	message.Version = r.Clock.Now().ToTime().UnixMicro()
 	transfer, err := r.newTransfer(jobID, api.OpenStreamRequest{Target: target}, message)
+	if err == nil {
+		err = r.Jobs.CreateJob(r.ctx, []*job.Transfer{transfer})
+	}
 	if err != nil {
-		return nil, err
-	}
-	// Cluster time may have been set back since an earlier job.
-	earlier, err := r.Jobs.ListTransfers(r.ctx, transfer.GetScope().Customer, transfer.GetScope().Spacecraft, "")
-	if err != nil {
-		return nil, err
-	}
-	if len(earlier) > 0 {
-		transfer.Request.Version = max(message.Version, earlier[0].Request.Version+1)
-	}
-	transfer.IsAutomatic = true
-	if err := r.Jobs.CreateTransfer(r.ctx, transfer); err != nil {
 		return nil, err
 	}
 	return r.buildJobResponse(jobID)

@@ -11,18 +11,26 @@ import (
 const (
 	maxJobTargetCount = 30_000
 	// maxJobBodyBytes also limits the job requests of one customer that are in progress together.
-	maxJobBodyBytes = 32 << 20
+	maxJobBodyBytes = 4 << 20
+	// maxRetryBodyBytes limits a retry or an import.
+	maxRetryBodyBytes = 2 << 20
 	// maxTotalJobBodyBytes limits those of all customers.
 	maxTotalJobBodyBytes = 40 << 20
 )
 
-// jobBody counts its targets before they are decoded, because one of 3 bytes takes a whole api.JobTarget.
+// jobBody counts its targets before they are decoded, and recognizes an earlier release's.
 type jobBody struct{ api.CreateJobRequest }
 
 func (*jobBody) checkEncoding(data []byte) error {
-	var counted struct{ Targets targetCounter }
+	var counted struct {
+		Targets targetCounter
+		Content json.RawMessage
+	}
 	if _ = json.Unmarshal(data, &counted); counted.Targets > maxJobTargetCount { // The decoder reports invalid JSON.
 		return newError(api.CodeInvalidRequest, "the job has %d targets, expected at most %d", counted.Targets, maxJobTargetCount)
+	}
+	if counted.Targets > 0 && counted.Content == nil {
+		return newError(api.CodeInvalidRequest, "the job has no content; if this client is from release 0.3 or earlier, install the gateways' release of passvpn")
 	}
 	return nil
 }

@@ -9,48 +9,60 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
-func (r *request) buildUploadKey(t *job.Transfer, attempt int) string {
-	return fmt.Sprintf("%s/%s/%d/%d", t.JobID, r.getPayloadName(t.PayloadAddress), attempt, t.Request.Offset)
+func (r *request) nameTarget(t *job.Transfer) api.JobTarget {
+	return api.JobTarget{Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft)}
 }
 
 func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 	progress, err := r.Jobs.GetProgress(r.ctx, t)
-	target := api.JobTarget{
-		Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft),
-		State: progress.State, Message: progress.Message, Attempt: t.Attempt, IsDelta: !t.Request.Base.IsZero(), IsUploadIncomplete: progress.IsUploadIncomplete,
-		UplinkBytes: t.EarlierUplinkBytes + t.Request.CountStreamBytes(),
-		SavedBytes:  t.EarlierUplinkBytes + int64(progress.SavedBytes), DeliveredBytes: t.EarlierUplinkBytes + int64(progress.DeliveredBytes),
-	}
+	target := r.nameTarget(t)
+	target.State, target.Message, target.Attempt, target.IsDelta = progress.State, progress.Message, t.Attempt, !t.Request.Base.IsZero()
+	target.UplinkBytes = t.EarlierUplinkBytes + t.Request.CountStreamBytes()
+	target.SavedBytes, target.DeliveredBytes = t.EarlierUplinkBytes+int64(progress.SavedBytes), t.EarlierUplinkBytes+int64(progress.DeliveredBytes)
 	if t.Stream != 0 {
 		target.StreamID = t.GetStreamID(t.Stream).String()
 	}
 	if progress.EstimatedDelivery != 0 {
 		target.EstimatedDelivery = new(r.convertTime(progress.EstimatedDelivery))
 	}
+	if t.Deadline != 0 {
+		target.Deadline = r.convertTime(t.Deadline)
+	}
+	if progress.Refusal != nil {
+		target.Refusal = r.convertError(progress.Refusal)
+	}
 	if r.isOperator() {
 		return target, err
 	}
-	stream := api.OpenStreamRequest{Target: target.Target, Port: protocol.Port, Label: t.JobID, LifetimeSeconds: t.Lifetime.Seconds(), IsUnstaged: t.IsUnstaged}
-	if t.Priority != nil {
-		stream.Priority = t.Priority.String()
-	}
-	if t.After != 0 {
-		stream.After = t.GetStreamID(t.After).String()
-	}
-	if progress.State == api.JobSaving && t.Stream != 0 && !t.IsCancelled && t.Engineer == r.account.ID {
-		stream.IdempotencyKey = r.buildUploadKey(t, t.Attempt)
-	}
 	reply, isEvicted, replyErr := r.Jobs.GetReply(r.ctx, t)
-	if err = cmp.Or(err, replyErr); isEvicted {
+	if target.Reply = string(reply); isEvicted {
 		target.Message = cmp.Or(target.Message, "the gateways no longer keep the command's reply")
 	}
-	target.Reply, target.Upload = string(reply), &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(t.Request), ResumeOffset: progress.ResumeOffset}
-	return target, err
+	return target, cmp.Or(err, replyErr)
+}
+
+// describeJob describes the job that t belongs to, with targets.
+func (r *request) describeJob(t *job.Transfer, targets []api.JobTarget) api.Job {
+	described := t.Request.DescribeJob(targets, r.registry.UTCOffset)
+	described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
+	if r.isOperator() || !t.Request.Operation.IsPush() {
+		return described
+	}
+	described.JobOptions = api.JobOptions{LifetimeSeconds: t.Lifetime.Seconds(), IsUnstaged: t.IsUnstaged, Mode: new(uint32(t.Request.Mode))}
+	if t.Priority != nil {
+		described.Priority = t.Priority.String()
+	}
+	if t.After != 0 {
+		described.After = t.GetStreamID(t.After).String()
+	}
+	if t.Request.Command.Port != 0 {
+		described.Command = new(api.JobCommand(t.Request.Command))
+	}
+	return described
 }
 
 type jobKey struct {
@@ -84,9 +96,7 @@ func (r *request) describeJobs(transfers []*job.Transfer, limit int) ([]api.Job,
 	})
 	jobs := []api.Job{}
 	for index, t := range firstTransfers {
-		described := t.Request.DescribeJob(targets[index], r.registry.UTCOffset)
-		described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
-		jobs = append(jobs, described)
+		jobs = append(jobs, r.describeJob(t, targets[index]))
 	}
 	return jobs, err
 }
@@ -166,8 +176,9 @@ func (r *request) buildJobResponse(jobID string) (any, error) {
 func (r *request) getJob() (any, error) { return r.buildJobResponse(r.incoming.PathValue("id")) }
 
 func (r *request) cancelJob() (any, error) {
+	var body api.CancelJobRequest
 	transfers, err := r.loadTransfers(r.incoming.PathValue("id"))
-	if err != nil {
+	if err := cmp.Or(r.decodeOptionalBody(&body, maxBodyBytes), err); err != nil {
 		return nil, err
 	}
 	if !r.isAdministrator() && !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.Engineer == r.account.ID }) {
@@ -176,7 +187,7 @@ func (r *request) cancelJob() (any, error) {
 	if slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
 		return nil, newError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)
 	}
-	if err := r.Jobs.CancelJob(r.ctx, transfers[0]); err != nil {
+	if err := r.Jobs.CancelJob(r.ctx, transfers[0], body.IsDiscarding); err != nil {
 		return nil, err
 	}
 	return r.getJob()

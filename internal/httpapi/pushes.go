@@ -1,34 +1,31 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
+	"slices"
+	"sync"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 )
 
-const maxSignatureBytes = 64 << 10
+// maxContentBytes keeps sums of lengths from overflowing.
+const maxContentBytes = 1 << 50
 
 var jobIDPattern = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
 
-// parseUpload returns a transfer from the caller to the upload's target.
-func (r *request) parseUpload(jobID string, upload *api.JobUpload) (*job.Transfer, error) {
-	if upload == nil || !jobIDPattern.MatchString(jobID) {
-		return nil, newError(api.CodeInvalidRequest, "job_id is %.80q, expected 1 to 64 lower-case letters, digits and hyphens, and an upload for each target", jobID)
+func checkJobID(id string) error {
+	if !jobIDPattern.MatchString(id) {
+		return newError(api.CodeInvalidRequest, "job_id is %.80q, expected 1 to 64 lower-case letters, digits and hyphens", id)
 	}
-	message, err := protocol.ReadMessage[protocol.Request](bytes.NewReader(upload.Request))
-	if err := cmp.Or(err, message.Validate()); err != nil || !bytes.Equal(protocol.EncodeMessage(message), upload.Request) {
-		return nil, newError(api.CodeInvalidRequest, "request: %v", cmp.Or(err, errors.New("it has an unknown field or is not canonical")))
-	}
-	if message.ProtocolVersion != protocol.CurrentVersion {
-		return nil, newError(api.CodeInvalidRequest, "this client is from release 0.3 or earlier; install the gateways' release of passvpn")
-	}
-	return r.newTransfer(jobID, upload.Stream, message)
+	return nil
 }
 
 func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, message protocol.Request) (*job.Transfer, error) {
@@ -38,9 +35,85 @@ func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, messag
 		return nil, err
 	}
 	sender := job.Sender{Engineer: r.account.ID, DeviceAddress: open.DeviceAddress.Addr()}
-	transfer := job.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message.StampVersion())
+	transfer := job.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message)
 	transfer.StreamOptions = job.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
 	return transfer, nil
+}
+
+// resolveContent returns the zero value for nil, and fails unless the caller's store has the blob.
+func (r *request) resolveContent(name string, described *api.JobContent) (content encoder.Content, err error) {
+	if described == nil {
+		return content, nil
+	}
+	var digestErr error
+	content.Blob, err = parseDigest(name+".blob", described.Blob)
+	content.Digest, digestErr = parseDigest(name+".sha256", cmp.Or(described.SHA256, described.Blob))
+	if err := cmp.Or(r.requireCustomer(), err, digestErr); err != nil {
+		return content, err
+	}
+	stored, err := r.findBlob(content.Blob)
+	switch content.Bytes, content.BlobBytes, content.IsCompressed = described.Bytes, stored.SavedBytes, described.IsCompressed; {
+	case err != nil:
+		return content, err
+	case !stored.IsComplete:
+		return content, newError(api.CodeBlobMissing, "%s.blob %s is not in the customer's store; upload it", name, content.Blob)
+	case content.IsCompressed && (described.SHA256 == "" || content.Bytes < 0 || content.Bytes > maxContentBytes || content.BlobBytes == 0):
+		return content, newError(api.CodeInvalidRequest, "%s is compressed, and has sha256 %q and %d bytes, expected those of the decompressed blob", name, described.SHA256, content.Bytes)
+	case !content.IsCompressed && (content.Digest != content.Blob || cmp.Or(content.Bytes, content.BlobBytes) != content.BlobBytes):
+		return content, newError(api.CodeInvalidRequest, "%s has sha256 %s and %d bytes, expected those of its blob, or is_compressed", name, content.Digest, content.Bytes)
+	case !content.IsCompressed:
+		content.Bytes = content.BlobBytes
+	}
+	return content, nil
+}
+
+func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (protocol.Request, error) {
+	message := protocol.Request{
+		Operation: protocol.ParseOperation(cmp.Or(body.Operation, protocol.OperationPush.GetName())), Version: 1,
+		File: protocol.File{Path: protocol.RootPath, Bytes: content.Bytes, Digest: content.Digest, Mode: fs.FileMode(*cmp.Or(body.Mode, new(uint32(0o644))))},
+	}
+	var err error
+	if body.Command != nil {
+		message.Command = protocol.Command(*body.Command)
+	}
+	switch {
+	case !message.Operation.IsPush():
+		err = fmt.Errorf("operation is %.80q, expected push, push_image or push_directory", body.Operation)
+	case message.Mode != message.Mode.Perm():
+		err = fmt.Errorf("mode is %d, expected permission bits, up to %d", *body.Mode, fs.ModePerm)
+	case body.Command != nil && body.Command.Port == 0:
+		err = errors.New("command.port is 0, expected 1 to 65535")
+	case message.Operation != protocol.OperationPushDirectory || !protocol.IsRootPath(body.Path):
+		message.Path, err = protocol.CleanPath(body.Path)
+	}
+	if err := cmp.Or(err, message.Validate()); err != nil {
+		return message, newError(api.CodeInvalidRequest, "%v", err)
+	}
+	return message.StampVersion(), nil
+}
+
+// parsePush returns a transfer from the caller to each distinct target.
+func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transfer, _ error) {
+	if len(body.Targets) == 0 || body.Content == nil {
+		return nil, newError(api.CodeInvalidRequest, "the job has %d targets, expected content and at least 1", len(body.Targets))
+	}
+	content, contentErr := r.resolveContent("content", body.Content)
+	base, baseErr := r.resolveContent("base", body.Base)
+	message, err := parsePushRequest(body, content)
+	if err := cmp.Or(checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
+		return nil, err
+	}
+	for _, target := range body.Targets {
+		stream := api.OpenStreamRequest{Target: target, Priority: body.Priority, LifetimeSeconds: body.LifetimeSeconds, After: body.After, IsUnstaged: body.IsUnstaged}
+		t, err := r.newTransfer(body.ID, stream, message)
+		if err != nil {
+			return nil, err
+		}
+		t.ImageID, t.Content, t.ChosenBase, t.IsAttended = body.ImageID, content, base, body.IsAttended
+		transfers = append(transfers, t)
+	}
+	slices.SortFunc(transfers, func(a, b *job.Transfer) int { return a.PayloadAddress.Compare(b.PayloadAddress) })
+	return slices.CompactFunc(transfers, func(a, b *job.Transfer) bool { return a.PayloadAddress == b.PayloadAddress }), nil
 }
 
 func (r *request) createJob() (any, error) {
@@ -53,63 +126,64 @@ func (r *request) createJob() (any, error) {
 	if err := r.decodeBody(&body, maxJobBodyBytes); err != nil {
 		return nil, err
 	}
-	if len(body.Targets) == 0 || len(body.Signature) > maxSignatureBytes {
-		return nil, newError(api.CodeInvalidRequest, "the job has %d targets and a signature of %d bytes, expected at least 1 and at most %d", len(body.Targets), len(body.Signature), maxSignatureBytes)
+	transfers, err := r.parsePush(&body.CreateJobRequest)
+	if err == nil && body.IsDryRun {
+		return r.planJob(transfers)
+	} else if err := cmp.Or(err, checkJobID(body.ID)); err != nil {
+		return nil, err
 	}
-	var transfers []*job.Transfer
-	for _, target := range body.Targets {
-		t, err := r.parseUpload(body.ID, target.Upload)
-		if err := cmp.Or(err, checkTextLength("image_id", body.ImageID)); err != nil {
-			return nil, err
-		}
-		if t.ImageID, t.Attempt = body.ImageID, target.Attempt; target.State.IsFinal() {
-			t.Outcome = job.Outcome{
-				State: target.State, Message: fmt.Sprintf("%.2000s", target.Message), Reply: []byte(target.Reply[:min(len(target.Reply), protocol.MaxCommandBytes)]),
-				ResumeOffset: min(max(target.Upload.ResumeOffset, 0), t.Request.BodyBytes),
-			}
-		}
-		transfers = append(transfers, t)
-	}
-	if err = r.Jobs.CreateJob(r.ctx, transfers); errors.Is(err, job.ErrJobTooLarge) {
-		return nil, newError(api.CodeInvalidRequest, "%v", err)
-	}
-	if err == nil && len(body.Signature) > 0 {
-		err = r.Jobs.SaveSignature(r.ctx, transfers[0], body.Signature)
-	}
-	if err != nil {
+	if err := r.Jobs.CreateJob(r.ctx, transfers); err != nil {
 		return nil, err
 	}
 	return r.buildJobResponse(body.ID)
 }
 
-func (r *request) startAttempt() (any, error) {
-	var body api.StartAttemptRequest
-	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
-		return nil, err
-	}
-	next, err := r.parseUpload(r.incoming.PathValue("id"), &body.Upload)
-	if err != nil {
-		_, lookupErr := r.loadTransfers(r.incoming.PathValue("id"))
-		return nil, cmp.Or(lookupErr, err)
-	}
-	next.Attempt = body.Attempt
-	stored, err := r.Jobs.StartAttempt(r.ctx, next, job.AttemptOptions{
-		IsUnattended: body.Upload.Stream.IsUnattended, IsAdministrator: r.isAdministrator(), KeepsDeadline: body.KeepsDeadline,
-		BuildKey: func(attempt int) string { return clientKeyPrefix + r.buildUploadKey(next, attempt) },
+// planJob leaves a target as saving if its body is not ready in time. The computation continues.
+func (r *request) planJob(transfers []*job.Transfer) (any, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, job.AdmissionTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var targets []api.JobTarget
+	err := job.VisitTransfers(transfers, func(t *job.Transfer) error {
+		target, err := r.nameTarget(t), r.Jobs.PlanTransfer(ctx, t)
+		if target.State = api.JobSaving; err == nil {
+			target.State, target.IsDelta, target.UplinkBytes = api.JobPlanned, !t.Request.Base.IsZero(), t.Request.CountStreamBytes()
+		} else if ctx.Err() == nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		targets = append(targets, target)
+		return nil
 	})
-	if errors.Is(err, job.ErrOtherSender) {
-		return nil, newError(api.CodeForbidden, "job %s belongs to engineer %q; %v", next.JobID, r.getEngineerName(stored.Engineer), err)
-	} else if err != nil {
-		return nil, err
-	}
-	return r.describeTransfer(stored)
+	planned := r.describeJob(transfers[0], targets)
+	planned.ID = ""
+	return planned, cmp.Or(err, r.ctx.Err())
 }
 
-func (r *request) getJobSignature() (any, error) {
-	jobID := r.incoming.PathValue("id")
-	if r.isOperator() || !jobIDPattern.MatchString(jobID) {
-		return nil, newNotFoundError("signature of job", jobID)
+func (r *request) retryJob() (any, error) {
+	var body api.RetryJobRequest
+	transfers, err := r.loadTransfers(r.incoming.PathValue("id"))
+	if err := cmp.Or(err, r.decodeOptionalBody(&body, maxRetryBodyBytes), r.requireCustomer()); err != nil {
+		return nil, err
 	}
-	signature, err := r.Jobs.GetSignature(r.ctx, r.account.Customer, jobID)
-	return api.JobSignature{Signature: signature}, err
+	device := r.registry.GetDevice(r.token.Device)
+	if device == nil {
+		return nil, r.newDevicelessError()
+	}
+	retry := job.Retry{Sender: job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, IsAttended: body.IsAttended}
+	if retry.Content, err = r.resolveContent("content", body.Content); err != nil {
+		return nil, err
+	}
+	if file := transfers[0].Request.File; body.Content != nil && (retry.Content.Digest != file.Digest || retry.Content.Bytes != file.Bytes) {
+		return nil, newError(api.CodeContentMismatch, "content has sha256 %s and %d bytes, expected the job's %s and %d", retry.Content.Digest, retry.Content.Bytes, file.Digest, file.Bytes)
+	}
+	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
+		attempt, isListed := body.Attempts[r.getPayloadName(t.PayloadAddress)]
+		return body.Attempts != nil && (!isListed || attempt != t.Attempt)
+	})
+	if err := r.Jobs.RetryJob(r.ctx, transfers, retry); err != nil {
+		return nil, err
+	}
+	return r.getJob()
 }

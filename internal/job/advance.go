@@ -23,27 +23,30 @@ const overriddenMessage = custody.ReasonOverridden + "; the job may have been fi
 
 // advanceTransfer takes a pending transfer's next step, which ends with a write of its record.
 func (s *Service) advanceTransfer(ctx context.Context, t *Transfer) error {
+	if isQueued, err := s.queueTransfer(ctx, t); !isQueued {
+		return err
+	}
+	return s.settleAttempt(ctx, t)
+}
+
+// queueTransfer takes one of the steps before the wait for the payload. Unless isQueued, it has written the record, or has failed.
+func (s *Service) queueTransfer(ctx context.Context, t *Transfer) (isQueued bool, _ error) {
 	switch {
 	case t.isOverridden && t.isRunning():
-		return s.failOverriddenTransfer(ctx, t)
+		return false, s.failOverriddenTransfer(ctx, t)
 	case len(t.ObsoleteStreams) > 0:
 		for _, number := range t.ObsoleteStreams {
 			if _, err := s.Shards.CancelStream(ctx, t.GetStreamID(number)); err != nil && !errors.Is(err, shard.ErrNotFound) {
-				return err
+				return false, err
 			}
 		}
 		t.ObsoleteStreams = nil
-		return s.saveTransfer(ctx, t)
+		return false, s.saveTransfer(ctx, t)
 	case t.Stream == 0:
-		return s.openAutomaticStream(ctx, t)
-	case t.IsAutomatic:
-		if err := s.fillAutomaticStream(ctx, t); errors.Is(err, errBodyMissing) {
-			return s.finishTransfer(ctx, t, t.buildInterruption())
-		} else if err != nil {
-			return err
-		}
+		return false, s.openAttempt(ctx, t)
+	default:
+		return s.fillAttempt(ctx, t)
 	}
-	return s.settleAttempt(ctx, t)
 }
 
 // settleAttempt waits for the stream's outcome and the agent's receipt, and then ends or resumes the transfer.
@@ -67,8 +70,15 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 		}
 	}
 	if outcome := t.interpretReceipt(receipt); outcome.State != "" {
-		t.IsInDoubt = false
+		if t.IsInDoubt = false; outcome.State.IsInstalled() || outcome.State == api.JobCompleted {
+			if err := s.recordVersions(ctx, t); err != nil {
+				return err
+			}
+		}
 		return s.finishTransfer(ctx, t, outcome)
+	}
+	if receipt.Status == protocol.StatusBaseMissing || receipt.Status == protocol.StatusCorrupt {
+		return s.replaceBody(ctx, t, receipt)
 	}
 	isHeld := receipt.Status == protocol.StatusIncomplete && receipt.Offset >= t.Request.BodyBytes && t.Request.After.Version != 0
 	if (isHeld || info.Reason == protocol.ReasonDependencyFailed) && !t.IsCancelled {
@@ -89,7 +99,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply}
 	switch receipt.Status {
-	case 0, protocol.StatusIncomplete:
+	case 0, protocol.StatusIncomplete, protocol.StatusBaseMissing, protocol.StatusCorrupt:
 	case protocol.StatusOK:
 		if outcome.State = api.JobCompleted; t.Request.Operation.IsPush() {
 			outcome.State = api.JobInstalled
@@ -101,15 +111,23 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 		if t.IsInDoubt && t.Request.Command.Port != 0 && !receipt.IsCommandUnsent {
 			outcome.State, outcome.Message = api.JobCommandFailed, "the receipt was lost, and a later job has replaced it on the payload; the command may have run"
 		}
-	case protocol.StatusBaseMissing:
-		outcome.Message = "the base of the delta is not on board; a retry sends the whole file"
-		fallthrough
-	case protocol.StatusCorrupt:
-		outcome.State, t.Request.Base = api.JobInterrupted, protocol.Digest{}
 	default:
 		outcome.State, outcome.ResumeOffset = api.JobFailed, min(max(receipt.Offset, 0), t.Request.BodyBytes)
 	}
 	return outcome
+}
+
+// replaceBody follows a receipt that rejects the body.
+func (s *Service) replaceBody(ctx context.Context, t *Transfer, receipt protocol.Receipt) error {
+	t.IsInDoubt, t.Message = false, cmp.Or(fmt.Sprintf("%.2000s", receipt.Message), "the payload lacks the base of the first delta")
+	if t.IsCancelled {
+		return s.stopTransfer(ctx, t, api.JobCancelled, "")
+	}
+	if t.endAttempt(t.DeliveredBytes); !t.rejectBody(receipt.Status == protocol.StatusCorrupt) {
+		return s.stopTransfer(ctx, t, api.JobFailed, t.Message)
+	}
+	t.IsAutomatic = true
+	return s.saveTransfer(ctx, t)
 }
 
 // resumeTransfer starts an automatic attempt: from the agent's offset if receipt has one, or else without a body, to ask for it.
@@ -131,9 +149,8 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 	case t.IsCancelled && !t.IsInDoubt:
 		outcome.State = api.JobCancelled
 	case t.StalledCount > maxStalledCount:
-		outcome.State, outcome.Message = api.JobInterrupted, t.Message
-	case nextOffset < t.Body.BodyOffset:
-		outcome = t.buildInterruption()
+		outcome.State, outcome.Message = api.JobFailed, fmt.Sprintf("%d attempts brought no new byte to the payload: %s", t.StalledCount, t.Message)
+		outcome = t.markDoubt(outcome)
 	default:
 		t.endAttempt(min(info.DeliveredBytes+info.InDoubtBytes, info.SavedBytes))
 		t.Request.Offset, t.IsAutomatic = nextOffset, true
@@ -148,9 +165,17 @@ func (s *Service) failOverriddenTransfer(ctx context.Context, t *Transfer) error
 	return s.finishTransfer(ctx, t, Outcome{State: api.JobFailed, Message: overriddenMessage, ResumeOffset: t.ResumeOffset})
 }
 
-func (t *Transfer) buildInterruption() Outcome {
-	message := fmt.Sprintf("the payload has %d of %d bytes, and the gateways lack the rest", t.ResumeOffset, t.Request.BodyBytes)
-	return Outcome{State: api.JobInterrupted, Message: message, ResumeOffset: t.ResumeOffset}
+// stopTransfer ends a transfer without a receipt.
+func (s *Service) stopTransfer(ctx context.Context, t *Transfer, state api.JobState, message string) error {
+	return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: state, Message: message, ResumeOffset: t.ResumeOffset}))
+}
+
+// markDoubt fails a transfer that stops although the agent may have finished it.
+func (t *Transfer) markDoubt(outcome Outcome) Outcome {
+	if t.IsInDoubt {
+		outcome.State, outcome.Message = api.JobFailed, "the payload may have finished, but its receipt was lost; a retry gets the receipt"
+	}
+	return outcome
 }
 
 func (t *Transfer) markObsolete(number uint64) {
@@ -159,25 +184,17 @@ func (t *Transfer) markObsolete(number uint64) {
 	}
 }
 
-func (t *Transfer) freeBody() {
-	number := t.Body.Stream
-	t.Body = retainedBody{}
-	t.markObsolete(number)
-}
-
 func (t *Transfer) endAttempt(uplinkBytes uint64) {
 	t.markObsolete(t.Stream)
 	t.Attempt, t.Stream, t.EarlierUplinkBytes = t.Attempt+1, 0, t.EarlierUplinkBytes+int64(uplinkBytes)
-	t.SavedBytes, t.DeliveredBytes = 0, 0
+	t.SavedBytes, t.DeliveredBytes, t.IsFirstAttempt = 0, 0, false
 }
 
 // finishTransfer commits the outcome together with its event.
 func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outcome) error {
-	if t.IsCancelled && outcome.State == api.JobInterrupted { // A waiting sender resumes an interrupted transfer.
-		outcome.State = api.JobCancelled
-		outcome = t.markDoubt(outcome)
+	if t.Body.Stream != 0 {
+		t.freeBody()
 	}
-	t.freeBody()
 	t.markObsolete(t.Stream)
 	t.Outcome, t.EndedAt = outcome, s.Clock.Now()
 	if err := s.separateReply(ctx, t); err != nil {
@@ -187,12 +204,10 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 }
 
 func (t *Transfer) buildOutcomeEvent() custody.Event {
-	open := t.buildOpenRequest("")
 	event := custody.Event{
 		Customer: t.scope.Customer, Engineer: t.Engineer, Stream: t.GetStreamID(0), JobID: t.JobID, Path: t.Request.Path,
-		DeviceAddress: open.DeviceAddress, PayloadAddress: open.PayloadAddress,
 	}
-	switch t.State {
+	switch event.DeviceAddress, event.PayloadAddress = t.getAddresses(); t.State {
 	case api.JobInstalled:
 		event.Kind = custody.EventInstalled
 	case api.JobCompleted:

@@ -10,7 +10,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const restoredMessage = "restored_from_backup; the payload may have finished since the backup, and a retry then gets its receipt"
@@ -48,8 +47,9 @@ func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, 
 			t.Outcome, t.EndedAt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now()
 			put.Events = []custody.Event{t.buildOutcomeEvent()}
 		}
-		t.Stream, t.Body, t.ObsoleteStreams = 0, retainedBody{}, nil
-		put.Record = custody.Record{RecordScope: t.scope, Key: t.getKey(), Value: wire.Encode(t)}
+		t.Stream, t.Body, t.ObsoleteStreams = 0, bodyLocation{}, nil
+		put.Record = t.buildRecord()
+		put.Record.Version = 0
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: t.GetStreamID(0)}, Job: &put})
 	}
 	replies, replyErr := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindReply}})

@@ -68,13 +68,15 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 	return t.After, nil
 }
 
-// waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed. An interrupted job waits for its sender.
+// waitForDependency returns once the job of the stream t.After has an outcome. An interrupted job waits for its sender.
 // failure is empty unless that job has ended without success.
 func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (failure string, err error) {
-	for t.Deadline.Sub(s.Clock.Now()) > 0 {
+	for {
 		switch dependency, err := s.findDependencyTransfer(ctx, t); {
-		case err != nil || dependency == nil:
-			return protocol.ReasonDependencyFailed, err
+		case err != nil:
+			return "", err
+		case dependency == nil:
+			return protocol.ReasonDependencyFailed, nil
 		case dependency.hasSucceeded():
 			return "", nil
 		case dependency.State != "" && dependency.State != api.JobInterrupted:
@@ -84,5 +86,4 @@ func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (failure s
 			return "", err
 		}
 	}
-	return "", nil
 }

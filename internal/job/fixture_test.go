@@ -2,20 +2,11 @@ package job
 
 import (
 	"context"
-	"log/slog"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
-
-// newStoppedRunner returns a runner that starts no task.
-func newStoppedRunner() *leadertask.Runner {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return leadertask.NewRunner(ctx, slog.Default())
-}
 
 // recordingShards knows every stream, opens and attaches to none, and records the writes.
 type recordingShards struct {

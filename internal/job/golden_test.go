@@ -9,4 +9,5 @@ import (
 func TestGoldenEncodings(t *testing.T) {
 	wiretest.RequireGoldenEncoding(t, "transfer", &Transfer{})
 	wiretest.RequireGoldenEncoding(t, "listing", &listing{})
+	wiretest.RequireGoldenEncoding(t, "version", &installedVersion{})
 }

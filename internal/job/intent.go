@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -24,8 +25,8 @@ import (
 // whole change before any transfer does. Its shard's leader finishes what an interrupted request has left.
 
 const (
-	maxIntentBytes             = 1 << 20
-	maxConcurrentTransferCalls = 32
+	maxIntentBytes     = 1 << 20
+	maxConcurrentCalls = 128
 )
 
 // ErrJobTooLarge reports a job whose targets do not fit in one record.
@@ -37,6 +38,7 @@ type intent struct {
 	Creations []creation `cbor:",omitempty"`
 	// CancelledJobID names a job whose transfers are to be cancelled.
 	CancelledJobID string `cbor:",omitempty"`
+	IsDiscarding   bool   `cbor:",omitempty"`
 }
 
 type creation struct {
@@ -46,18 +48,22 @@ type creation struct {
 
 // VisitTransfers calls visit concurrently, and returns the first error.
 func VisitTransfers(transfers []*Transfer, visit func(*Transfer) error) error {
+	return visitConcurrently(transfers, visit)
+}
+
+func visitConcurrently[Item any](items []Item, visit func(Item) error) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentTransferCalls)
-	for _, t := range transfers {
-		group.Go(func() error { return visit(t) })
+	group.SetLimit(maxConcurrentCalls)
+	for _, item := range items {
+		group.Go(func() error { return visit(item) })
 	}
 	return group.Wait()
 }
 
-// CreateJob stores results of NewTransfer, which are all the targets of one job. A repeat changes nothing.
-func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
+// StoreTransfers stores all the targets of one job as they are, or none. A repeat changes nothing.
+func (s *Service) StoreTransfers(ctx context.Context, transfers []*Transfer) error {
 	if len(transfers) == 1 {
-		return s.CreateTransfer(ctx, transfers[0])
+		return s.createTransfers(ctx, transfers, false)
 	}
 	var change intent
 	targets := map[string]bool{}
@@ -71,9 +77,9 @@ func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
 	return s.commitIntent(ctx, transfers[0], "create", change)
 }
 
-// CancelJob cancels each transfer of the job that t belongs to.
-func (s *Service) CancelJob(ctx context.Context, t *Transfer) error {
-	return s.commitIntent(ctx, t, rand.Text(), intent{CancelledJobID: t.JobID})
+// CancelJob cancels each transfer of the job that t belongs to. With isDiscarding, they also stop pinning its content.
+func (s *Service) CancelJob(ctx context.Context, t *Transfer, isDiscarding bool) error {
+	return s.commitIntent(ctx, t, rand.Text(), intent{CancelledJobID: t.JobID, IsDiscarding: isDiscarding})
 }
 
 // commitIntent stores change beside t, unless its job has a change with that name, and applies it.
@@ -86,7 +92,7 @@ func (s *Service) commitIntent(ctx context.Context, t *Transfer, name string, ch
 	} else if compressed.Len() > maxIntentBytes {
 		return fmt.Errorf("%w: they take %d bytes, expected at most %d", ErrJobTooLarge, compressed.Len(), maxIntentBytes)
 	}
-	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/" + name + "/", IsPending: true, Value: compressed.Bytes()}
+	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/" + name + "/", IsPending: true, Value: compressed.Bytes(), Blobs: t.listBlobs()}
 	record.Kind = kindIntent
 	if err := shard.IgnoreConflict(s.putRecord(ctx, record)); err != nil {
 		return err
@@ -110,18 +116,18 @@ func (s *Service) applyIntent(ctx context.Context, record custody.Record) error 
 		return err
 	}
 	if change.CancelledJobID != "" {
-		err = s.cancelTransfers(ctx, record, change.CancelledJobID)
+		err = s.cancelTransfers(ctx, record, change)
 	} else {
-		err = s.createTransfers(ctx, record, change.Creations)
+		err = s.applyCreations(ctx, record, change.Creations)
 	}
 	if err != nil {
 		return err
 	}
-	record.IsPending, record.Value = false, nil
+	record.IsPending, record.Value, record.Blobs = false, nil, nil
 	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }
 
-func (s *Service) createTransfers(ctx context.Context, record custody.Record, creations []creation) (err error) {
+func (s *Service) applyCreations(ctx context.Context, record custody.Record, creations []creation) (err error) {
 	transfers := make([]*Transfer, len(creations))
 	for index, created := range creations {
 		scope := custody.RecordScope{Kind: kindTransfer, Customer: record.Customer, Spacecraft: created.Spacecraft}
@@ -129,20 +135,32 @@ func (s *Service) createTransfers(ctx context.Context, record custody.Record, cr
 			return err
 		}
 	}
-	return VisitTransfers(transfers, func(t *Transfer) error {
-		if record.IsOverridden {
-			return shard.IgnoreConflict(s.failOverriddenTransfer(ctx, t))
-		}
-		return s.CreateTransfer(ctx, t)
-	})
+	return s.createTransfers(ctx, transfers, record.IsOverridden)
 }
 
-func (s *Service) cancelTransfers(ctx context.Context, record custody.Record, jobID string) error {
-	transfers, err := s.ListTransfers(ctx, record.Customer, 0, jobID)
+// createTransfers touches the blobs after it has written the records that pin them.
+func (s *Service) createTransfers(ctx context.Context, transfers []*Transfer, isOverridden bool) error {
+	err := VisitTransfers(transfers, func(t *Transfer) error {
+		if isOverridden && t.isRunning() {
+			return shard.IgnoreConflict(s.failOverriddenTransfer(ctx, t))
+		}
+		return shard.IgnoreConflict(s.saveTransfer(ctx, t))
+	})
+	if err == nil {
+		err = s.Blobs.TouchBlobs(ctx, transfers[0].scope.Customer, transfers[0].listBlobs()...)
+	}
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil // Each transfer ends as interrupted, or does without its base.
+	}
+	return err
+}
+
+func (s *Service) cancelTransfers(ctx context.Context, record custody.Record, change intent) error {
+	transfers, err := s.ListTransfers(ctx, record.Customer, 0, change.CancelledJobID)
 	if err != nil {
 		return err
 	}
-	return VisitTransfers(transfers, func(t *Transfer) error { return s.cancelTransfer(ctx, t, record.CreatedAt) })
+	return VisitTransfers(transfers, func(t *Transfer) error { return s.cancelTransfer(ctx, t, record.CreatedAt, change.IsDiscarding) })
 }
 
 // LoadJob returns the transfers of a job, in the order of their addresses. It first finishes a creation that is in progress.

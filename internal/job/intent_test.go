@@ -67,6 +67,7 @@ func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Trans
 	for index := range byte(fleetTargetCount) {
 		payload := &fleet.Payload{Spacecraft: fleet.SpacecraftID(index + 1), Address: netip.AddrFrom4([4]byte{10, 128, index, 2})}
 		transfers = append(transfers, NewTransfer("job", payload, Sender{}, protocol.Request{Operation: protocol.OperationPush}))
+		transfers[index].IsAutomatic = true
 	}
 	return service, shards, transfers
 }
@@ -102,7 +103,7 @@ func TestInterruptedCreationHasAllTargetsOrNone(t *testing.T) {
 	for putCount := range fleetTargetCount + 2 {
 		for _, isRead := range []bool{false, true} {
 			service, shards, transfers := newFleetJob(t, putCount)
-			if err := service.CreateJob(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
+			if err := service.StoreTransfers(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
 				t.Fatalf("the creation gave %v after %d writes, expected ErrUnavailable", err, putCount)
 			}
 			expected := min(putCount, 1) * fleetTargetCount
@@ -120,18 +121,18 @@ func TestInterruptedCreationHasAllTargetsOrNone(t *testing.T) {
 
 func TestInterruptedCancellationReachesAllTargetsOnce(t *testing.T) {
 	service, shards, transfers := newFleetJob(t, 1000)
-	if err := service.CreateJob(t.Context(), transfers); err != nil {
+	if err := service.StoreTransfers(t.Context(), transfers); err != nil {
 		t.Fatal(err)
 	}
 	shards.remainingPutCount = 5
-	if err := service.CancelJob(t.Context(), transfers[0]); !errors.Is(err, shard.ErrUnavailable) {
+	if err := service.CancelJob(t.Context(), transfers[0], false); !errors.Is(err, shard.ErrUnavailable) {
 		t.Fatalf("the cancellation gave %v, expected ErrUnavailable", err)
 	}
 	records := runLeaderTasks(t, service, shards)
 	if actual := countTransfers(t, service, api.JobCancelled); actual != fleetTargetCount {
 		t.Fatalf("%d targets are cancelled, expected %d", actual, fleetTargetCount)
 	}
-	retried, err := service.reloadTransfer(t.Context(), transfers[3])
+	retried, err := service.loadTransfer(t.Context(), transfers[3])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -144,10 +145,7 @@ func TestInterruptedCancellationReachesAllTargetsOnce(t *testing.T) {
 
 func TestOverrideFailsEveryTargetOfAPendingJobWithoutOpeningAStream(t *testing.T) {
 	service, shards, transfers := newFleetJob(t, 1)
-	for _, transfer := range transfers {
-		transfer.IsAutomatic = true
-	}
-	if err := service.CreateJob(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
+	if err := service.StoreTransfers(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
 		t.Fatalf("the creation gave %v, expected ErrUnavailable", err)
 	}
 	shards.remainingPutCount = 1

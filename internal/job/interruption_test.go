@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"strconv"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -37,20 +36,14 @@ func (s *interruptingShards) PutRecord(ctx context.Context, put custody.PutRecor
 	return s.recordingShards.PutRecord(ctx, put)
 }
 
-func TestInterruptedRequestRecordsItsStream(t *testing.T) {
-	for _, operation := range []protocol.Operation{protocol.OperationDelete, protocol.OperationPush} {
-		ctx, cancel := context.WithCancel(t.Context())
-		shards, transfer := &interruptingShards{cancelRequest: cancel}, NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: operation})
-		service := &Service{Config: Config{Shards: shards, Clock: shards}, tasks: newStoppedRunner()}
-		transfer.IsAutomatic = operation == protocol.OperationDelete
-		err := service.CreateTransfer(ctx, transfer)
-		if err == nil && operation == protocol.OperationPush {
-			_, err = service.StartAttempt(ctx, transfer, AttemptOptions{BuildKey: strconv.Itoa})
-		}
-		if err != nil {
-			t.Errorf("%s gave %v, expected the record of its stream", operation.GetName(), err)
-		} else if stored, err := decodeTransfer(shards.puts[len(shards.puts)-1].Record); err != nil || stored.Stream != 7 {
-			t.Errorf("%s recorded stream %d with error %v, expected stream 7", operation.GetName(), stored.Stream, err)
-		}
+// No leader repeats the open of a deletion, which has no record before it.
+func TestInterruptedDeletionRecordsItsStream(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	shards, transfer := &interruptingShards{cancelRequest: cancel}, NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: protocol.OperationDelete})
+	service := &Service{Config: Config{Shards: shards, Clock: shards}}
+	if err := service.createDeletion(ctx, transfer); err != nil {
+		t.Errorf("the deletion gave %v, expected the record of its stream", err)
+	} else if stored, err := decodeTransfer(shards.puts[len(shards.puts)-1].Record); err != nil || stored.Stream != 7 {
+		t.Errorf("the deletion recorded stream %d with error %v, expected stream 7", stored.Stream, err)
 	}
 }

@@ -4,222 +4,156 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // This file has the changes that clients ask for.
 
-// recordTimeout is how long the open of a stream and its record may continue after the client has disconnected.
-const recordTimeout = 5 * time.Second
+const (
+	// AdmissionTimeout is how long a request waits for its transfers to be queued. Their leaders continue after that.
+	AdmissionTimeout = 10 * time.Second
+	// recordTimeout is how long the open of a deletion's stream and its record may continue after the client has disconnected.
+	recordTimeout = 5 * time.Second
+)
 
-// extendForRecord returns a context that ends recordTimeout after ctx. A stream that no record names stays empty until it expires.
-func extendForRecord(ctx context.Context) (context.Context, context.CancelFunc) {
-	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(recordTimeout, cancel) })
-	return extended, func() {
-		stop()
-		cancel()
-	}
-}
-
-// CreateTransfer stores a result of NewTransfer, unless its job has that target already.
-func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
-	if !t.IsAutomatic {
-		return shard.IgnoreConflict(s.saveTransfer(ctx, t))
-	}
-	t.Deadline = s.Clock.Now().Add(fleet.DefaultStreamLifetime)
-	if t.Request.Operation == protocol.OperationDelete {
-		return s.createDeletion(ctx, t)
-	}
-	if err := shard.IgnoreConflict(s.saveTransfer(ctx, t)); err != nil {
-		return err
-	}
-	// The stream is opened before the response, so that it precedes the caller's next one.
-	stored, err := s.reloadTransfer(ctx, t)
-	if err != nil || !stored.isRunning() || stored.Stream != 0 {
-		return err
-	}
-	if err := shard.IgnoreConflict(s.advanceTransfer(ctx, stored)); err != nil {
-		return nil // The job is stored, and the leader repeats the step.
-	}
-	_, err = s.reloadTransfer(ctx, t)
-	return err
-}
-
-// createDeletion stores t only once it has a stream. A refused deletion must not run later, behind the caller's next streams.
-func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
-	if _, err := s.reloadTransfer(ctx, t); !errors.Is(err, ErrJobNotFound) {
-		return err
-	}
-	ctx, cancel := extendForRecord(ctx)
-	defer cancel()
-	if err := shard.IgnoreConflict(s.openAutomaticStream(ctx, t)); err != nil {
-		return err
-	}
-	_, err := s.reloadTransfer(ctx, t)
-	return err
-}
-
-// reloadTransfer also follows the transfer's stream, until the leader does.
-func (s *Service) reloadTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
-	record, err := shard.GetRecord(ctx, s.Shards, kindTransfer, t.scope, t.getKey())
-	if err != nil || record.Version == 0 {
-		return nil, cmp.Or(err, ErrJobNotFound)
-	}
-	stored, err := decodeTransfer(record)
-	if record.IsPending && stored.Stream != 0 {
-		s.tasks.StartTask(s.buildTask(record))
-	}
-	return stored, err
-}
-
-// ErrJobNotFound reports that a job lacks a target or a signature.
+// ErrJobNotFound reports that a job lacks a target.
 var ErrJobNotFound = errors.New("the job has no such record")
 
-// SaveSignature stores a job's signature beside one of its transfers.
-func (s *Service) SaveSignature(ctx context.Context, t *Transfer, signature []byte) error {
-	if len(signature) >= minLargeSignatureBytes {
-		if err := s.freeReplacedSignature(ctx, t); err != nil {
-			s.Logger.Debug("cannot free the signature of a replaced version", "job_id", t.JobID, "error", err)
-		}
+// CreateJob stores results of NewTransfer, which are all the targets of one job, and waits for their admission. A repeat changes nothing.
+func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
+	first := transfers[0]
+	if _, err := s.loadTransfer(ctx, first); !errors.Is(err, ErrJobNotFound) {
+		return cmp.Or(err, s.admitTransfers(ctx, transfers))
 	}
-	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/", Value: signature}
-	record.Kind = kindSignature
-	return shard.IgnoreConflict(s.putRecord(ctx, record))
-}
-
-// GetSignature returns what SaveSignature stored.
-func (s *Service) GetSignature(ctx context.Context, customer fleet.CustomerID, jobID string) ([]byte, error) {
-	record, err := shard.GetRecord(ctx, s.Shards, kindSignature, custody.RecordScope{Customer: customer}, jobID+"/")
-	if len(record.Value) == 0 {
-		return nil, cmp.Or(err, ErrJobNotFound)
-	}
-	return record.Value, nil
-}
-
-// ErrOtherSender reports an attempt that would replace another engineer's upload or content.
-var ErrOtherSender = errors.New("only its sender or an administrator can replace a job's upload or content")
-
-// AttemptOptions describes the caller of StartAttempt.
-type AttemptOptions struct {
-	IsUnattended, IsAdministrator bool
-	// KeepsDeadline is api.StartAttemptRequest.KeepsDeadline.
-	KeepsDeadline bool
-	// BuildKey returns an attempt's idempotency key.
-	BuildKey func(attempt int) string
-}
-
-// StartAttempt opens a stream for the sender, options and request of next, and returns the stored transfer. It changes nothing if
-// the stored attempt is not next.Attempt, needs no more bytes, or is the same upload.
-func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options AttemptOptions) (*Transfer, error) {
-	recordCtx, cancel := extendForRecord(ctx)
-	defer cancel()
-	for {
-		t, err := s.reloadTransfer(ctx, next)
-		if err != nil {
-			return nil, err
-		}
-		progress, err := s.GetProgress(ctx, t)
-		isSameUpload := t.Stream != 0 && !t.IsCancelled && t.Sender == next.Sender && t.Request.HasSameUpload(next.Request)
-		// The agent installs one version once, so an attempt may follow an unconfirmed one.
-		isUnconfirmed := progress.State == api.JobUnconfirmed
-		needsStream := progress.State.IsRetryable() || isUnconfirmed || progress.IsUploadIncomplete || progress.State == api.JobSaving && !isSameUpload
-		if err != nil || t.Attempt != next.Attempt || !needsStream {
-			return t, err
-		}
-		isReplacement := progress.State == api.JobSaving && t.Stream != 0 || !t.Request.HasSameEffect(next.Request)
-		if isReplacement && t.Engineer != next.Engineer && !options.IsAdministrator {
-			return t, ErrOtherSender
-		}
-		keepsDeadline := options.KeepsDeadline && t.Deadline != 0
-		if keepsDeadline && t.Deadline.Sub(s.Clock.Now()) <= 0 {
-			if t.State == api.JobInterrupted {
-				err = shard.IgnoreConflict(s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset})))
-			}
-			stored, reloadErr := s.reloadTransfer(ctx, t)
-			return stored, cmp.Or(err, reloadErr)
-		}
-		t.IsInDoubt = t.IsInDoubt || isUnconfirmed
-		if t.Stream != 0 || t.State != "" {
-			t.freeBody()
-			t.endAttempt(progress.DeliveredBytes)
-		}
-		t.Sender, t.StreamOptions, t.Request, t.IsAutomatic, t.StalledCount = next.Sender, next.StreamOptions, next.Request, false, 0
-		t.Outcome, t.IsCancelled, t.IsAwaitingDependency = Outcome{ResumeOffset: next.Request.Offset}, false, false
-		open := t.buildOpenRequest(options.BuildKey(t.Attempt))
-		if open.After, err = s.resolveDependency(ctx, t); err != nil {
-			return nil, err
-		}
-		if keepsDeadline {
-			open.Lifetime = max(t.Deadline.Sub(s.Clock.Now()), 1) // 0 would select the default.
-		}
-		t.setCommandDeadline(math.MaxInt64) // The real one needs the stream's lifetime, and has the same encoded length.
-		open.ExpectedBytes, open.IsUnattended, open.IsRetained = uint64(t.Request.CountStreamBytes()), options.IsUnattended, true
-		attachment, err := s.Shards.OpenStream(recordCtx, open)
-		if err != nil {
-			return nil, err
-		}
-		info := attachment.GetInfo()
-		attachment.Close()
-		if !keepsDeadline {
-			t.Deadline = s.Clock.Now().Add(info.Spec.Lifetime)
-		}
-		t.setCommandDeadline(t.Deadline)
-		t.Body = retainedBody{info.ID.Number, t.Request.Offset, int64(len(protocol.EncodeMessage(t.Request)))}
-		if err := s.saveStream(recordCtx, t, info.ID); err == nil {
-			return s.reloadTransfer(ctx, t)
-		} else if !errors.Is(err, shard.ErrConflict) {
-			return nil, err
-		}
-	}
-}
-
-func (t *Transfer) setCommandDeadline(deadline fleet.Time) {
-	if t.Request.Deadline = 0; t.Request.Command.Port != 0 {
-		t.Request.Deadline = deadline
-	}
-}
-
-func (t *Transfer) buildOpenRequest(key string) shard.OpenRequest {
-	return shard.OpenRequest{
-		DeviceAddress: netip.AddrPortFrom(t.DeviceAddress, 0), PayloadAddress: netip.AddrPortFrom(t.PayloadAddress, protocol.Port),
-		Key: key, Label: t.JobID, Priority: t.Priority, Lifetime: t.Lifetime, IsUnstaged: t.IsUnstaged,
-		IsKeyNew: true, // The transfer's record, which is not in the history, names every stream that has carried a byte.
-	}
-}
-
-// saveStream makes a new stream the transfer's, or cancels it if the transfer can no longer use it.
-func (s *Service) saveStream(ctx context.Context, t *Transfer, id fleet.StreamID) error {
-	t.Stream = id.Number
-	err := s.saveTransfer(ctx, t)
-	if !errors.Is(err, shard.ErrConflict) {
+	if err := s.assignVersion(ctx, transfers); err != nil {
 		return err
 	}
-	stored, readErr := s.reloadTransfer(ctx, t)
-	if readErr == nil && stored.Attempt >= t.Attempt && (stored.Stream != 0 || stored.State != "") && stored.Stream != id.Number && stored.Body.Stream != id.Number {
-		_, _ = s.Shards.CancelStream(ctx, id) // Otherwise it expires.
+	for _, t := range transfers {
+		if err := s.startLifetime(t); err != nil {
+			return err
+		}
 	}
-	return err
+	if len(transfers) == 1 && first.Request.Operation == protocol.OperationDelete {
+		if err := s.createDeletion(ctx, first); err != nil {
+			return err
+		}
+	} else if err := s.StoreTransfers(ctx, transfers); err != nil {
+		return err
+	}
+	return s.admitTransfers(ctx, transfers)
+}
+
+// createDeletion stores t only once it has a stream, so that a full queue refuses the request, and leaves no job.
+func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx)) // A stream that no record names stays empty until it expires.
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(recordTimeout, cancel) })()
+	id, err := s.openStream(extended, t)
+	if err != nil {
+		return err
+	}
+	return shard.IgnoreConflict(s.saveStream(extended, t, id))
+}
+
+// admitTransfers queues the stored transfers before the response, so that their streams precede the caller's next ones.
+// It fails only if ctx ends: the leaders repeat any step.
+func (s *Service) admitTransfers(ctx context.Context, transfers []*Transfer) error {
+	stepCtx, cancel := context.WithTimeout(ctx, AdmissionTimeout)
+	defer cancel()
+	_ = VisitTransfers(transfers, func(t *Transfer) error {
+		for isQueued := false; !isQueued; {
+			stored, err := s.loadTransfer(stepCtx, t)
+			if err != nil || !stored.isRunning() || !stored.IsFirstAttempt && stored.Attempt > 0 {
+				return err
+			}
+			if isQueued, err = s.queueTransfer(stepCtx, stored); shard.IgnoreConflict(err) != nil {
+				return err
+			} else if isQueued {
+				s.tasks.StartTask(s.buildTask(stored.buildRecord()))
+			}
+		}
+		return nil
+	})
+	return ctx.Err()
+}
+
+// Retry describes the caller of RetryJob.
+type Retry struct {
+	Sender
+	IsAttended bool
+	// Content, unless zero, is another blob with the content of the push.
+	Content encoder.Content
+}
+
+// RetryJob gives a new lifetime to each of transfers that has ended without its effect, or is unconfirmed, and waits for their admission.
+// It leaves one whose Attempt has changed since, as by a cancellation. It fails with ErrContentMissing before it changes any.
+func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Retry) error {
+	var mutex sync.Mutex
+	var retried []*Transfer
+	if err := VisitTransfers(transfers, func(t *Transfer) error {
+		isDue, err := s.prepareRetry(ctx, t, retry)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isDue {
+			retried = append(retried, t)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := VisitTransfers(retried, func(t *Transfer) error {
+		for {
+			err, attempt := s.saveTransfer(ctx, t), t.Attempt-1
+			if !errors.Is(err, shard.ErrConflict) {
+				return err
+			}
+			if t, err = s.loadTransfer(ctx, t); err != nil || t.Attempt != attempt {
+				return err
+			}
+			if isDue, err := s.prepareRetry(ctx, t, retry); !isDue {
+				return err
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	return s.admitTransfers(ctx, retried)
+}
+
+// prepareRetry changes t to its next attempt, if it needs one.
+func (s *Service) prepareRetry(ctx context.Context, t *Transfer, retry Retry) (isDue bool, _ error) {
+	progress, err := s.GetProgress(ctx, t)
+	isUnconfirmed := progress.State == api.JobUnconfirmed // The agent installs one version once, so an attempt may follow it.
+	if err != nil || !progress.State.IsRetryable() && !isUnconfirmed {
+		return false, err
+	}
+	t.endAttempt(progress.DeliveredBytes)
+	t.Sender, t.IsAttended, t.Content, t.IsInDoubt = retry.Sender, retry.IsAttended, cmp.Or(retry.Content, t.Content), t.IsInDoubt || isUnconfirmed
+	t.Outcome, t.Request.Offset, t.BaseRank = Outcome{ResumeOffset: progress.ResumeOffset}, progress.ResumeOffset, min(t.BaseRank, rankWhole)
+	t.IsCancelled, t.IsDiscarded, t.IsAwaitingDependency, t.StalledCount, t.EndedAt = false, false, false, 0, 0
+	if err = s.startLifetime(t); err == nil && t.needsBody() {
+		err = s.TouchContent(ctx, t.scope.Customer, t.Content)
+	}
+	return err == nil, err
 }
 
 // cancelTransfer stops a transfer unless the payload has all of it. It raises the attempt,
-// so that no sender can start one from what it saw before the cancellation.
-func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, cancelledAt fleet.Time) error {
+// so that no sender can retry from what it saw before the cancellation.
+func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, cancelledAt fleet.Time, isDiscarding bool) error {
 	for {
 		progress, err := s.GetProgress(ctx, t)
 		isRepeat, hasStream := t.CancelledAt >= cancelledAt, t.isRunning() && t.Stream != 0
 		if err != nil || progress.State.IsFinal() && !progress.State.IsRetryable() || isRepeat && (!hasStream || !t.IsCancelled) {
 			return err
 		}
-		switch t.Attempt, t.CancelledAt = t.Attempt+1, cancelledAt; {
+		switch t.Attempt, t.CancelledAt, t.IsDiscarded = t.Attempt+1, cancelledAt, t.IsDiscarded || isDiscarding; {
 		case hasStream:
 			if t.IsCancelled = true; !isRepeat {
 				err = s.saveTransfer(ctx, t)
@@ -230,12 +164,12 @@ func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, cancelledAt f
 		case t.State != "" && t.State != api.JobInterrupted:
 			err = s.saveTransfer(ctx, t)
 		default:
-			err = s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobCancelled, ResumeOffset: t.ResumeOffset}))
+			err = s.stopTransfer(ctx, t, api.JobCancelled, "")
 		}
 		if !errors.Is(err, shard.ErrConflict) {
 			return err
 		}
-		if t, err = s.reloadTransfer(ctx, t); err != nil {
+		if t, err = s.loadTransfer(ctx, t); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func TestManifestHasTheStoredListingAndLaterJobsSeparately(t *testing.T) {
 		{"running", protocol.RootPath, protocol.OperationPushDirectory, "", 0},
 	} {
 		transfer := NewTransfer(job.id, payload, Sender{}, protocol.Request{File: protocol.File{Path: job.path}, Operation: job.operation, Version: int64(index + 1)})
-		transfer.State, transfer.EndedAt = job.state, job.endedAt
+		transfer.State, transfer.EndedAt, transfer.IsAutomatic = job.state, job.endedAt, true
 		_ = service.saveTransfer(t.Context(), transfer)
 	}
 	manifest, err := service.GetManifest(t.Context(), payload, "data")

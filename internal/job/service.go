@@ -9,8 +9,10 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
@@ -23,7 +25,9 @@ type Shards interface {
 
 // Config describes a gateway's Service.
 type Config struct {
-	Shards Shards
+	Shards  Shards
+	Blobs   *blob.Store
+	Encoder *encoder.Encoder
 	// GetRegistry returns nil while the registry may be out of date.
 	GetRegistry func() *fleet.Registry
 	Clock       fleet.Clock
@@ -59,9 +63,17 @@ func (s *Service) buildTask(record custody.Record) leadertask.Task {
 			return s.applyIntent(ctx, record)
 		}
 		transfer, err := decodeTransfer(record)
-		if err != nil {
+		if err == nil {
+			err = s.advanceTransfer(ctx, transfer)
+		}
+		if shard.IgnoreConflict(err) != nil {
 			return err
 		}
-		return s.advanceTransfer(ctx, transfer)
+		// The next step need not wait for the next poll.
+		next, err := shard.GetRecord(ctx, s.Shards, kindTransfer, record.RecordScope, record.Key)
+		if next.IsPending {
+			s.tasks.StartTask(s.buildTask(next))
+		}
+		return err
 	}}
 }

@@ -12,21 +12,22 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // The kinds of record.
 const (
-	kindTransfer  = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
-	kindSignature = "signature" // JOB/: api.CreateJobRequest.Signature
-	kindIntent    = "intent"    // JOB/NAME/: zstd of an intent while it is pending
-	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
-	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
+	kindTransfer = "transfer" // JOB/PAYLOAD_ADDRESS/: a Transfer
+	kindVersion  = "version"  // PAYLOAD_ADDRESS/PATH//: an installedVersion
+	kindIntent   = "intent"   // JOB/NAME/: zstd of an intent while it is pending
+	kindReply    = "reply"    // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
+	kindListing  = "listing"  // PAYLOAD_ADDRESS/: a listing
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindIntent: 256 << 10, kindListing: 16 << 20}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindIntent: 256 << 10, kindListing: 16 << 20}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
@@ -43,6 +44,8 @@ type StreamOptions struct {
 	Lifetime   time.Duration   `cbor:",omitempty"`
 	IsUnstaged bool            `cbor:",omitempty"`
 	After      uint64          `cbor:",omitempty"`
+	// IsAttended says that the sender waits for the outcome.
+	IsAttended bool `cbor:",omitempty"`
 }
 
 // Outcome is how a transfer ended. Until then, State is empty, and Message is the cause of the latest resumption.
@@ -52,15 +55,10 @@ type Outcome struct {
 	Reply   []byte       `cbor:",omitempty"`
 	// ResumeOffset is how much of the body the agent is known, or estimated, to have.
 	ResumeOffset int64 `cbor:",omitempty"`
+	// Refusal, unless nil, is why the transfer has failed.
+	Refusal *shard.RefusalError `cbor:",omitempty"`
 	// Sequence has no effect.
 	Sequence protocol.Sequence `cbor:",omitzero"`
-}
-
-// retainedBody locates the body in the stream that the sender uploaded.
-type retainedBody struct {
-	Stream uint64
-	// The body from BodyOffset on starts at StreamOffset.
-	BodyOffset, StreamOffset int64
 }
 
 // Transfer is a job on one payload. Its exported fields are stored.
@@ -73,14 +71,21 @@ type Transfer struct {
 	Sender
 	StreamOptions
 	Outcome
+	// Content is that of a push, and zero up to release 0.3. ChosenBase, unless zero, is its only base.
+	Content, ChosenBase encoder.Content `cbor:",omitzero"`
+	BaseRank            baseRank        `cbor:",omitempty"`
+	// IsDiscarded says that the transfer pins nothing once it has ended.
+	IsDiscarded bool `cbor:",omitempty"`
 
 	// Request, Stream and IsAutomatic belong to the current attempt. Stream is 0 until it is opened.
 	Attempt int `cbor:",omitempty"`
 	Request protocol.Request
 	Stream  uint64 `cbor:",omitempty"`
-	// IsAutomatic says that the gateways fill the stream.
+	// IsFirstAttempt says that the attempt is the first since the sender's request, so that a refusal ends the transfer.
+	IsFirstAttempt bool `cbor:",omitempty"`
+	// IsAutomatic says that the gateways fill the stream. Up to release 0.3, the sender of a push did.
 	IsAutomatic bool         `cbor:",omitempty"`
-	Body        retainedBody `cbor:",omitzero"`
+	Body        bodyLocation `cbor:",omitzero"`
 	// IsCancelled allows further automatic attempts only to ask for a lost receipt.
 	IsCancelled bool `cbor:",omitempty"`
 	// CancelledAt identifies the latest cancellation, so that its repeat does not stop a later retry.
@@ -126,12 +131,14 @@ func (t *Transfer) GetStreamID(number uint64) fleet.StreamID {
 
 func (t *Transfer) getKey() string { return t.JobID + "/" + t.PayloadAddress.String() + "/" }
 
-// isRunning reports whether the transfer has no outcome, and does not wait for its sender to open a stream.
-func (t *Transfer) isRunning() bool { return t.State == "" && (t.Stream != 0 || t.IsAutomatic) }
+func (t *Transfer) isRunning() bool { return t.State == "" }
 
 func decodeTransfer(record custody.Record) (*Transfer, error) {
 	transfer := &Transfer{scope: record.RecordScope, version: record.Version, isOverridden: record.IsOverridden}
 	_, err := wire.DecodeStored(record.Value, transfer)
+	if transfer.State == "" && transfer.Stream == 0 && !transfer.IsAutomatic { // Its sender, up to release 0.3, never began the upload.
+		transfer.State, transfer.Message = api.JobInterrupted, ErrContentMissing.Error()
+	}
 	return transfer, err
 }
 
@@ -139,10 +146,40 @@ func (s *Service) putRecord(ctx context.Context, record custody.Record, events .
 	return s.Shards.PutRecord(ctx, custody.PutRecord{Record: record, LimitBytes: limitBytesByKind[record.Kind], Events: events})
 }
 
+func omitZeroDigests(digests ...fleet.Digest) []fleet.Digest {
+	return slices.Compact(slices.DeleteFunc(digests, fleet.Digest.IsZero))
+}
+
+// listBlobs returns what the transfer pins.
+func (t *Transfer) listBlobs() []fleet.Digest {
+	if t.isRunning() || t.State.IsRetryable() && !t.IsDiscarded {
+		return omitZeroDigests(t.Content.Blob, t.Body.Blob, t.ChosenBase.Blob)
+	}
+	return nil
+}
+
+func (t *Transfer) buildRecord() custody.Record {
+	record := custody.Record{
+		RecordScope: t.scope, Key: t.getKey(), Version: t.version, IsPending: t.isRunning() || len(t.ObsoleteStreams) > 0, Value: wire.Encode(t), Blobs: t.listBlobs(),
+	}
+	if !t.isRunning() && record.Blobs != nil {
+		record.BlobsExpireAt = t.EndedAt.Add(custody.Retention)
+	}
+	return record
+}
+
 // saveTransfer fails with shard.ErrConflict if the transfer has changed since it was read.
 func (s *Service) saveTransfer(ctx context.Context, t *Transfer, events ...custody.Event) error {
-	isPending := t.isRunning() || len(t.ObsoleteStreams) > 0
-	return s.putRecord(ctx, custody.Record{RecordScope: t.scope, Key: t.getKey(), Version: t.version, IsPending: isPending, Value: wire.Encode(t)}, events...)
+	return s.putRecord(ctx, t.buildRecord(), events...)
+}
+
+// loadTransfer returns the stored state of t.
+func (s *Service) loadTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
+	record, err := shard.GetRecord(ctx, s.Shards, kindTransfer, t.scope, t.getKey())
+	if err != nil || record.Version == 0 {
+		return nil, cmp.Or(err, ErrJobNotFound)
+	}
+	return decodeTransfer(record)
 }
 
 // ListTransfers returns the transfers of a job, or of all jobs if jobID is empty, newest first. A zero ID matches everything.
@@ -179,8 +216,6 @@ type Progress struct {
 	Outcome
 	SavedBytes, DeliveredBytes uint64
 	EstimatedDelivery          fleet.Time
-	// IsUploadIncomplete is api.JobTarget.IsUploadIncomplete.
-	IsUploadIncomplete bool
 }
 
 // GetProgress reads the stream of a running transfer.
@@ -188,22 +223,13 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 	progress := Progress{Outcome: t.Outcome}
 	switch {
 	case t.State.IsRetryable():
-		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, 0, false}, nil
+		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, 0}, nil
 	case t.State != "":
-		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, t.EndedAt, false}, nil
-	case t.IsAutomatic:
-		progress.State = api.JobQueued
-		if t.Body.Stream != 0 && t.Body.BodyOffset < t.Request.BodyBytes {
-			body, err := s.Shards.GetStream(ctx, t.GetStreamID(t.Body.Stream))
-			if err != nil && !errors.Is(err, shard.ErrNotFound) {
-				return progress, err
-			}
-			if progress.IsUploadIncomplete = body.End != custody.EndFIN; progress.IsUploadIncomplete {
-				progress.Message = "the gateways lack part of the upload; " + progress.Message
-			}
-		}
-	default:
+		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, t.EndedAt}, nil
+	case t.IsFirstAttempt || !t.IsAutomatic:
 		progress.State = api.JobSaving
+	default:
+		progress.State = api.JobQueued
 	}
 	if t.Stream == 0 {
 		return progress, nil
@@ -213,14 +239,13 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 		return Progress{Outcome: Outcome{State: api.JobFailed, Message: "the spacecraft was removed"}}, nil
 	}
 	progress.SavedBytes, progress.DeliveredBytes, progress.EstimatedDelivery = info.SavedBytes, info.DeliveredBytes, info.EstimatedDelivery
-	if info.SavedBytes < uint64(t.Request.CountStreamBytes()) {
-		progress.EstimatedDelivery = 0 // It covers only the saved bytes.
-	}
 	switch progress.ResumeOffset = t.estimateResumeOffset(info); info.State {
 	case custody.StateFailed, custody.StateTruncated:
-		progress.State = api.JobActive // The leader has yet to decide.
+		if info.SavedBytes > 0 { // The leader has yet to decide.
+			progress.State = api.JobActive
+		}
 	case custody.StateQueued, custody.StateActive:
-		if t.IsAutomatic || info.End == custody.EndFIN {
+		if info.End == custody.EndFIN {
 			progress.State = api.JobState(info.State)
 		}
 	case custody.StateCancelled, custody.StateExpired:

@@ -59,29 +59,7 @@ func Call[T any](ctx context.Context, target Loop, function func() T) (T, error)
 // it must do at most once. If ctx ends first, the operation's cancel function,
 // unless nil, runs on the loop, possibly after done. Await must be called from another goroutine.
 func Await[T any](ctx context.Context, target Loop, start func(done func(T, error)) (cancel func())) (T, error) {
-	var (
-		result T
-		err    error
-		cancel func()
-	)
-	finished := make(chan struct{})
-	target.Post(func() {
-		cancel = start(func(value T, failure error) {
-			result, err = value, failure
-			close(finished)
-		})
-	})
-	select {
-	case <-finished:
-		return result, err
-	case <-ctx.Done():
-		target.Post(func() {
-			if cancel != nil {
-				cancel()
-			}
-		})
-		return *new(T), ctx.Err()
-	}
+	return Start(ctx, target, start)()
 }
 
 // StartTicker runs callback every interval until the returned timer is stopped.

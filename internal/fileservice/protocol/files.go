@@ -22,6 +22,8 @@ import (
 // compressionWindowBytes bounds the memory that a payload needs to decompress.
 const compressionWindowBytes = 16 << 20
 
+const maxBestLevelBytes = 256 << 20
+
 // ErrCorrupt reports content that has the wrong length or digest.
 var ErrCorrupt = errors.New("the content does not match its SHA-256")
 
@@ -32,6 +34,19 @@ func Compress(output io.Writer, level zstd.EncoderLevel, write func(*zstd.Encode
 		return err
 	}
 	return cmp.Or(write(encoder), encoder.Close())
+}
+
+// SelectLevel returns the level for a push of byteCount bytes. Its airtime is worth more than the time of the best level, except for a very long file.
+func SelectLevel(byteCount int64) zstd.EncoderLevel {
+	if byteCount > maxBestLevelBytes {
+		return zstd.SpeedDefault
+	}
+	return zstd.SpeedBestCompression
+}
+
+// CompressFile writes the body of a push that is no delta. Equal content gives equal bytes.
+func CompressFile(output io.Writer, content *io.SectionReader) error {
+	return Compress(output, SelectLevel(content.Size()), func(encoder *zstd.Encoder) error { return CopyFrom(content)(encoder) })
 }
 
 // Decompress passes read the decompressed input.
@@ -146,7 +161,7 @@ func SyncDirectory(root *os.Root, name string) error {
 func (f File) VerifyContent(write func(io.Writer) error) func(io.Writer) error {
 	return func(output io.Writer) error {
 		hash := sha256.New()
-		if err := write(&limitedWriter{io.MultiWriter(output, hash), f.Bytes}); err != nil {
+		if err := write(LimitWriter(io.MultiWriter(output, hash), f.Bytes, ErrCorrupt)); err != nil {
 			return err
 		}
 		if actual := Digest(hash.Sum(nil)); actual != f.Digest {
@@ -156,14 +171,20 @@ func (f File) VerifyContent(write func(io.Writer) error) func(io.Writer) error {
 	}
 }
 
+// LimitWriter returns a writer that fails with limitErr instead of exceeding limitBytes.
+func LimitWriter(output io.Writer, limitBytes int64, limitErr error) io.Writer {
+	return &limitedWriter{output, limitBytes, limitErr}
+}
+
 type limitedWriter struct {
 	output         io.Writer
 	remainingBytes int64
+	limitErr       error
 }
 
 func (w *limitedWriter) Write(data []byte) (int, error) {
 	if int64(len(data)) > w.remainingBytes {
-		return 0, ErrCorrupt
+		return 0, w.limitErr
 	}
 	w.remainingBytes -= int64(len(data))
 	return w.output.Write(data)

@@ -27,18 +27,6 @@ func (r Request) Validate() error {
 	}
 }
 
-// HasSameEffect reports whether two requests differ only in the encoding and offset of their body, and in their Conditions.
-func (r Request) HasSameEffect(other Request) bool {
-	r.Base, r.BodyBytes, r.Offset, r.Conditions = other.Base, other.BodyBytes, other.Offset, other.Conditions
-	return r == other
-}
-
-// HasSameUpload reports whether two requests differ only in their Conditions.
-func (r Request) HasSameUpload(other Request) bool {
-	r.Conditions = other.Conditions
-	return r == other
-}
-
 // CountStreamBytes returns the length of the request with the body that follows it.
 func (r Request) CountStreamBytes() int64 {
 	return int64(len(EncodeMessage(r))) + r.BodyBytes - r.Offset

@@ -16,7 +16,6 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -43,12 +42,7 @@ const (
 )
 
 // Digest is a SHA-256 value. The zero value stands for none.
-type Digest [sha256.Size]byte
-
-func (d Digest) String() string { return hex.EncodeToString(d[:]) }
-
-// IsZero reports whether the digest is absent.
-func (d Digest) IsZero() bool { return d == Digest{} }
+type Digest = fleet.Digest
 
 // HashNames returns a file name that identifies a list of strings.
 func HashNames(names ...string) string { return Digest(sha256.Sum256(wire.Encode(names))).String() }
@@ -88,6 +82,16 @@ var operationNames = map[Operation]string{
 
 // GetName returns "" for an operation that cannot be a job.
 func (o Operation) GetName() string { return operationNames[o] }
+
+// ParseOperation reverses GetName, and returns 0 for an unknown name.
+func ParseOperation(name string) Operation {
+	for operation, candidate := range operationNames {
+		if candidate == name {
+			return operation
+		}
+	}
+	return 0
+}
 
 // IsPush reports whether a body follows the request.
 func (o Operation) IsPush() bool {

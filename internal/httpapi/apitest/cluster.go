@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
 	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -64,6 +67,9 @@ type Cluster struct {
 	Passes atomic.Pointer[[]custody.PassRecord]
 	*shardtest.Cluster
 	Gateways []*Gateway
+	Blobs    *blob.Store
+	// EncodingCount counts the bodies of pushes that the gateways have computed.
+	EncodingCount atomic.Int64
 	// IsRegistryStale makes the gateways act as if they had not caught up since their start.
 	IsRegistryStale atomic.Bool
 	t               testing.TB
@@ -85,6 +91,8 @@ func Start(t testing.TB) *Cluster {
 	cluster.Control = controlGroup
 	cluster.Plan.Store(state.GetView().Plan)
 	startPayload(t, cluster.Space[1])
+	workDirectory := filepath.Join(os.TempDir(), fmt.Sprint("passvpn-encoding-", rand.Uint64())) // An example's t has no TempDir.
+	t.Cleanup(func() { _ = os.RemoveAll(workDirectory) })
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
 	authority, err := pki.GenerateAuthority()
@@ -92,6 +100,17 @@ func Start(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	blobs := blob.Start(ctx, blob.Config{Shards: cluster.Ground.Node, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()})
+	cluster.Blobs = blobs
+	bodies, err := encoder.Start(encoder.Config{
+		Store: blobs, Directory: workDirectory, GetFreeBytes: func() uint64 { return 1 << 40 }, Logger: slog.New(slog.DiscardHandler),
+		RunWorker: func(_ context.Context, directory string) error {
+			cluster.EncodingCount.Add(1)
+			return encoder.RunTask(directory)
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for range 3 {
 		// All clusters share a certificate and tokens, so on a common address a client could reach another at a killed gateway's port.
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
@@ -102,7 +121,7 @@ func Start(t testing.TB) *Cluster {
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster, Limiter: cluster.Limiter,
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
-			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
+			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, Blobs: blobs, Encoder: bodies, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
 			Files: fileservice.Start(ctx, fileservice.Config{
 				Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default(),
 			}),

@@ -1,0 +1,235 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/blob"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
+	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+)
+
+const testPayloadCount = 20
+
+var testSender = Sender{Engineer: 1, DeviceAddress: netip.MustParseAddr("10.144.0.1")}
+
+// gapFixture has real shards out of contact, and a service whose leader takes no step by itself.
+type gapFixture struct {
+	*Service
+	cluster       *shardtest.Cluster
+	t             *testing.T
+	payloads      []*fleet.Payload
+	encodingCount atomic.Int64
+}
+
+func requireResult[T any](value T, err error) T {
+	requireSuccess(err)
+	return value
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func startGapFixture(t *testing.T) *gapFixture {
+	t.Parallel()
+	records := shardtest.NewRecords()
+	for index := byte(1); index < testPayloadCount; index++ {
+		records.Payloads = append(records.Payloads, fleet.Payload{Name: fmt.Sprint("payload-", index), Spacecraft: 1, Customer: 1, Address: netip.AddrFrom4([4]byte{10, 128, 1, 10 + index})})
+	}
+	cluster, logger := shardtest.Start(t, records), slog.New(slog.DiscardHandler)
+	f := &gapFixture{cluster: cluster, t: t, payloads: cluster.Registry.Load().ListCustomerPayloads(1)}
+	blobs := blob.Start(t.Context(), blob.Config{Shards: cluster.Ground.Node, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: logger})
+	bodies := requireResult(encoder.Start(encoder.Config{
+		Store: blobs, Directory: t.TempDir(), GetFreeBytes: func() uint64 { return 1 << 40 }, Logger: logger,
+		RunWorker: func(_ context.Context, directory string) error {
+			f.encodingCount.Add(1)
+			return encoder.RunTask(directory)
+		},
+	}))
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	f.Service = &Service{Config{cluster.Ground, blobs, bodies, cluster.Registry.Load, cluster, logger}, leadertask.NewRunner(stopped, logger)}
+	return f
+}
+
+func generateContent(byteCount int, seed byte) []byte {
+	content := make([]byte, byteCount)
+	requireResult(rand.NewChaCha8([32]byte{seed}).Read(content))
+	return content
+}
+
+// newPush returns a transfer of content to each of payloads.
+func (f *gapFixture) newPush(jobID string, content []byte, payloads ...*fleet.Payload) (transfers []*Transfer) {
+	var compressed bytes.Buffer
+	requireSuccess(protocol.CompressFile(&compressed, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))))
+	stored := encoder.Content{Digest: sha256.Sum256(content), Bytes: int64(len(content)), IsCompressed: true}
+	var err error
+	stored.Blob, stored.BlobBytes, err = f.Blobs.PutBlob(f.t.Context(), 1, &compressed, 0)
+	requireSuccess(err)
+	for _, payload := range payloads {
+		transfer := NewTransfer(jobID, payload, testSender, protocol.Request{Operation: protocol.OperationPush, File: protocol.File{Path: "main", Bytes: stored.Bytes, Digest: stored.Digest}})
+		transfer.Content, transfers = stored, append(transfers, transfer)
+	}
+	return transfers
+}
+
+// takeSteps returns the stored transfer once it is queued or has ended.
+func (f *gapFixture) takeSteps(transfer *Transfer) *Transfer {
+	for {
+		transfer = requireResult(f.loadTransfer(f.t.Context(), transfer))
+		if !transfer.buildRecord().IsPending || requireResult(f.queueTransfer(f.t.Context(), transfer)) {
+			return transfer
+		}
+	}
+}
+
+func (f *gapFixture) readStream(transfer *Transfer) []byte {
+	return requireResult(io.ReadAll(shard.NewStreamReader(f.t.Context(), f.Shards.ReadUndelivered, transfer.GetStreamID(transfer.Stream), 0)))
+}
+
+func (f *gapFixture) collectAllUnused() {
+	time.Sleep(2 * time.Millisecond)
+	requireSuccess(f.Blobs.CollectGarbage(f.t.Context(), 1, 0))
+}
+
+func TestFleetPushStoresOneCopyAndOneDeltaForEachPair(t *testing.T) {
+	f, content := startGapFixture(t), generateContent(600_000, 1)
+	for index, group := range [][]*fleet.Payload{f.payloads[:5], f.payloads[5:15]} {
+		for _, installed := range f.newPush("old", append(content[:len(content):len(content)], byte(index)), group...) {
+			installed.Request.Version = 1
+			requireSuccess(f.recordVersions(t.Context(), installed))
+		}
+	}
+	f.collectAllUnused()
+	requireSuccess(f.CreateJob(t.Context(), f.newPush("new", content, f.payloads...)))
+	f.collectAllUnused()
+	deltaCount := 0
+	for _, transfer := range requireResult(f.LoadJob(t.Context(), 1, "new")) {
+		if progress := requireResult(f.GetProgress(t.Context(), transfer)); progress.State != api.JobQueued || int64(len(f.readStream(transfer))) != transfer.Request.CountStreamBytes() {
+			t.Errorf("%s is %+v, expected all of its stream to be queued", transfer.PayloadAddress, progress)
+		}
+		if transfer.Request.BodyBytes < 1000 {
+			deltaCount++
+		}
+	}
+	const expectedPayloadCount = 3*3 + 2 // Each of the three versions has three chunks.
+	if payloadCount := requireResult(f.cluster.CountPayloads(t.Context())); deltaCount != 15 || f.encodingCount.Load() != 2 || payloadCount > expectedPayloadCount {
+		t.Errorf("%d targets have one of %d deltas, and the log has %d payloads; expected 15, 2 and at most %d", deltaCount, f.encodingCount.Load(), payloadCount, expectedPayloadCount)
+	}
+}
+
+func TestTargetIsSavingUntilItsStreamIsFilled(t *testing.T) {
+	f := startGapFixture(t)
+	transfer := f.newPush("job", generateContent(1000, 1), f.payloads[0])[0]
+	requireSuccess(errors.Join(f.startLifetime(transfer), f.StoreTransfers(t.Context(), []*Transfer{transfer})))
+	for _, expected := range []api.JobState{api.JobSaving, api.JobSaving, api.JobQueued} {
+		transfer = requireResult(f.loadTransfer(t.Context(), transfer))
+		if progress := requireResult(f.GetProgress(t.Context(), transfer)); progress.State != expected || expected == api.JobSaving && progress.EstimatedDelivery != 0 {
+			t.Fatalf("the progress is %+v, expected %s, and no estimate before the admission", progress, expected)
+		}
+		requireResult(f.queueTransfer(t.Context(), transfer))
+	}
+}
+
+func TestCancellationBeforeAnyStepSavesNoByte(t *testing.T) {
+	for stepCount := range 2 {
+		t.Run(fmt.Sprint(stepCount), func(t *testing.T) {
+			f := startGapFixture(t)
+			transfer := f.newPush("job", generateContent(1000, 1), f.payloads[0])[0]
+			requireSuccess(errors.Join(f.startLifetime(transfer), f.StoreTransfers(t.Context(), []*Transfer{transfer})))
+			for range stepCount {
+				requireResult(f.queueTransfer(t.Context(), requireResult(f.loadTransfer(t.Context(), transfer))))
+			}
+			stale := requireResult(f.loadTransfer(t.Context(), transfer))
+			requireSuccess(f.CancelJob(t.Context(), transfer, false))
+			_, err := f.queueTransfer(t.Context(), stale) // Another gateway has not seen the cancellation.
+			requireSuccess(shard.IgnoreConflict(err))
+			for _, info := range requireResult(f.Shards.ListStreams(t.Context(), shard.StreamFilter{Customer: 1})) {
+				if info.SavedBytes > 0 || info.State != custody.StateCancelled {
+					t.Errorf("the stream is %+v, expected it to be cancelled and empty", info)
+				}
+			}
+		})
+	}
+}
+
+func TestTransferWithoutItsContentIsInterrupted(t *testing.T) {
+	f := startGapFixture(t)
+	transfer := f.newPush("job", generateContent(1000, 1), f.payloads[0])[0]
+	f.collectAllUnused()
+	requireSuccess(f.CreateJob(t.Context(), []*Transfer{transfer}))
+	if transfer = f.takeSteps(transfer); transfer.State != api.JobInterrupted {
+		t.Errorf("the transfer is %+v, expected it to be interrupted", transfer.Outcome)
+	}
+	if err := f.RetryJob(t.Context(), []*Transfer{transfer}, Retry{Sender: testSender}); !errors.Is(err, ErrContentMissing) {
+		t.Errorf("the retry gave %v, expected ErrContentMissing", err)
+	}
+}
+
+// uploadAsRelease03 returns a retained stream with content.
+func (f *gapFixture) uploadAsRelease03(content []byte, isComplete bool) uint64 {
+	attachment := requireResult(f.Shards.OpenStream(f.t.Context(), shard.OpenRequest{
+		DeviceAddress: netip.AddrPortFrom(testSender.DeviceAddress, 0), PayloadAddress: netip.AddrPortFrom(f.payloads[0].Address, protocol.Port), IsRetained: true,
+	}))
+	defer attachment.Close()
+	if attachment.Write(0, content); isComplete {
+		attachment.CloseWrite(uint64(len(content)))
+	}
+	for {
+		status, changed := attachment.GetStatus()
+		if status.Saved == uint64(len(content)) && status.IsFINSaved == isComplete {
+			return attachment.GetInfo().ID.Number
+		}
+		<-changed
+	}
+}
+
+func TestJobsOfRelease03ContinueFromTheirRetainedStreams(t *testing.T) {
+	f, body := startGapFixture(t), generateContent(3000, 1)
+	for _, test := range []struct {
+		name                                     string
+		isUploaded, isResuming, hasPartialStream bool
+		offset                                   int64
+		expected                                 api.JobState
+	}{
+		{"between-attempts", true, true, false, 2000, ""},
+		{"while-copying", true, true, true, 2000, ""},
+		{"before-its-upload", true, true, false, 500, api.JobInterrupted},
+		{"cut-upload", false, true, false, 2000, api.JobInterrupted},
+		{"running-upload", false, false, false, 1000, api.JobInterrupted},
+	} {
+		transfer := NewTransfer(test.name, f.payloads[0], testSender, protocol.Request{Operation: protocol.OperationPush, BodyBytes: 3000, Offset: test.offset})
+		transfer.Body = bodyLocation{Stream: f.uploadAsRelease03(append([]byte("request"), body[1000:]...), test.isUploaded), BodyOffset: 1000, StreamOffset: 7}
+		if transfer.IsAutomatic, transfer.Deadline = test.isResuming, f.Clock.Now().Add(time.Hour); !test.isResuming {
+			transfer.Stream = transfer.Body.Stream
+		} else if test.hasPartialStream {
+			transfer.Stream = f.uploadAsRelease03([]byte("req"), false)
+		}
+		requireSuccess(f.saveTransfer(t.Context(), transfer))
+		upload := transfer.GetStreamID(transfer.Body.Stream)
+		if transfer = f.takeSteps(transfer); transfer.State != test.expected || requireResult(f.Shards.GetStream(t.Context(), upload)).State != custody.StateCancelled {
+			t.Errorf("%s: the transfer is %+v, expected state %q and no retained stream", test.name, transfer.Outcome, test.expected)
+		} else if test.expected == "" && !bytes.Equal(f.readStream(transfer), append(protocol.EncodeMessage(transfer.Request), body[test.offset:]...)) {
+			t.Errorf("%s: the stream lacks the rest of the body", test.name)
+		}
+	}
+}
