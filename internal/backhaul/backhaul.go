@@ -66,7 +66,6 @@ type Backhaul struct {
 	changeCallbacks []func(fleet.SpacecraftID)
 	handleDownlink  func(fleet.SpacecraftID, *Downlink)
 	handleStatus    func(fleet.SpacecraftID, *segmentcache.Status)
-	streams         *streamSubscriber
 	holders         holders
 	counters        Counters
 }
@@ -79,7 +78,6 @@ func New(config Config) *Backhaul {
 		handleDownlink: func(fleet.SpacecraftID, *Downlink) {}, handleStatus: func(fleet.SpacecraftID, *segmentcache.Status) {},
 	}
 	b.startHolders()
-	b.streams = newStreamSubscriber(&b.config, b.IsStationReachable)
 	config.Network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
 		isStation := from.Role == fleet.RoleStation && config.Control.GetRegistry().GetStation(from.Name) != nil
 		if !isStation || config.Clock.Now() == 0 || !b.handleMessage(from.Name, message) {

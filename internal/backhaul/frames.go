@@ -68,8 +68,6 @@ func (b *Backhaul) receiveDownlink(station string, downlink *Downlink) {
 	case spacecraft == 0 || downlink.Deadline <= now.Add(-MaxTransitTime) &&
 		!slices.ContainsFunc(b.ListRoutes(spacecraft), func(current route.Route) bool { return current.Contact == downlink.Contact }):
 		b.counters.LateFrameCount += uint64(len(downlink.Items))
-	case downlink.IsDirect && b.streams.subscriptions[spacecraft].receive != nil:
-		b.streams.subscriptions[spacecraft].receive(downlink.Items)
 	case !isSubscribed:
 		b.counters.UnroutableFrameCount += uint64(len(downlink.Items))
 	default:

@@ -12,14 +12,13 @@ import (
 
 // The kinds of transport.ProtocolBackhaul message.
 const (
-	KindUpdate             radio.Kind = iota + 1 // station to gateway: Update
-	KindSubscriptions                            // gateway to station: Subscriptions
-	KindSpoolStatus                              // station to gateway: spool.Status
-	KindUplink                                   // gateway to station: Uplink
-	KindDownlink                                 // station to gateway: Downlink
-	KindSpoolUpdate                              // gateway to station: spool.Update
-	KindStreamSubscription                       // gateway to station: StreamSubscription
-	KindReserve                                  // gateway to station: a spool.Update with only the grant of a later contact
+	KindUpdate        radio.Kind = iota + 1 // station to gateway: Update
+	KindSubscriptions                       // gateway to station: Subscriptions
+	KindSpoolStatus                         // station to gateway: spool.Status
+	KindUplink                              // gateway to station: Uplink
+	KindDownlink                            // station to gateway: Downlink
+	KindSpoolUpdate                         // gateway to station: spool.Update
+	KindReserve                             // gateway to station: a spool.Update with only the grant of a later contact
 )
 
 // Update is a station's announcements, and its session's keepalive.
@@ -54,28 +53,26 @@ func DecodeUplink(message []byte) (Uplink, error) {
 	return Uplink{Contact: contact, Fence: fleet.Fence{Epoch: fields[0], Term: fields[1]}, Batch: batch}, err
 }
 
-// Downlink is segments, or handshake frames, from a spacecraft.
+// Downlink is the session's segments, or handshake frames, from a spacecraft.
 type Downlink struct {
 	Contact fleet.ContactID
 	// Deadline is the cluster time until which the station was permitted to forward them.
 	Deadline    fleet.Time
 	IsHandshake bool
-	// IsDirect says that the items are for a StreamSubscription.
-	IsDirect bool
-	Items    [][]byte
+	Items       [][]byte
 }
 
 // Encode returns the parts of the message, which alias the items.
 func (d Downlink) Encode() [][]byte {
 	header := wire.AppendBytes([]byte{byte(KindDownlink), wire.Version}, string(d.Contact))
-	return wire.JoinItems(wire.AppendVarints(header, uint64(d.Deadline), wire.PackFlags(&d.IsHandshake, &d.IsDirect)), d.Items)
+	return wire.JoinItems(wire.AppendVarints(header, uint64(d.Deadline), wire.PackFlags(&d.IsHandshake)), d.Items)
 }
 
 // DecodeDownlink parses a message of KindDownlink. The items alias message.
 func DecodeDownlink(message []byte) (Downlink, error) {
 	reader := wire.NewReader(message[min(1, len(message)):])
 	downlink := Downlink{Contact: fleet.ContactID(reader.ReadBytes()), Deadline: fleet.Time(reader.ReadVarint(math.MaxInt64))}
-	reader.ReadFlags(&downlink.IsHandshake, &downlink.IsDirect)
+	reader.ReadFlags(&downlink.IsHandshake)
 	downlink.Items = reader.ReadItems()
 	_, err := reader.GetRemainder()
 	return downlink, err

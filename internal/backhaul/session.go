@@ -76,7 +76,6 @@ func (b *Backhaul) applyUpdate(station string, update Update) {
 		b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
 	})
 	b.sendSubscriptions(station)
-	b.streams.renewSubscriptions(station)
 	b.revalidateSession(current)
 }
 

@@ -52,8 +52,8 @@ func FuzzStationMessages(f *testing.F) {
 func FuzzSpacecraftMessages(f *testing.F) {
 	progress := []segmentcache.Progress{{Stream: 2, Position: 1e5, IsPaused: true}, {Stream: 4, Position: segmentcache.Finished}, {Stream: 6, IsRefused: true}}
 	f.Add(relay.Feedback{HasDropped: true, Progress: progress}.Encode(), []byte{byte(session.KindBroadcast), session.SupportedVersions.Max, 0, 0, 0, 0})
-	f.Add([]byte{relay.KindDirect, 3, 64}, []byte{})
-	f.Add([]byte{relay.KindDirect, 255}, []byte{})
+	f.Add([]byte{relay.KindData, 3, 64}, []byte{})
+	f.Add([]byte{relay.KindData, 255}, []byte{})
 	f.Fuzz(func(t *testing.T, message, frame []byte) {
 		runFaultyContact(t, func(p *pair) {
 			p.spaceLink.selected.Send(hop.LaneControl, message)

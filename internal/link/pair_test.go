@@ -159,22 +159,23 @@ func (p *pair) runTick() {
 }
 
 func (p *pair) forwardDownlink(now time.Duration) {
-	for sealed, isUnrecorded := p.station.TakeData(); sealed != nil; sealed, isUnrecorded = p.station.TakeData() {
-		holder := cmp.Or(p.recorder, stationName)
-		if isUnrecorded {
-			holder = stationName
-		}
-		if p.filterData != nil {
-			sealed = p.filterData(holder, sealed)
-		}
-		if sealed != nil {
-			p.holders[holder].addSegment(sealed)
-		}
-	}
-	for lane := range hop.LaneCount {
-		for _, sealed := range p.station.TakeSegments(lane) {
-			if !p.lacksBackhaul {
-				p.groundLink.ReceiveSegment(now, sealed)
+	for _, lane := range [...]hop.Lane{hop.LaneBulk, hop.LaneControl, hop.LaneCommand} {
+		for kind, sealed := p.station.TakeSegment(lane); sealed != nil; kind, sealed = p.station.TakeSegment(lane) {
+			if kind == relay.KindSession {
+				if !p.lacksBackhaul {
+					p.groundLink.ReceiveSegment(now, sealed)
+				}
+				continue
+			}
+			holder := cmp.Or(p.recorder, stationName)
+			if kind == relay.KindUnrecordedData {
+				holder = stationName
+			}
+			if p.filterData != nil {
+				sealed = p.filterData(holder, sealed)
+			}
+			if sealed != nil {
+				p.holders[holder].addSegment(sealed)
 			}
 		}
 	}

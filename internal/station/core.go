@@ -279,8 +279,7 @@ func (c *Core) sendUpdates() {
 // isServingGateway reports whether gateway subscribes to a tracked contact, or could after an election.
 func (c *Core) isServingGateway(gateway string) bool {
 	return slices.ContainsFunc(c.passes, func(current *pass) bool {
-		return current.findServingGateway(c.config.Loop.Now()) == gateway || current.isStreamSubscriber(c.config.Loop.Now(), gateway) ||
-			current.shard != nil && slices.Contains(current.shard.Replicas, gateway)
+		return current.findServingGateway(c.config.Loop.Now()) == gateway || current.shard != nil && slices.Contains(current.shard.Replicas, gateway)
 	})
 }
 

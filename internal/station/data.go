@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache/holder"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache/recording"
@@ -21,6 +22,8 @@ const (
 	minHoldBytes = 8 << 20
 	// The spacecraft's credit stops while more than recorderWaitTime of the radio's rate waits for that of the recorder.
 	recorderWaitTime = 100 * time.Millisecond
+	// If the path to a client's gateway stops that credit, all segments go to the leader for this long.
+	leaderOnlyTime = time.Minute
 	// maxCustomerCount bounds what a spacecraft can make a pass remember.
 	maxCustomerCount = 256
 )
@@ -32,6 +35,9 @@ type dataState struct {
 	customers []fleet.CustomerID
 	// hasClients says that the station has held a segment for a client, whose gateway may be any.
 	hasClients bool
+	// maySplit says that segments may go to other gateways than the leader. It stays false until leaderOnlyUntil.
+	maySplit        bool
+	leaderOnlyUntil time.Duration
 }
 
 func (c *Core) startHolder() {
@@ -43,7 +49,7 @@ func (c *Core) startHolder() {
 	c.recorder = recording.NewClient(c.config.Loop, c.config.Network)
 	c.recorder.OnReceipt = func() {
 		for _, current := range c.passes {
-			if current.cache.CountDataBytes() > 0 {
+			if current.cache.CountReadyBytes(hop.LaneBulk) > 0 {
 				current.pacer.ScheduleRun()
 			}
 		}
@@ -105,8 +111,18 @@ func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string) bool {
 			return current.spacecraft == id
 		}
 		current.checkBackhaul(now, leader)
-		return current.downlink.maySplit && c.config.Network.GetPath(gateway).Relay == ""
+		return current.data.maySplit && c.config.Network.GetPath(gateway).Relay == ""
 	})
+}
+
+// checkBackhaul lets the downlink be split between gateways once the path to the leader has carried nearly the radio's rate.
+// On a slower backhaul, several connections would compete for one queue. A rate of 0 is not measured.
+func (p *pass) checkBackhaul(now time.Duration, leader string) {
+	const minRateShare = 0.9
+	if !p.data.maySplit && now >= p.data.leaderOnlyUntil {
+		path := p.core.config.Network.GetPath(leader)
+		p.data.maySplit = path.IsConnected && (path.RateBytesPerSecond == 0 || 8*path.RateBytesPerSecond >= minRateShare*float64(p.link.DownlinkBPS))
+	}
 }
 
 // takeData empties the hop's bulk lane as far as the recorder has room, and reports whether the spacecraft must wait.
@@ -115,15 +131,18 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	isRecording := c.recorder.GetTag(p.data.customers) != 0
 	batch, batchBytes := recording.Batch{Spacecraft: p.spacecraft, Contact: p.contact.ID, End: p.contact.End}, 0
 	for !isRecording || batchBytes < c.recorder.CountRoomBytes() {
-		sealed, isUnrecorded := p.cache.TakeData()
+		kind, sealed := p.cache.TakeSegment(hop.LaneBulk)
 		if sealed == nil {
 			break
+		} else if kind == relay.KindSession {
+			p.queues[hop.LaneBulk].addSegment(sealed)
+			continue
 		}
 		label, _, err := segment.ParseLabel(sealed)
 		if err == nil && !slices.Contains(p.data.customers, label.Customer) && len(p.data.customers) < maxCustomerCount {
 			p.data.customers = append(p.data.customers, label.Customer)
 		}
-		if !isRecording || isUnrecorded {
+		if !isRecording || kind == relay.KindUnrecordedData {
 			p.data.hasClients = p.data.hasClients || label.IsAwaited
 			c.holder.AddSegment(0, p.spacecraft, p.data.carrier, sealed)
 		} else if batch.Segments, batchBytes = append(batch.Segments, sealed), batchBytes+len(sealed); batchBytes >= recording.MaxBatchBytes {
@@ -138,13 +157,13 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		c.holder.SendNow()
 	}
 	if backlog.LeaderBytes+backlog.ClientBytes > maxMessageBytes && (backlog.HasLeader || !isRecording) {
-		backhaulRate, _ := p.measurePath(leader, hop.LaneBulk)
+		backhaulRate := p.getBackhaulRate(c.config.Network.GetPath(leader))
 		isThrottled = backlog.LeaderBytes+backlog.ClientBytes > uint64(backhaulRate.CountBytes(readyTime))
 	}
 	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && backlog.HasClientCredit {
-		p.downlink.maySplit, p.downlink.leaderOnlyUntil = false, now+leaderOnlyTime
+		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
-	return isThrottled || isRecording && p.cache.CountDataBytes() > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
+	return isThrottled || isRecording && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
 }
 
 // sendBatch checks the gate for each message, because the plan can change or the process pause at any time.

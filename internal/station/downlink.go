@@ -1,53 +1,54 @@
 package station
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
+// This file forwards handshake frames and the session's segments to the leader. data.go has the data segments.
+
 const (
-	// A message costs a gateway as much CPU as about 20 KB of segments, so bulk segments leave together, this often.
+	// A message costs a gateway as much CPU as about 20 KB of segments, so those of the bulk lane leave together, this often.
 	bulkInterval    = 32 * time.Millisecond
 	maxMessageBytes = 192 << 10
-	// The network's send queue holds this much of the backhaul's time, which covers the time until it is next filled.
-	sendQueueTime = 100 * time.Millisecond
+	// They fill the network's send queue up to this much of the backhaul's time. That is more than data segments do, so those cannot starve them.
+	sendQueueTime = 250 * time.Millisecond
 	// The spacecraft's credit stops while more than this waits behind it. That covers the hop's round trip and a repair.
 	readyTime = 750 * time.Millisecond
-	// If the path to a stream's subscriber stops that credit, all segments go to the leader for this long.
-	leaderOnlyTime = time.Minute
+	// maxWaitingBytes bounds what a spacecraft without credit, as in a broadcast, can leave in a lane.
+	maxWaitingBytes = 64 << 20
 )
 
 // laneClasses keeps each lane's order, and lets none wait for another.
 var laneClasses = [hop.LaneCount]transport.Class{transport.ClassUrgent, transport.ClassUplink, transport.ClassBulk}
 
-// downlinkState is a pass's part in forwarding the downlink.
-type downlinkState struct {
-	subscribers []streamSubscriber
-	// lastTargets has the target of each lane's latest segment. The lane waits while the path to it is full.
-	lastTargets                 [hop.LaneCount]target
-	nextBulkAt, leaderOnlyUntil time.Duration
-	// maySplit says that segments may go to other gateways than the leader.
-	maySplit bool
+// sessionQueue has the session's segments of one lane that wait for the backhaul.
+type sessionQueue struct {
+	segments  [][]byte
+	byteCount int
+	dueAt     time.Duration
 }
 
-// target is where a segment goes.
-type target struct {
-	gateway  string
-	isDirect bool
+func (q *sessionQueue) addSegment(sealed []byte) {
+	if q.byteCount < maxWaitingBytes {
+		q.segments, q.byteCount = append(q.segments, sealed), q.byteCount+len(sealed)
+	}
 }
 
-// downlinkBatch collects the segments for one target.
-type downlinkBatch struct {
-	target
-	items                [][]byte
-	byteCount, roomBytes int
+// takeSegments removes segments until they have limitBytes.
+func (q *sessionQueue) takeSegments(limitBytes int) (segments [][]byte, byteCount int) {
+	for ; len(q.segments) > 0 && byteCount < limitBytes; q.segments[0], q.segments = nil, q.segments[1:] {
+		segments, byteCount = append(segments, q.segments[0]), byteCount+len(q.segments[0])
+	}
+	q.byteCount -= byteCount
+	return segments, byteCount
 }
 
 func (c *Core) receiveFrames(contact fleet.ContactID, batch radio.Batch) {
@@ -66,78 +67,56 @@ func (c *Core) receiveFrames(contact fleet.ContactID, batch radio.Batch) {
 	current.pacer.ScheduleRun()
 }
 
-// forwardSegments gives the backhaul what it has room for. Without a gateway, stream bytes wait here.
+// forwardSegments empties the hop, and withholds the credit of each lane whose next step is behind.
 func (p *pass) forwardSegments(now time.Duration, serving subscription) {
-	isDataThrottled := p.takeData(now, serving.gateway)
-	if serving.gateway != "" && !p.cache.HasSession(serving.fence) {
-		// A new leader cannot open its predecessor's session.
-		for range p.cache.TakeSegments(hop.LaneBulk) {
-			p.core.counters.FencedFrameCount++
-		}
-	}
-	p.forwardLane(hop.LaneControl, serving.gateway)
-	gateEnd, isOpen := p.gate.GetDeadline(now)
-	for _, lane := range [...]hop.Lane{hop.LaneCommand, hop.LaneBulk} {
-		readyBytes := p.cache.CountReadyBytes(lane)
-		if readyBytes == 0 {
-			p.cache.SetThrottled(lane, lane == hop.LaneBulk && isDataThrottled)
-			continue
-		}
-		p.removeStaleSubscribers(now, serving.fence)
-		p.checkBackhaul(now, serving.gateway)
-		limiting := serving.gateway
-		if last := p.downlink.lastTargets[lane]; last.isDirect && p.isStreamSubscriber(now, last.gateway) {
-			limiting = last.gateway
-		}
-		rate, roomBytes := p.measurePath(limiting, lane)
-		isDue := lane != hop.LaneBulk || now >= p.downlink.nextBulkAt || readyBytes >= maxMessageBytes || gateEnd-now < 2*bulkInterval
-		if isDue && isOpen && roomBytes > 0 && p.core.config.Network.GetPath(serving.gateway).IsConnected {
-			if p.forwardLane(lane, serving.gateway); lane == hop.LaneBulk {
-				p.downlink.nextBulkAt = now + bulkInterval
+	for _, lane := range [...]hop.Lane{hop.LaneControl, hop.LaneCommand} {
+		for kind, sealed := p.cache.TakeSegment(lane); sealed != nil; kind, sealed = p.cache.TakeSegment(lane) {
+			if kind == relay.KindSession {
+				p.queues[lane].addSegment(sealed)
 			}
 		}
-		isThrottled := p.cache.CountReadyBytes(lane) > max(rate.CountBytes(readyTime), maxMessageBytes)
-		if p.cache.SetThrottled(lane, isThrottled || lane == hop.LaneBulk && isDataThrottled); isThrottled && roomBytes <= 0 && limiting != serving.gateway {
-			p.downlink.maySplit, p.downlink.leaderOnlyUntil = false, now+leaderOnlyTime
-		}
 	}
+	control, _ := p.queues[hop.LaneControl].takeSegments(maxMessageBytes)
+	for ; len(control) > 0; control, _ = p.queues[hop.LaneControl].takeSegments(maxMessageBytes) {
+		p.sendDownlink(serving.gateway, laneClasses[hop.LaneControl], backhaul.Downlink{Items: control})
+	}
+	p.cache.SetThrottled(hop.LaneCommand, p.forwardLane(now, hop.LaneCommand, serving.gateway))
+	isDataBehind := p.takeData(now, serving.gateway)
+	if serving.gateway != "" && !p.cache.HasSession(serving.fence) { // A new leader cannot open its predecessor's session.
+		p.core.counters.FencedFrameCount += uint64(len(p.queues[hop.LaneBulk].segments))
+		p.queues[hop.LaneBulk] = sessionQueue{}
+	}
+	// Datagrams that wait for a gateway must not stop the recording.
+	p.cache.SetThrottled(hop.LaneBulk, p.forwardLane(now, hop.LaneBulk, serving.gateway) && serving.gateway != "" || isDataBehind)
 }
 
-// measurePath returns the rate at which the downlink can reach gateway, and how much more of a lane its send queue may take.
-func (p *pass) measurePath(gateway string, lane hop.Lane) (rate airtime.Rate, roomBytes int) {
-	path := p.core.config.Network.GetPath(gateway)
-	if rate = airtime.Rate(p.link.DownlinkBPS); path.IsSaturated {
-		rate = min(rate, airtime.Rate(8*path.RateBytesPerSecond))
+// forwardLane gives the backhaul what it has room for, and reports whether too much is left.
+func (p *pass) forwardLane(now time.Duration, lane hop.Lane, leader string) (isBehind bool) {
+	queue := &p.queues[lane]
+	if queue.byteCount == 0 {
+		return false
 	}
-	return rate, max(rate.CountBytes(sendQueueTime), maxMessageBytes/2) - path.QueuedBytes[laneClasses[lane]]
+	path := p.core.config.Network.GetPath(leader)
+	rate := p.getBackhaulRate(path)
+	gateEnd, isOpen := p.gate.GetDeadline(now)
+	if isDue := now >= queue.dueAt || queue.byteCount >= maxMessageBytes || gateEnd-now < 2*bulkInterval; isDue && isOpen && path.IsConnected {
+		for roomBytes := max(rate.CountBytes(sendQueueTime), maxMessageBytes/2) - path.QueuedBytes[laneClasses[lane]]; roomBytes > 0 && queue.byteCount > 0; {
+			segments, byteCount := queue.takeSegments(min(roomBytes, maxMessageBytes))
+			if p.sendDownlink(leader, laneClasses[lane], backhaul.Downlink{Items: segments}); lane == hop.LaneBulk {
+				queue.dueAt = now + bulkInterval
+			}
+			roomBytes -= byteCount
+		}
+	}
+	return queue.byteCount > max(rate.CountBytes(readyTime), maxMessageBytes)
 }
 
-// forwardLane sends a lane's segments until one of them fills the path to its target.
-func (p *pass) forwardLane(lane hop.Lane, leader string) {
-	var batches []*downlinkBatch
-	sendBatch := func(batch *downlinkBatch) {
-		p.sendDownlink(batch.gateway, laneClasses[lane], backhaul.Downlink{IsDirect: batch.isDirect, Items: batch.items})
-		batch.items, batch.byteCount = nil, 0
+// getBackhaulRate returns the rate at which the downlink can use path.
+func (p *pass) getBackhaulRate(path transport.Path) airtime.Rate {
+	if path.IsSaturated {
+		return min(airtime.Rate(p.link.DownlinkBPS), airtime.Rate(8*path.RateBytesPerSecond))
 	}
-	for stream, sealed := range p.cache.TakeSegments(lane) {
-		next := p.selectTarget(stream, leader)
-		index := slices.IndexFunc(batches, func(batch *downlinkBatch) bool { return batch.target == next })
-		if index < 0 {
-			_, roomBytes := p.measurePath(next.gateway, lane)
-			index, batches = len(batches), append(batches, &downlinkBatch{target: next, roomBytes: roomBytes})
-		}
-		batch := batches[index]
-		p.downlink.lastTargets[lane], batch.items = next, append(batch.items, sealed)
-		if batch.byteCount += len(sealed); batch.byteCount >= maxMessageBytes {
-			sendBatch(batch)
-		}
-		if batch.roomBytes -= len(sealed); batch.roomBytes <= 0 {
-			break
-		}
-	}
-	for _, batch := range batches {
-		sendBatch(batch)
-	}
+	return airtime.Rate(p.link.DownlinkBPS)
 }
 
 // sendDownlink checks the gate for each message, because the plan can change or the process pause at any time.

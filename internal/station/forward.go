@@ -13,11 +13,6 @@ func (c *Core) handleMessage(gateway string, message []byte) (isValid bool) {
 			c.applySubscriptions(gateway, subscriptions)
 			return true
 		}
-	case backhaul.KindStreamSubscription:
-		if subscription, err := radio.DecodeValue[backhaul.StreamSubscription](message); err == nil {
-			c.applyStreamSubscription(gateway, subscription)
-			return true
-		}
 	case backhaul.KindSpoolUpdate:
 		if update, err := radio.DecodeValue[segmentcache.Update](message); err == nil {
 			c.applySpoolUpdate(gateway, &update)

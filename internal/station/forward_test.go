@@ -89,8 +89,8 @@ func FuzzMessage(f *testing.F) {
 	announcement := route.Announcement{Contact: contact, Sequence: 99, State: route.StateWithdrawn, End: toTime(9)}
 	f.Add(radio.EncodeValue(backhaul.KindUpdate, route.Update{SentAt: toTime(0.1), Announcements: []route.Announcement{announcement}}))
 	f.Add(radio.EncodeValue(backhaul.KindSubscriptions, backhaul.Subscriptions{Fences: map[fleet.ContactID]fleet.Fence{contact: {}}}))
-	f.Add(radio.EncodeValue(backhaul.KindStreamSubscription, backhaul.StreamSubscription{Contact: contact, Streams: map[uint64]uint64{0: 1, 3: 0}}))
-	f.Add(bytes.Join(backhaul.Downlink{Contact: contact, IsDirect: true, Items: [][]byte{{1}}}.Encode(), nil))
+	f.Add(radio.EncodeValue(backhaul.KindReserve, segmentcache.Update{Contact: contact, Grant: &segmentcache.Grant{Permit: []byte{1}}}))
+	f.Add(bytes.Join(backhaul.Downlink{Contact: contact, Items: [][]byte{{1}}}.Encode(), nil))
 	f.Add(radio.EncodeValue(radio.KindStatus, radio.Status{Contact: contact, Link: radio.Link{IsLocked: true}}))
 	f.Add(append(backhaul.Uplink{Contact: contact}.EncodeHeader(), 0, 1, 1))
 	f.Add(bytes.Join(backhaul.Downlink{Contact: contact, Items: [][]byte{{1}}}.Encode(), nil))

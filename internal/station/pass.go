@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/forwarder"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/node/pacer"
@@ -27,7 +28,7 @@ type pass struct {
 	cache         *contactCache
 	pacer         *pacer.Pacer
 	subscriptions []subscription
-	downlink      downlinkState
+	queues        [hop.LaneCount]sessionQueue
 	data          dataState
 	// servedAt is when tracking began, or an update last found a subscription.
 	servedAt time.Duration

@@ -21,8 +21,6 @@ const (
 	KindPermit
 	KindState
 	KindFeedback
-	// KindDirect is a stream's number and a segment of the session that has only its bytes, from the spacecraft.
-	KindDirect
 	// KindData is a data segment of package segment, from the spacecraft.
 	KindData
 	// KindUnrecordedData is KindData that the station forwards itself, even if it has a recorder.

@@ -6,10 +6,8 @@
 package relay
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
-	"iter"
 	"slices"
 	"time"
 
@@ -35,8 +33,6 @@ const (
 	yieldingShareDivisor = 16
 	// A station that has lost its turn sends its remaining bulk blocks in at most 1/replacedShareDivisor of the time.
 	replacedShareDivisor = 32
-	// maxSkippedBytes bounds what a spacecraft without credit, as in a broadcast, can leave here.
-	maxSkippedBytes = 256 << 20
 )
 
 // Counters are totals over any number of relays.
@@ -80,9 +76,6 @@ type Relay struct {
 	// dialer is nil without an uplink or a grant.
 	dialer    *hop.Dialer
 	broadcast *hop.Connection
-	// skipped has the other messages of the bulk lane that TakeData has passed. They have skippedBytes.
-	skipped      [][]byte
-	skippedBytes int
 	// The remaining fields describe the dialer.
 	isSelected bool
 	recalls    hopRecalls
@@ -230,51 +223,20 @@ func (r *Relay) ReceiveFrame(now time.Duration, frame []byte) (isConsumed bool) 
 	return true
 }
 
-// TakeData removes and returns the next data segment, or nil.
-func (r *Relay) TakeData() (sealed []byte, isUnrecorded bool) {
+// TakeSegment removes and returns the next received segment of a lane, or nil. Its kind is KindSession, KindData or KindUnrecordedData.
+func (r *Relay) TakeSegment(lane hop.Lane) (kind uint64, sealed []byte) {
 	for _, connection := range r.listConnections() {
-		for connection != nil && connection.CountReadyBytes(hop.LaneBulk) > 0 {
-			message := connection.TakeMessage(hop.LaneBulk)
-			if kind, body, err := ParseMessage(message); err == nil && (kind == KindData || kind == KindUnrecordedData) && len(body) > 0 {
-				return body, kind == KindUnrecordedData
-			}
-			if r.skippedBytes < maxSkippedBytes {
-				r.skipped, r.skippedBytes = append(r.skipped, message), r.skippedBytes+len(message)
-			}
-		}
-	}
-	return nil, false
-}
-
-// TakeSegments removes and yields the session's segments of a lane. Each comes after the number of its stream if it is direct, and otherwise 0.
-// Of the bulk lane, it has those that TakeData has passed.
-func (r *Relay) TakeSegments(lane hop.Lane) iter.Seq2[uint64, []byte] {
-	return func(yield func(uint64, []byte) bool) {
-		isNeeded := true
-		handleMessage := func(message []byte, isBroadcast bool) {
-			switch kind, body, err := ParseMessage(message); {
-			case err != nil:
-			case kind == KindSession:
-				isNeeded = yield(0, body)
-			case kind == KindDirect:
-				if stream, labelBytes := binary.Uvarint(body); labelBytes > 0 {
-					isNeeded = yield(stream, body[labelBytes:])
-				}
-			case kind == KindFeedback && !isBroadcast:
+		for connection != nil && connection.CountReadyBytes(lane) > 0 {
+			switch kind, body, err := ParseMessage(connection.TakeMessage(lane)); {
+			case err != nil || len(body) == 0:
+			case kind == KindSession || kind == KindData || kind == KindUnrecordedData:
+				return kind, body
+			case kind == KindFeedback && connection != r.broadcast:
 				r.applyFeedback(body)
 			}
 		}
-		for lane == hop.LaneBulk && isNeeded && len(r.skipped) > 0 {
-			message := r.skipped[0]
-			r.skipped[0], r.skipped, r.skippedBytes = nil, r.skipped[1:], r.skippedBytes-len(message)
-			handleMessage(message, true)
-		}
-		for _, connection := range r.listConnections() {
-			for lane != hop.LaneBulk && connection != nil && isNeeded && connection.CountReadyBytes(lane) > 0 {
-				handleMessage(connection.TakeMessage(lane), connection == r.broadcast)
-			}
-		}
 	}
+	return 0, nil
 }
 
 func (r *Relay) listConnections() (connections [2]*hop.Connection) {
@@ -284,18 +246,8 @@ func (r *Relay) listConnections() (connections [2]*hop.Connection) {
 	return connections
 }
 
-// CountReadyBytes returns the bytes that TakeSegments has for a lane.
-func (r *Relay) CountReadyBytes(lane hop.Lane) int {
-	if lane == hop.LaneBulk {
-		return r.skippedBytes
-	}
-	return r.countLaneBytes(lane)
-}
-
-// CountDataBytes returns the bytes that TakeData has yet to read.
-func (r *Relay) CountDataBytes() int { return r.countLaneBytes(hop.LaneBulk) }
-
-func (r *Relay) countLaneBytes(lane hop.Lane) (byteCount int) {
+// CountReadyBytes returns the bytes that TakeSegment has for a lane.
+func (r *Relay) CountReadyBytes(lane hop.Lane) (byteCount int) {
 	for _, connection := range r.listConnections() {
 		if connection != nil {
 			byteCount += connection.CountReadyBytes(lane)
