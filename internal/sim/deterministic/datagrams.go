@@ -3,28 +3,24 @@ package deterministic
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"net/netip"
-	"time"
+	"slices"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// A model packet is an IPv4 header, the datagram's index, and padding.
+// A datagram's UDP payload is its index and padding.
 const (
-	sourceOffset      = 12
-	destinationOffset = 16
-	indexOffset       = 20
-	minPacketBytes    = 28
+	indexOffset    = header.IPv4MinimumSize + header.UDPMinimumSize
+	minPacketBytes = indexOffset + 4
 )
 
 type datagram struct {
-	packet []byte
-	sentAt time.Duration
-	// The recipient is a device or, if that is 0, a spacecraft.
-	device     fleet.DeviceID
+	packet     header.IPv4
+	recipient  *host
 	spacecraft *node
 	// outcome is empty while the datagram is waiting or lost.
 	outcome string
@@ -34,58 +30,50 @@ type datagram struct {
 func (s *simulation) sendDatagramBurst(random randomSource) {
 	device, payload := s.drawEndpoints(random)
 	port := drawElement(random, defaultPort, defaultPort, shortLifetimePort, liveOnlyPort, expeditedPort)
-	request := shard.Datagram{DeviceAddress: netip.AddrPortFrom(device.Address, port), PayloadAddress: netip.AddrPortFrom(payload.Address, port)}
-	sender, source, destination := s.devices[device.ID-1].session, device.Address, payload.Address
-	template := datagram{sentAt: s.scheduler.Now(), spacecraft: s.spacecraft[payload.Spacecraft-1]}
+	sender, template := s.hosts[device.Address], datagram{recipient: s.hosts[payload.Address], spacecraft: s.spacecraft[payload.Spacecraft-1]}
 	if random.drawBool(0.5) {
-		sender, source, destination, template.device = s.payloadHosts[payload.Spacecraft-1].session, destination, source, device.ID
-	}
-	if sender == nil {
-		return
+		sender, template.recipient = template.recipient, sender
 	}
 	for range drawLogUniform[uint64](random, 1, 100) {
-		sent, index := template, len(s.workload.datagrams)
+		sent := template
 		sent.packet = bytes.Clone(content[random.IntN(contentPeriod):][:drawElement(random, minPacketBytes, 100, 600, shard.MaxDatagramBytes)])
-		sent.packet[0] = 0x45
-		copy(sent.packet[sourceOffset:], source.AsSlice())
-		copy(sent.packet[destinationOffset:], destination.AsSlice())
-		binary.BigEndian.PutUint32(sent.packet[indexOffset:], uint32(index))
-		s.workload.datagrams, request.Packet = append(s.workload.datagrams, &sent), bytes.Clone(sent.packet)
-		sender.shards.SendDatagram(request, func(err error) {
-			if err == nil {
-				s.result.Counts["datagram saved"]++
-				sent.isSaved = true
-				return
-			}
-			s.recordRefusal(sender.process, request.PayloadAddress, err)
-			if _, isRefusal := errors.AsType[*shard.RefusalError](err); isRefusal {
-				s.setDatagramOutcome(sent.packet, "refused")
-			}
+		sent.packet.Encode(&header.IPv4Fields{
+			TotalLength: uint16(len(sent.packet)), TTL: 64, Protocol: uint8(header.UDPProtocolNumber),
+			SrcAddr: tcpip.AddrFrom4(sender.address.As4()), DstAddr: tcpip.AddrFrom4(sent.recipient.address.As4()),
 		})
+		sent.packet.SetChecksum(^sent.packet.CalculateChecksum())
+		header.UDP(sent.packet.Payload()).Encode(&header.UDPFields{SrcPort: port, DstPort: port, Length: sent.packet.PayloadLength()})
+		binary.BigEndian.PutUint32(sent.packet[indexOffset:], uint32(len(s.workload.datagrams)))
+		s.workload.datagrams = append(s.workload.datagrams, &sent)
+		sender.sendPackets([][]byte{bytes.Clone(sent.packet)})
 	}
+}
+
+func (s *simulation) findDatagram(packet []byte) *datagram {
+	return s.workload.datagrams[binary.BigEndian.Uint32(packet[indexOffset:])]
 }
 
 // setDatagramOutcome checks that a datagram is delivered at most once, and never if it was refused or reported expired.
-func (s *simulation) setDatagramOutcome(packet []byte, outcome string) *datagram {
-	index := binary.BigEndian.Uint32(packet[indexOffset:])
-	sent := s.workload.datagrams[index]
+func (s *simulation) setDatagramOutcome(sent *datagram, outcome string) {
 	if sent.outcome != "" && (outcome == "delivered" || sent.outcome == "delivered") {
-		s.reportViolation(PropertyDatagrams, "datagram %d (%s, to device %d) was %s, then %s", index, sent.spacecraft.Name, sent.device, sent.outcome, outcome)
+		s.reportViolation(PropertyDatagrams, "datagram %d (%s, to %s) was %s, then %s",
+			slices.Index(s.workload.datagrams, sent), sent.spacecraft.Name, sent.recipient.address, sent.outcome, outcome)
 	}
 	s.result.Counts["datagram "+outcome]++
 	sent.outcome = outcome
-	return sent
 }
 
-func (s *simulation) receiveDatagram(receiver *node, notice shard.Notice) {
-	sent := s.setDatagramOutcome(notice.Packet, "delivered")
-	if !bytes.Equal(notice.Packet, sent.packet) || notice.Device != sent.device || sent.device == 0 && receiver != sent.spacecraft {
-		s.reportViolation(PropertyDatagrams, "%s received an altered or misrouted datagram for device %d", receiver.Name, notice.Device)
+// observeEdgeOutput counts a datagram as delivered once an edge has transmitted it.
+func (s *simulation) observeEdgeOutput(receiver *host, packets [][]byte) {
+	for _, packet := range packets {
+		if header.IPv4(packet).TransportProtocol() != header.UDPProtocolNumber {
+			continue
+		}
+		sent := s.findDatagram(packet)
+		if s.setDatagramOutcome(sent, "delivered"); !bytes.Equal(packet, sent.packet) || receiver != sent.recipient {
+			s.reportViolation(PropertyDatagrams, "%s received an altered or misrouted datagram for %s", receiver.address, sent.recipient.address)
+		}
 	}
-}
-
-func (s *simulation) receiveDatagramExpiry(notice shard.Notice) {
-	s.setDatagramOutcome(notice.Packet, "expired")
 }
 
 // checkDatagramEvents requires that events count each saved or refused datagram that did not arrive.

@@ -65,12 +65,13 @@ func (r *downloadRun) startDownload(gateway *node) {
 	}
 	started.opener = r.newSocket(started, behavior{sendLength: 1})
 	r.workload.transfers, r.workload.transfersByFlow[addresses] = append(r.workload.transfers, started), started
-	r.readers, r.clients, client.connecting = append(r.readers, gateway), append(r.clients, started.opener), []*socket{started.opener}
-	r.startSession(client, gateway.process)
+	r.readers, r.clients = append(r.readers, gateway), append(r.clients, started.opener)
+	r.moveDevice(client, gateway)
+	r.dialTransfer(started)
 }
 
 func (r *downloadRun) moveFirstClient() {
-	r.scheduler.Schedule(time.Second, func() { r.startSession(r.devices[0], r.readers[1].process) })
+	r.scheduler.Schedule(time.Second, func() { r.moveDevice(r.devices[0], r.readers[1]) })
 }
 
 func (r *downloadRun) dropMessages(first, second *node) {

@@ -2,204 +2,179 @@ package deterministic
 
 import (
 	"errors"
-	"maps"
-	"slices"
-	"strings"
+	"net/netip"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// This file models how package edge claims devices, and opens, dials and rebuilds connections.
+// This file starts package edge in a process, and checks what passes between it and custody.
 
-const retryInterval = 200 * time.Millisecond
+const (
+	payloadMTU   = 16 << 10
+	payloadDelay = 100 * time.Microsecond
+)
 
-// host is an engineer's device, or all payloads of a spacecraft.
-type host struct {
-	device     fleet.DeviceID // 0 on board
-	spacecraft []fleet.SpacecraftID
-	// session is the only one that exchanges packets with the host.
-	session *session
-	// connecting has the sockets whose SYN is unanswered.
-	connecting []*socket
+func (s *simulation) startEdge(started *process) {
+	target := started.node
+	started.edgeLoop = started.loop.NewChild()
+	config := edge.Config{
+		Loop: started.edgeLoop, Service: observedService{started.shards.NewEdgeService(started.edgeLoop), s, started}, Timing: edge.NewTiming(),
+		Random:        newRandomSource(s.access.random.Uint64()).Rand,
+		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
+	}
+	if core := started.gateway; core != nil {
+		server := &tunnelServer{simulation: s, process: started, peers: map[netip.Addr]*tunnelPeer{}, sessionsByID: map[uint32]*tunnel.SharedSession{}}
+		gateway := requireValue(edge.NewGateway(edge.GatewayConfig{Config: config, Name: target.Name, Registry: core.GetCurrentRegistry, Tunnel: server, Limiter: core.Limiter}))
+		started.tunnel, server.handler, server.receivePackets = server, gateway, gateway.ReceivePackets
+		return
+	}
+	devices := map[netip.Addr]edge.Device{}
+	for _, payload := range s.seed.Records.Payloads {
+		if int(payload.Spacecraft) == target.index+1 {
+			devices[payload.Address] = payloadDevice{s.hosts[payload.Address]}
+		}
+	}
+	started.payloadEdge = requireValue(edge.NewSpacecraft(edge.SpacecraftConfig{Config: config, Payloads: devices}))
 }
 
-// session is what one process holds for one host. It runs on the process's loop.
-type session struct {
-	*process
+// payloadDevice is a payload's TUN interface.
+type payloadDevice struct{ payload *host }
+
+func (payloadDevice) GetMTU() int        { return payloadMTU }
+func (payloadDevice) CountDrops() uint64 { return 0 }
+
+func (d payloadDevice) Send(packets [][]byte) {
+	s := d.payload.simulation
+	s.observeEdgeOutput(d.payload, packets)
+	s.scheduler.Schedule(payloadDelay, func() { d.payload.receivePackets(packets) })
+}
+
+type observedService struct {
+	shard.EdgeService
 	simulation *simulation
-	host       *host
-	epoch      uint64
-	isReady    bool
-	isEnded    bool
-	// connections has an entry from the start of an attach.
-	connections map[fleet.StreamID]*connection
+	process    *process
 }
 
-func (e *session) isCurrent() bool { return e.host.session == e && !e.isEnded && e.isRunning() }
-
-func (e *session) runAfter(delay time.Duration, callback func()) {
-	e.loop.NewTimer(func() {
-		if e.isCurrent() {
-			callback()
-		}
-	}).Reset(delay)
-}
-
-// reconnectDevices moves each device whose gateway no longer serves it.
-func (s *simulation) reconnectDevices() {
-	leaders := s.listLeadingMachines()
-	for _, device := range s.devices {
-		current := device.session
-		if current == nil || !current.isCurrent() || current.isPaused && s.random.drawBool(0.5) ||
-			current.isReady && slices.ContainsFunc(leaders, func(leader *custody.Machine) bool { return leader.GetDeviceOwner(device.device).Epoch > current.epoch }) {
-			s.moveDevice(device)
-		}
-	}
-}
-
-func (s *simulation) moveDevice(device *host) {
-	if target := drawElement(s.random, s.gateways...).process; target != nil && s.edges != nil {
-		s.edges.clients[device.device-1].SetEndpoint(buildEndpoint(gatewayAddress, target.node.index))
-	} else if target != nil {
-		s.startSession(device, target)
-	}
-}
-
-func (s *simulation) startSession(client *host, target *process) {
-	e := &session{process: target, simulation: s, host: client, connections: map[fleet.StreamID]*connection{}}
-	client.session = e
-	target.loop.Post(func() {
-		if previous := target.sessions[client.device]; previous != nil {
-			previous.endSession()
-		}
-		if target.sessions[client.device] = e; client.device == 0 {
-			e.startServing()
-			return
-		}
-		target.shards.GetDeviceHost(client.device).StartClaimDevice(shard.DeviceClaim{Device: client.device}, func(owner custody.DeviceOwner, err error) {
-			if e.epoch = owner.Epoch; err != nil {
-				e.endSession()
-			} else {
-				e.startServing()
-			}
-		})
-	})
-}
-
-func (e *session) endSession() {
-	e.isEnded = true
-	for _, id := range slices.SortedFunc(maps.Keys(e.connections), func(a, b fleet.StreamID) int { return strings.Compare(a.String(), b.String()) }) {
-		e.connections[id].closeConnection()
-	}
-}
-
-func (e *session) startServing() {
-	e.node.logger.Debug("serving", "device", e.host.device, "epoch", e.epoch)
-	e.isReady = true
-	for _, spacecraft := range e.host.spacecraft {
-		e.rebuildConnections(spacecraft)
-	}
-	for _, opener := range e.host.connecting {
-		e.openStream(opener)
-	}
-}
-
-func (e *session) rebuildConnections(spacecraft fleet.SpacecraftID) {
-	e.shards.GetSpacecraftHost(spacecraft).StartListConnections(spacecraft, e.host.device, func(infos []custody.StreamInfo, err error) {
+// OpenStream gives a stream the options of its transfer, which a TCP client can get only from a port rule.
+func (o observedService) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
+	owner := o.simulation.workload.transfersByFlow[flow{request.DeviceAddress, request.PayloadAddress}]
+	request.Lifetime, request.Priority, request.IsUnstaged = owner.request.Lifetime, owner.request.Priority, owner.request.IsUnstaged
+	o.EdgeService.OpenStream(request, func(attachment shard.EdgeAttachment, err error) {
 		if err != nil {
-			e.runAfter(retryInterval, func() { e.rebuildConnections(spacecraft) })
-		}
-		for _, info := range infos {
-			if info.IsEstablished {
-				e.attachStream(info.ID)
+			o.process.node.logger.Debug("open failed", "transfer", owner, "error", err)
+			// Custody cancels a stream that is committed after its refusal, even if the RST is lost and the SYN repeated.
+			if owner.hadFailedOpen = true; !errors.Is(err, shard.ErrFenced) {
+				o.simulation.recordRefusal(o.process, request.PayloadAddress, err)
 			}
-		}
-	})
-}
-
-func (s *simulation) handleNotice(receiver *process, notice shard.Notice) {
-	switch e := receiver.sessions[notice.Device]; {
-	case notice.Kind == shard.NoticeDatagram:
-		s.receiveDatagram(receiver.node, notice)
-	case notice.Kind == shard.NoticeDatagramExpired:
-		s.receiveDatagramExpiry(notice)
-	case e == nil || !e.isReady:
-	case notice.Kind == shard.NoticeStream:
-		e.attachStream(notice.Stream)
-	case notice.Kind == shard.NoticeDeviceLost && notice.OwnerEpoch > e.epoch:
-		e.endSession()
-	}
-}
-
-// openStream handles a SYN, which an earlier edge may have committed.
-func (e *session) openStream(opener *socket) {
-	if e.gateway != nil && e.gateway.GetCurrentRegistry() == nil { // The tunnel drops the SYN, and the client repeats it.
-		e.runAfter(retryInterval, func() {
-			if slices.Contains(e.host.connecting, opener) {
-				e.openStream(opener)
-			}
-		})
-		return
-	}
-	owner := opener.transfer
-	request := owner.request
-	request.IsConfirmedLater = true
-	request.Key, request.Connection, request.OwnerEpoch = string(opener.record), opener.record, e.epoch
-	e.shards.GetPayloadHost(request.PayloadAddress.Addr()).StartOpen(request, func(handle *client.Handle, err error) {
-		if err == nil {
-			handle.Close()
-			e.attachStream(handle.GetInfo().ID)
+			done(nil, err)
 			return
 		}
-		e.node.logger.Debug("open failed", "transfer", owner, "error", err)
-		e.simulation.recordRefusal(e.process, request.PayloadAddress, err)
-		// Custody cancels a stream that is committed after its refusal, even if the RST is lost and the SYN repeated.
-		owner.hadFailedOpen = true
-		if e.isCurrent() && e.host.finishConnecting(opener) {
-			owner.isRefused, opener.stop = true, custody.StopReset
+		if owner.id.Number == 0 {
+			owner.id = attachment.GetInfo().ID
 		}
+		done(o.observeAttachment(attachment), nil)
 	})
 }
 
-func (h *host) finishConnecting(opener *socket) (wasConnecting bool) {
-	index := slices.Index(h.connecting, opener)
-	if index >= 0 {
-		h.connecting = slices.Delete(h.connecting, index, index+1)
+// Attach checks that custody has what the opener's socket had seen before the call.
+func (o observedService) Attach(id fleet.StreamID, ownerEpoch uint64, done func(shard.EdgeAttachment, error)) {
+	s, isOnBoard := o.simulation, o.process.gateway == nil
+	var before socket
+	if owner := s.workload.transfersByID[id]; owner != nil && owner.id == id && !owner.hasSecondConnection && owner.getSocket(isOnBoard) != nil {
+		before = *owner.getSocket(isOnBoard)
 	}
-	return index >= 0
-}
-
-func (e *session) attachStream(id fleet.StreamID) {
-	if e.connections[id] != nil || e.isEnded {
-		return
-	}
-	c := &connection{session: e, id: id, cancelRead: func() {}}
-	c.timer, e.connections[id] = e.loop.NewTimer(c.advanceConnection), c
-	e.shards.GetSpacecraftHost(id.Spacecraft).StartAttach(id, e.epoch, func(handle *client.Handle, err error) {
-		switch c.handle = handle; {
-		case errors.Is(err, shard.ErrFenced):
-			e.endSession()
-		case errors.Is(err, shard.ErrUnavailable):
-			c.closeConnection()
-			e.runAfter(retryInterval, func() { e.attachStream(id) })
-		case err != nil || !e.isCurrent() || handle.GetInfo().IsDetached:
-			c.closeConnection()
-			if err == nil && e.isCurrent() {
-				e.resetConnectingSocket(handle.GetInfo())
+	o.EdgeService.Attach(id, ownerEpoch, func(attachment shard.EdgeAttachment, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if status, owner := attachment.PeekStatus(), before.transfer; owner != nil && !attachment.GetInfo().IsDetached {
+			if status.Readable < before.receivedBytes && !isOnBoard {
+				s.result.Counts["rebuild with the client ahead of the leader"]++
 			}
-		default:
-			c.startConnection()
+			isBehind := status.Saved < before.ackedBytes || status.ReadLimit < before.receivedBytes || before.isFINAcked && !status.IsFINSaved
+			if isBehind && (!isOnBoard || !owner.mayHaveLostState()) && !s.mayHaveLostCommits(owner) {
+				s.reportViolation(PropertyDelivery, "%s: %s has status %+v, but the socket had %d bytes acknowledged and %d received",
+					owner, o.process.node.Name, status, before.ackedBytes, before.receivedBytes)
+			}
 		}
+		done(o.observeAttachment(attachment), nil)
 	})
 }
 
-// resetConnectingSocket answers the SYN of a stream that an earlier edge refused and then ended.
-func (e *session) resetConnectingSocket(info custody.StreamInfo) {
-	if owner := e.simulation.findTransfer(info.Spec); e.host.finishConnecting(owner.opener) {
-		owner.isRefused, owner.opener.stop = true, custody.StopReset
+func (o observedService) observeAttachment(attachment shard.EdgeAttachment) shard.EdgeAttachment {
+	info := attachment.GetInfo()
+	owner := o.simulation.findTransfer(info.Spec)
+	o.process.node.logger.Debug("attached", "id", info.ID, "transfer", owner, "is_established", info.IsEstablished)
+	o.simulation.workload.transfersByID[info.ID] = owner
+	return &observedAttachment{EdgeAttachment: attachment, service: o, owner: owner}
+}
+
+func (o observedService) SendDatagram(request shard.Datagram, done func(error)) {
+	s := o.simulation
+	sent := s.findDatagram(request.Packet)
+	o.EdgeService.SendDatagram(request, func(err error) {
+		if sent.isSaved = err == nil; sent.isSaved {
+			s.result.Counts["datagram saved"]++
+		} else if s.recordRefusal(o.process, request.PayloadAddress, err) {
+			s.setDatagramOutcome(sent, "refused")
+		}
+		done(err)
+	})
+}
+
+func (o observedService) SetNoticeHandler(handler func(shard.Notice)) {
+	o.EdgeService.SetNoticeHandler(func(notice shard.Notice) {
+		if notice.Kind == shard.NoticeDatagramExpired {
+			o.simulation.setDatagramOutcome(o.simulation.findDatagram(notice.Packet), "expired")
+		}
+		handler(notice)
+	})
+}
+
+type observedAttachment struct {
+	shard.EdgeAttachment
+	service   observedService
+	owner     *transfer
+	isRefused bool
+}
+
+func (a *observedAttachment) PeekStatus() shard.Status {
+	s, status, isOnBoard := a.service.simulation, a.EdgeAttachment.PeekStatus(), a.service.process.gateway == nil
+	k := a.owner.getSocket(isOnBoard)
+	if k == nil || status.Err != nil {
+		return status
 	}
+	if !a.owner.hasSecondConnection && (status.Saved > k.sentBytes || status.IsFINSaved && status.Saved != k.sendLength) {
+		s.reportViolation(PropertyDelivery, "%s: status %+v after %d of %d bytes were sent", a.owner, status, k.sentBytes, k.sendLength)
+	}
+	if status.IsWriteCut || status.IsFINSaved || !k.isActive {
+		return status
+	}
+	if status.Refusal != nil && !a.isRefused {
+		s.recordRefusal(a.service.process, a.owner.request.PayloadAddress, status.Refusal)
+	}
+	if a.isRefused = status.Refusal != nil; status.Credit == status.Saved && !a.isRefused && (!status.IsStalled || s.isUndisturbedNow()) && !isOnBoard {
+		s.reportViolation(PropertyRefusal, "%s: zero window at offset %d without a refusal", a.owner, status.Saved)
+	}
+	return status
+}
+
+func (a *observedAttachment) SaveConnection(request custody.Attach, done func(error)) {
+	a.EdgeAttachment.SaveConnection(request, func(err error) {
+		if err == nil && request.IsEstablished {
+			a.service.process.node.endCounterLosses(a.service.simulation.scheduler.Now())
+		}
+		done(err)
+	})
+}
+
+func (a *observedAttachment) Detach(request shard.Detachment, done func(error)) {
+	a.service.process.node.logger.Debug("detaching", "id", a.GetInfo().ID, "request", request)
+	a.EdgeAttachment.Detach(request, done)
 }

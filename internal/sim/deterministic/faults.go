@@ -378,4 +378,6 @@ func (f fault) tamperWithFrames() {
 	f.scheduleWithinPhase(f.random.drawDuration(0, time.Minute), func() { target.isTampering = false })
 }
 
-func (f fault) roamDevice() { f.moveDevice(drawElement(f.random, f.devices...)) }
+func (f fault) roamDevice() {
+	f.moveDevice(drawElement(f.random, f.devices...), drawElement(f.access.random, f.gateways...))
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
+	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -19,14 +20,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/transport/relay"
-	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -88,14 +87,12 @@ type process struct {
 	shards      *server.Node      // nil on a station
 	replication *replication.Host // nil on a station
 	getPlan     func() *plan.Plan // nil on a spacecraft
-	// sessions has the model edge's state by device. On board, the device is 0.
-	sessions map[fleet.DeviceID]*session
-	tunnel   *tunnel.Server // nil with the model edge
+	edgeLoop    *loop.Virtual     // nil on a station
+	tunnel      *tunnelServer     // nil except on a gateway
+	payloadEdge *edge.Spacecraft  // nil except on a spacecraft
 }
 
 func (p *process) isRunning() bool { return p.node.process == p }
-
-func (p *process) isResponsive() bool { return p.isRunning() && !p.isPaused }
 
 func (s *simulation) createNodes() {
 	createGroup := func(role fleet.Role, count int) (nodes []*node) {
@@ -117,17 +114,7 @@ func (s *simulation) createNodes() {
 	for _, target := range s.spacecraft {
 		target.counterDisk = vfs.NewMemory()
 	}
-	registry := fleet.NewRegistry(*records)
-	for _, record := range records.Spacecraft {
-		s.payloadHosts = append(s.payloadHosts, &host{spacecraft: []fleet.SpacecraftID{record.ID}})
-	}
-	for _, record := range records.Devices {
-		device := &host{device: record.ID}
-		for _, payload := range registry.ListCustomerPayloads(registry.GetEngineer(record.Engineer).Customer) {
-			device.spacecraft = append(device.spacecraft, payload.Spacecraft)
-		}
-		s.devices = append(s.devices, device)
-	}
+	s.createHosts()
 }
 
 func (s *simulation) listNodes() []*node {
@@ -157,7 +144,7 @@ func (s *simulation) startNode(target *node) {
 	if count := len(target.outages); count > 0 {
 		target.outages[count-1].end = s.scheduler.Now()
 	}
-	started := &process{node: target, loop: s.scheduler.NewLoop(), sessions: map[fleet.DeviceID]*session{}}
+	started := &process{node: target, loop: s.scheduler.NewLoop()}
 	started.loop.MaxBackgroundDelay, target.process = target.diskDelay, started
 	if target.firstLoop = cmp.Or(target.firstLoop, started.loop); target.Role == fleet.RoleSpacecraft {
 		started.loop.ContinueClock(target.firstLoop)
@@ -188,20 +175,6 @@ func (s *simulation) startNode(target *node) {
 	}
 }
 
-func (s *simulation) startEdge(started *process) {
-	switch {
-	case s.edges == nil:
-		started.shards.SetNoticeHandler(func(notice shard.Notice) { s.handleNotice(started, notice) })
-		if started.gateway == nil {
-			s.startSession(s.payloadHosts[started.node.index], started)
-		}
-	case started.gateway != nil:
-		s.startGatewayEdge(started)
-	default:
-		s.startSpacecraftEdge(started)
-	}
-}
-
 // handleFatalError restarts a process that stopped on a full disk, as a service manager would.
 func (s *simulation) handleFatalError(failed *process, err error) {
 	if !errors.Is(err, syscall.ENOSPC) {
@@ -220,10 +193,10 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 	for range drawElement(target.random, 1, 2, fleet.PartitionCount) { // Each start may be on another machine.
 		added := started.loop.NewChild()
 		added.MaxHandoverDelay = drawElement(target.random, 0, time.Millisecond, 10*time.Millisecond)
-		started.dataLoops, dataLoops = append(started.dataLoops, added), append(dataLoops, s.shareLoop(added))
+		started.dataLoops, dataLoops = append(started.dataLoops, added), append(dataLoops, added)
 	}
 	started.gateway, err = gateway.NewCore(gateway.CoreConfig{
-		Name: target.Name, Loop: s.shareLoop(started.loop), DataLoops: dataLoops, Network: endpoint, FS: target.disk, Logger: target.logger,
+		Name: target.Name, Loop: started.loop, DataLoops: dataLoops, Network: endpoint, FS: target.disk, Logger: target.logger,
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		BusyWriterCount: min(target.index, 1), // All gateways but the first hold small writes under the lightest load.
@@ -252,7 +225,7 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 	}
 	core, err := spacecraft.NewCore(spacecraft.CoreConfig{
 		CounterFile: s.prepareCounterFile(target), MachineBootID: strconv.Itoa(target.powerLossCount),
-		Config: config, Loop: s.shareLoop(started.loop), Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
+		Config: config, Loop: started.loop, Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
 	})
 	if err == nil {
@@ -298,7 +271,6 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 			target.storedTime = core.Clock.Now()
 		}
 		target.process.loop.Kill()
-		target.process.closeEdge()
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
 	if isPowerLoss {

@@ -66,9 +66,7 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 	}
 }
 
-// collectAbandonedStreams does what would otherwise take a deadline of days. It reads
-// and cancels the streams whose client has gone, and has the edges look for
-// connections that were committed after their SYN was refused.
+// collectAbandonedStreams does what would otherwise take a deadline of days. It reads and cancels the streams whose client has gone.
 func (s *simulation) collectAbandonedStreams() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
@@ -80,15 +78,8 @@ func (s *simulation) collectAbandonedStreams() {
 }
 
 func (s *simulation) collectStream(stream *custody.Stream) {
-	owner, edge, id, offset := s.findTransfer(stream.Spec), s.devices[stream.Device-1].session, stream.ID, stream.In.Start
-	reader := s.gateways[0].process
-	if edge != nil {
-		reader = edge.process
-	}
+	owner, id, offset, reader := s.findTransfer(stream.Spec), stream.ID, stream.In.Start, s.gateways[0].process
 	switch {
-	case s.edges == nil && (edge == nil || !edge.isReady || !edge.isCurrent()):
-	case s.edges == nil && owner.isRefused && !owner.isFromSpace && !stream.IsDetached:
-		edge.attachStream(id)
 	case !stream.IsDetached || !stream.State.IsOutcome() && (!owner.isFromSpace || owner.isUndisturbed()):
 	case stream.In.CountHeldBytes() > 0:
 		sender := &owner.acceptorBehavior
@@ -111,11 +102,6 @@ func isUnsettled(stream *custody.Stream) bool {
 }
 
 func (s *simulation) findUnsettledTraffic() string {
-	for _, client := range slices.Concat(s.devices, s.payloadHosts) {
-		if len(client.connecting) > 0 {
-			return fmt.Sprintf("the SYN of %s is unanswered; %s", client.connecting[0].transfer, s.findUnhealthyReplica())
-		}
-	}
 	for index, record := range s.seed.Records.Spacecraft {
 		ground, onboard := s.findLeadingMachine(record.Shard), s.spacecraft[index].process.shards.GetLeadingMachine(onboardShard)
 		if ground == nil || onboard == nil {
@@ -130,9 +116,9 @@ func (s *simulation) findUnsettledTraffic() string {
 			return fmt.Sprintf("datagrams of %s are waiting: uplink %v, downlink %v", record.Name, uplink, downlink)
 		}
 	}
-	if s.edges != nil {
-		for open := range s.edges.openSockets {
-			return fmt.Sprintf("a connection of %s is open, on board %t", open.transfer, open.isOnBoard())
+	for _, k := range s.workload.sockets {
+		if k.isActive {
+			return fmt.Sprintf("a connection of %s is open: %+v", k.transfer, *k)
 		}
 	}
 	return ""

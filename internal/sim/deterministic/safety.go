@@ -88,7 +88,7 @@ func (s *simulation) checkQueueLimit(record *fleet.Spacecraft, streams []*custod
 }
 
 func (s *simulation) observeOutcome(stream *custody.Stream) {
-	if owner := s.findTransfer(stream.Spec); s.edges != nil && (owner.id.Number == 0 || stream.Out.Saved+stream.In.Saved > 0) {
+	if owner := s.findTransfer(stream.Spec); owner.id.Number == 0 || stream.Out.Saved+stream.In.Saved > 0 {
 		owner.id = stream.ID // A TCP client does not learn it.
 	}
 	if !stream.State.IsOutcome() {
@@ -147,6 +147,8 @@ func (s *simulation) checkHistory() {
 		switch {
 		case hasOutcome:
 			s.checkOutcome(finished, event)
+		case finished.isFromSpace && finished.opener.abortStop != custody.StopNone && finished.opener.ackedBytes == 0 && finished.acceptor == nil:
+			// The abort preceded the confirmation of the handshake, so the stream never left the spacecraft.
 		case !finished.isRefused && !s.mayHaveLostCommits(finished) && (!finished.isFromSpace || !finished.mayHaveLostState()):
 			s.reportViolation(PropertyOutcomes, "%s has no outcome event, with %d bytes acknowledged", finished, finished.opener.ackedBytes)
 		}

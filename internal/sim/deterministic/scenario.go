@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
@@ -36,6 +37,10 @@ type scenario struct {
 	stagingLead   time.Duration
 	// hasUnstagedStreams makes a third of the streams from the ground opt out of staging.
 	hasUnstagedStreams bool
+	// hasStockClients keeps every third device from failing over by itself.
+	hasStockClients bool
+	// accessLoss is the share of messages lost between devices and gateways.
+	accessLoss float64
 	// losesCounters gives each start of a spacecraft a chance to find its counter lost or unusable.
 	losesCounters bool
 	// stepsClocks selects the faults of clocksteps.go. initialClockError is that of all wall clocks at the start.
@@ -77,7 +82,7 @@ type clusterSize struct {
 
 func formatName(role fleet.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
 
-func drawSmallScenario(random randomSource, lastPassExtension time.Duration, losesCommits bool) *scenario {
+func drawSmallScenario(random randomSource, losesCommits bool) *scenario {
 	size := clusterSize{
 		gatewayCount: drawElement(random, 3, 3, 3, 4, 5), shardCount: random.drawInt(1, 2),
 		stationCount: random.drawInt(1, 3), spacecraftCount: random.drawInt(1, 2),
@@ -95,8 +100,9 @@ func drawSmallScenario(random randomSource, lastPassExtension time.Duration, los
 		faultDuration: time.Duration(random.drawInt(30, 80)) * time.Second, monitorInterval: time.Second,
 	}
 	// One last pass has several times the volume of the whole workload, so it is usable for every byte.
+	// It also lasts while an edge waits for bytes that a disk has lost.
 	const lastGap, lastPassDuration = 10 * time.Second, 100 * time.Second
-	s.settleTimeout = lastGap + lastPassDuration + lastPassExtension
+	s.settleTimeout = lastGap + lastPassDuration + edge.NewTiming().GapTimeout
 	for spacecraft := range size.spacecraftCount {
 		for station := range size.stationCount {
 			for start := random.drawDuration(0, 20*time.Second); start < s.faultDuration-2*time.Second; {
@@ -110,7 +116,7 @@ func drawSmallScenario(random randomSource, lastPassExtension time.Duration, los
 	s.prepareSeed(random, size)
 	s.demotionDelay = []time.Duration{0, time.Second, 3 * time.Second}[s.datagramBurstCount%3]
 	s.stagingLead = []time.Duration{0, 5 * time.Second, 30 * time.Second, linkdriver.DefaultStagingLead, linkdriver.DefaultStagingLead}[s.streamCount%5]
-	s.hasUnstagedStreams = s.datagramBurstCount%4 == 1
+	s.hasUnstagedStreams, s.hasStockClients, s.accessLoss = s.datagramBurstCount%4 == 1, s.streamCount%2 == 1, []float64{0, 0.01}[s.datagramBurstCount%2]
 	return s
 }
 

@@ -4,8 +4,8 @@
 // A seed draws the cluster, the plan, the workload and the faults, and replays
 // them exactly. A run has a fault phase, in which the promises must hold, and a
 // recovery phase, in which all traffic must settle, replicas must converge and
-// disk space must be freed. The edge uses goroutines, so a model of it
-// (edge.go, connection.go) joins custody to model TCP sockets (socket.go).
+// disk space must be freed. Devices and payloads are applications on
+// package tcp (host.go). Only WireGuard is a model (tunnel.go).
 //
 // A run uses only the calling goroutine. Runs share nothing.
 package deterministic
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -61,9 +62,6 @@ type Options struct {
 	Log io.Writer
 	// LosesCounters adds faults of the counter to the restarts of the spacecraft.
 	LosesCounters bool
-	// UsesRealEdge replaces the model edge (realedge.go). It is off by default, because the run then needs a synctest
-	// bubble and does not replay exactly. Set it to test package edge. See journal/simulated-edge.md.
-	UsesRealEdge bool
 }
 
 // FirstOverrideSeed starts the seeds, up to FirstClockSeed, in which a recovery override continues from an old disk.
@@ -98,12 +96,13 @@ type simulation struct {
 	random    randomSource
 	logger    *slog.Logger
 	network   *network
-	edges     *realEdges // nil with the model edge
 	result    Result
 
 	gateways, stations, spacecraft []*node
 	recorders                      []*node
-	devices, payloadHosts          []*host
+	devices                        []*host
+	hosts                          map[netip.Addr]*host
+	access                         accessNetwork
 	workload                       workloadState
 	faults                         faultState
 	observed                       map[fleet.StreamID]observedOutcome
@@ -133,10 +132,8 @@ func Run(options Options) (result Result) {
 	}()
 	if options.Fleet != nil {
 		s.scenario = buildFleetScenario(s.random, *options.Fleet)
-	} else if options.UsesRealEdge {
-		s.scenario = drawSmallScenario(s.random, edgeGapTimeout, false)
 	} else {
-		s.scenario = drawSmallScenario(s.random, 0, options.Seed >= FirstOverrideSeed && options.Seed < FirstClockSeed)
+		s.scenario = drawSmallScenario(s.random, options.Seed >= FirstOverrideSeed && options.Seed < FirstClockSeed)
 	}
 	if options.Seed >= FirstRestartSeed {
 		s.targetsSpacecraft, s.offProbability = true, 0.7
@@ -150,10 +147,6 @@ func Run(options Options) (result Result) {
 	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)
 	s.createNodes()
-	if options.UsesRealEdge {
-		s.createHosts()
-		defer s.closeEdges()
-	}
 	s.scheduleWorkload()
 	s.scheduleFaults()
 	s.startNodes()
@@ -192,9 +185,6 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool
 	var instant time.Duration
 	callbackCount := 0
 	hasViolation := func() bool {
-		if s.edges != nil {
-			s.edges.runPostedCallbacks()
-		}
 		if callbackCount++; s.scheduler.Now() != instant {
 			instant, callbackCount = s.scheduler.Now(), 0
 		} else if callbackCount > maxCallbacksPerInstant {
@@ -213,12 +203,9 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool
 	return false
 }
 
-// runMonitor checks the leaders' state, and reconnects devices, for the rest of the run.
+// runMonitor checks the leaders' state for the rest of the run.
 func (s *simulation) runMonitor() {
 	s.scheduler.Schedule(s.monitorInterval, s.runMonitor)
 	s.checkLeaders()
 	s.checkClusterTime()
-	if s.edges == nil {
-		s.reconnectDevices()
-	}
 }

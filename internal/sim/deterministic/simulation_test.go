@@ -8,10 +8,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 )
 
 var (
@@ -36,7 +34,7 @@ func runSeed(t *testing.T, options Options) Result {
 	if result.Violation != nil {
 		t.Errorf("seed %d: %v", options.Seed, result.Violation)
 	}
-	if *isReplaying && !options.UsesRealEdge && Run(options).TraceHash != result.TraceHash {
+	if *isReplaying && Run(options).TraceHash != result.TraceHash {
 		t.Errorf("seed %d: the second run has another trace hash", options.Seed)
 	}
 	return result
@@ -104,19 +102,6 @@ func TestOverrideFromAnOldDiskRunsNoCancelledStream(t *testing.T) {
 		if counts[name] == 0 {
 			t.Errorf("the count of %s is 0", name)
 		}
-	}
-}
-
-func TestRealEdge(t *testing.T) {
-	t.Parallel()
-	for index := range uint64(*seedCount) {
-		seed := *firstSeed + index
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				logCounts(t, runSeed(t, Options{Seed: seed, LosesCounters: seed%2 == 1, UsesRealEdge: true}).Counts)
-			})
-		})
 	}
 }
 

@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -33,7 +32,7 @@ type transfer struct {
 	// acceptor is the far side's latest connection, or nil.
 	opener, acceptor *socket
 	acceptorBehavior behavior
-	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
+	// The acceptor is switched off until acceptAt, and then, if isRefusing, refuses connections during the fault phase.
 	acceptAt                                          time.Duration
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
 	// isCancelledUndelivered says that the stream ended cancelled with no byte delivered or in doubt, before commits were lost.
@@ -93,30 +92,28 @@ func (b *behavior) matchesContent(offset uint64, data []byte) bool {
 // socket is the TCP state of a client or a payload. It outlives the edge's processes.
 type socket struct {
 	behavior
-	transfer *transfer
-	// record identifies the socket in custody, as addresses and initial sequence numbers do.
-	record                               []byte
-	createdAt                            time.Duration
+	transfer  *transfer
+	createdAt time.Duration
+	// sentBytes were passed to TCP.
 	sentBytes, ackedBytes, receivedBytes uint64
 	isFINAcked, hasReceivedFIN           bool
-	// stop is what an edge finds once the socket was reset or has vanished.
-	stop custody.Stop
+	// isActive holds from the SYN until the application has ended.
+	isActive bool
 }
 
 func (s *simulation) newSocket(owner *transfer, application behavior) *socket {
-	created := &socket{
-		behavior: application, transfer: owner, createdAt: s.scheduler.Now(),
-		record: binary.BigEndian.AppendUint32(nil, uint32(len(s.workload.sockets))),
-	}
+	created := &socket{behavior: application, transfer: owner}
 	s.workload.sockets = append(s.workload.sockets, created)
 	return created
 }
 
-func (s *simulation) findSocket(record []byte) *socket {
-	return s.workload.sockets[binary.BigEndian.Uint32(record)]
+// getSocket returns nil if the acceptor has no connection.
+func (t *transfer) getSocket(isOnBoard bool) *socket {
+	if isOnBoard == t.isFromSpace {
+		return t.opener
+	}
+	return t.acceptor
 }
-
-func (k *socket) isOnBoard() bool { return (k == k.transfer.opener) == k.transfer.isFromSpace }
 
 func (k *socket) getPeerBehavior() *behavior {
 	if k == k.transfer.opener {

@@ -24,6 +24,7 @@ type refusal struct {
 type workloadState struct {
 	transfers       []*transfer
 	transfersByFlow map[flow]*transfer
+	transfersByID   map[fleet.StreamID]*transfer
 	sockets         []*socket
 	datagrams       []*datagram
 	refusals        []refusal
@@ -34,7 +35,7 @@ func (s *simulation) findTransfer(spec custody.Spec) *transfer {
 }
 
 func (s *simulation) scheduleWorkload() {
-	s.workload.transfersByFlow = map[flow]*transfer{}
+	s.workload.transfersByFlow, s.workload.transfersByID = map[flow]*transfer{}, map[fleet.StreamID]*transfer{}
 	for index := range s.streamCount + s.datagramBurstCount {
 		random, start := s.random.forkSource(), s.startTransfer
 		if index >= s.streamCount {
@@ -88,9 +89,9 @@ func (s *simulation) startTransfer(random randomSource) {
 		spacecraft: s.spacecraft[payload.Spacecraft-1], startedAt: s.scheduler.Now(), isFromSpace: random.drawBool(0.25), isRefusing: random.drawBool(0.04),
 	}
 	sourcePort := uint16(firstEphemeralPort + len(s.workload.transfers)%(1<<16-firstEphemeralPort))
-	sender, addresses := s.devices[device.ID-1], flow{netip.AddrPortFrom(device.Address, sourcePort), netip.AddrPortFrom(payload.Address, defaultPort)}
+	addresses := flow{netip.AddrPortFrom(device.Address, sourcePort), netip.AddrPortFrom(payload.Address, defaultPort)}
 	if started.isFromSpace {
-		sender, addresses = s.payloadHosts[payload.Spacecraft-1], flow{netip.AddrPortFrom(device.Address, defaultPort), netip.AddrPortFrom(payload.Address, sourcePort)}
+		addresses = flow{netip.AddrPortFrom(device.Address, defaultPort), netip.AddrPortFrom(payload.Address, sourcePort)}
 	}
 	started.request = shard.OpenRequest{
 		DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: fleet.DefaultStreamLifetime,
@@ -111,24 +112,9 @@ func (s *simulation) startTransfer(random randomSource) {
 	if random.drawBool(0.12) {
 		s.scheduler.Schedule(s.drawLaterTime(random)-s.scheduler.Now(), func() { s.cancelTransfer(started, drawElement(random, s.gateways...).process) })
 	}
-	if s.edges != nil { // Only a port rule can give a TCP client's stream a short lifetime.
-		if started.isRefusing = false; started.request.Lifetime == fleet.DefaultStreamLifetime || started.isFromSpace {
-			started.request.Lifetime = fleet.DefaultStreamLifetime
-		} else {
-			addresses.payload = netip.AddrPortFrom(payload.Address, shortLifetimePort)
-			started.request.PayloadAddress, started.request.Lifetime = addresses.payload, portRules[0].Lifetime
-		}
-	}
 	s.logger.Debug("transfer", "transfer", started, "lifetime", started.request.Lifetime, "opener", started.opener.behavior, "acceptor", started.acceptorBehavior)
 	s.workload.transfers, s.workload.transfersByFlow[addresses] = append(s.workload.transfers, started), started
-	if s.edges != nil {
-		s.dialTransfer(started)
-		return
-	}
-	sender.connecting = append(sender.connecting, started.opener)
-	if current := sender.session; current != nil && current.isReady {
-		current.runAfter(0, func() { current.openStream(started.opener) })
-	}
+	s.dialTransfer(started)
 }
 
 func (s *simulation) cancelTransfer(target *transfer, gateway *process) {
@@ -142,18 +128,19 @@ func (s *simulation) cancelTransfer(target *transfer, gateway *process) {
 }
 
 // recordRefusal checks that new traffic failed with an explicit refusal.
-func (s *simulation) recordRefusal(refuser *process, payload netip.AddrPort, err error) {
+func (s *simulation) recordRefusal(refuser *process, payload netip.AddrPort, err error) (isRefusal bool) {
 	refused, isRefusal := errors.AsType[*shard.RefusalError](err)
 	if !isRefusal {
 		// A gateway that has not yet loaded the registry knows no device. A datagram that reached a leader cannot be refused.
 		if s.isUndisturbedNow() || !errors.Is(err, shard.ErrForbidden) && !errors.Is(err, shard.ErrOutcomeUnknown) {
 			s.reportViolation(PropertyRefusal, "%s failed traffic for %s with %q, expected a refusal", refuser.node.Name, payload, err)
 		}
-		return
+		return false
 	}
 	s.result.Counts["refusal "+refused.Reason]++
 	// A no_quorum event is in one gateway's memory until it can be committed, and a spacecraft has no events.
 	if refused.Reason != shard.ReasonNoQuorum && refuser.gateway != nil {
 		s.workload.refusals = append(s.workload.refusals, refusal{payload, refused.Reason})
 	}
+	return true
 }
