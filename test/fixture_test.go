@@ -36,13 +36,13 @@ type fixture struct {
 	sink             *sink // The server on sinkPort of sat-001.
 }
 
-// startCluster starts the small fleet without contacts, so sat-001 is in a gap. configure may be nil.
+// startCluster starts the small fleet without contacts or recorders, so sat-001 is in a gap. configure may be nil.
 func startCluster(t *testing.T, configure func(*cluster.Options)) *fixture {
 	t.Parallel()
 	options := cluster.Options{Directory: t.TempDir(), Executable: getExecutable(t), Fleet: cluster.BuildSmallFleet()}
 	f := &fixture{t: t, ctx: createContext(t), sink: startSink(t)}
 	options.Fleet.Spacecraft, options.Fleet.Stations = options.Fleet.Spacecraft[:1], options.Fleet.Stations[:2]
-	options.Fleet.Contacts, options.Fleet.IsPeriodic, options.Fleet.Duration = nil, false, 0
+	options.Fleet.Contacts, options.Fleet.IsPeriodic, options.Fleet.Duration, options.Fleet.RecorderLimitBytes = nil, false, 0, 0
 	options.Forwards = []cluster.Forward{{Spacecraft: "sat-001", Port: sinkPort, Destination: f.sink.address}}
 	if configure != nil {
 		configure(&options)

@@ -166,7 +166,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 	targets := []string{demoPayload, strings.ToUpper(demoPayload), demoPayload + ".passvpn.internal", f.getPayloadAddress(0).Addr().String(), "sat-002"}
 	keys := map[string][]string{
 		"routes": targets, "targets": targets, "payloads": {demoPayload}, "customers": {cluster.DemoCustomer}, "engineers": {cluster.DemoEngineer, cluster.Operator},
-		"spacecraft": {"sat-001", "sat-002"}, "stations": {"gs-01"}, "gateways": allGateways,
+		"spacecraft": {"sat-001", "sat-002"}, "stations": {"gs-01"}, "recorders": {"gs-01-recorder"}, "gateways": allGateways,
 	}
 	for _, stream := range f.streams {
 		keys["streams"] = append(keys["streams"], stream.ID)

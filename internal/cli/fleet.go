@@ -70,7 +70,7 @@ func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command
 }
 
 func newFleetCommand() *cobra.Command {
-	return newParentCommand("fleet", "Manage customers, accounts, spacecraft and stations",
+	return newParentCommand("fleet", "Manage customers, accounts, spacecraft, stations and recorders",
 		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(),
 		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand(), newFleetRecorderCommand(), newAuditCommand())
 }

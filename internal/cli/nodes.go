@@ -21,10 +21,7 @@ import (
 )
 
 func newNodeCommands() []*cobra.Command {
-	recorderCommand := newNodeCommand(fleet.RoleRecorder, "Run the disk cache of a ground site", adaptRunFunction(recorder.Run))
-	recorderCommand.Hidden = true
 	return []*cobra.Command{
-		recorderCommand,
 		{
 			Use: encoder.WorkerCommand + " DIRECTORY", Short: "Compute the body of a push for a gateway", Hidden: true, Args: cobra.ExactArgs(1),
 			RunE: func(command *cobra.Command, arguments []string) error {
@@ -34,6 +31,7 @@ func newNodeCommands() []*cobra.Command {
 		newNodeCommand(fleet.RoleGateway, "Run a gateway", gateway.RunFromFile),
 		newNodeCommand(fleet.RoleSpacecraft, "Run the process on board a spacecraft", adaptRunFunction(spacecraft.Run)),
 		newNodeCommand(fleet.RoleStation, "Run a ground station", adaptRunFunction(station.Run)),
+		newNodeCommand(fleet.RoleRecorder, "Run the disk cache of a ground site", adaptRunFunction(recorder.Run)),
 		newNodeCommand(fleet.RoleRadio, "Run a simulated radio", adaptRunFunction(channel.Run)),
 		newNodeCommand("modem", "Connect a station or spacecraft to a UDP or KISS modem", adaptRunFunction(modem.Run)),
 	}

@@ -42,7 +42,6 @@ func newAddRecorderCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&entry.Stations, "station", nil, "`NAME` of a station of the site")
 	command.Flags().StringVar(&entry.Address, "address", "", "`HOST:PORT` at which the stations reach the recorder (default: a port of their own machine)")
 	command.Flags().Var((*sizeValue)(&entry.LimitBytes), "limit", "disk space for segments (default: the free space of the disk)")
-	command.Hidden = true
 	return command
 }
 
@@ -58,9 +57,7 @@ func newFleetRecorderCommand() *cobra.Command {
 		return s.client.SetRecorderStations(s.ctx, s.arguments[0], api.RecorderStations{Stations: s.arguments[1:]})
 	})
 	setStations.Args = cobra.MinimumNArgs(2)
-	command := recorders.newCommand(setStations, recorders.newRemoveCommand("remove NAME", "Remove a recorder; the spacecraft send what it holds again"))
-	command.Hidden = true
-	return command
+	return recorders.newCommand(setStations, recorders.newRemoveCommand("remove NAME", "Remove a recorder; the spacecraft send what it holds again"))
 }
 
 // addRecorderRows lists the recorders that hold something, or are unreachable. The JSON output has all.

@@ -1,5 +1,5 @@
 // Package demo runs the main job once on a real local cluster, and verifies it.
-// Every step that it prints was observed through the API, the tunnel or the payload's disk.
+// Every step that it prints was observed through the API, the tunnel or a node's disk.
 package demo
 
 import (
@@ -11,6 +11,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
@@ -35,12 +37,15 @@ type Result struct {
 	// AutonomousSeconds is how long the first station ran without its backhaul, until the upload was verified.
 	AutonomousSeconds float64 `json:"autonomous_s"`
 	ImageryBytes      int     `json:"imagery_bytes"`
+	// RecordedBytes came down without a backhaul, and were handed over after the pass.
+	RecordedBytes int `json:"recorded_bytes"`
 }
 
 type demo struct {
 	ctx        context.Context
 	output     io.Writer
 	startTime  time.Time
+	directory  string
 	cluster    *cluster.Cluster
 	payload    cluster.ManifestSpacecraft
 	httpClient *http.Client
@@ -48,6 +53,8 @@ type demo struct {
 
 	streamID     string
 	uploadResult chan error
+	contacts     []api.Contact
+	sceneDigest  string
 }
 
 // Run starts a cluster in a temporary directory, prints each step to output, and removes the cluster.
@@ -60,9 +67,10 @@ func Run(ctx context.Context, output io.Writer) (Result, error) {
 	}
 	defer os.RemoveAll(directory)
 
-	d := &demo{ctx: ctx, output: output, startTime: time.Now(), uploadResult: make(chan error, 1)}
-	d.printStep("Starting 3 gateways, 2 ground stations, 1 spacecraft and its radio, each as a process")
-	if d.cluster, err = cluster.Start(ctx, cluster.Options{Directory: directory, Fleet: buildFleet()}); err != nil {
+	d := &demo{ctx: ctx, output: output, startTime: time.Now(), directory: directory, uploadResult: make(chan error, 1)}
+	d.printStep("Starting 3 gateways, 2 ground stations with their recorders, 1 spacecraft and its radio, each as a process")
+	options := cluster.Options{Directory: directory, Fleet: buildFleet(), ConfigureAgent: func(config *agent.Config) { config.OutboxSettleTime = pollInterval }}
+	if d.cluster, err = cluster.Start(ctx, options); err != nil {
 		return Result{}, err
 	}
 	defer d.cluster.Close()
@@ -73,6 +81,7 @@ func Run(ctx context.Context, output io.Writer) (Result, error) {
 
 	for _, step := range []func() error{
 		d.saveFileInGap, d.killShardLeader, d.startFirstPass, d.cutBackhaul, d.followUpload, d.verifyFile, d.verifyPassReport, d.pullImagery,
+		d.recordScene, d.handOverScene,
 	} {
 		if err := step(); err != nil {
 			return Result{}, err
@@ -84,7 +93,7 @@ func Run(ctx context.Context, output io.Writer) (Result, error) {
 
 func buildFleet() *cluster.Fleet {
 	result := &cluster.Fleet{
-		Name: "demo", Scenario: workload.Scenario{GatewayCount: 3, BackhaulDelayMS: 30},
+		Name: "demo", Scenario: workload.Scenario{GatewayCount: 3, BackhaulDelayMS: 30, RecorderLimitBytes: 1 << 30},
 		Stations: []string{firstStation, secondStation}, Spacecraft: []deploy.Spacecraft{{Name: spacecraftName}},
 	}
 	for _, station := range result.Stations {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
-	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
 const (
@@ -23,6 +22,7 @@ func (d *demo) schedulePass(station string) error {
 	if err := d.cluster.AddContacts(d.ctx, contact); err != nil {
 		return fmt.Errorf("schedule the pass over %s: %w", station, err)
 	}
+	d.contacts = append(d.contacts, contact)
 	d.printStep("Planned a pass over %s: %d Mbit/s up, %d Mbit/s down, %g %% loss", station, uplinkBPS/1_000_000, downlinkBPS/1_000_000, 100*radioLoss)
 	return nil
 }
@@ -57,10 +57,10 @@ func (d *demo) startFirstPass() error {
 }
 
 func (d *demo) cutBackhaul() error {
-	if err := d.cluster.SetPartition(d.ctx, firstStation, node.Partition{IsInboundBlocked: true, IsOutboundBlocked: true}); err != nil {
+	if err := d.setBackhaul(fullPartition); err != nil {
 		return err
 	}
-	d.printStep("Cut the backhaul of %s. It stays cut", firstStation)
+	d.printStep("Cut the backhaul of %s", firstStation)
 	if _, err := d.waitForSpool("the gateways have lost the station", func(_ api.Stream, spool api.Spool) bool { return spool.IsCutOff }); err != nil {
 		return err
 	}

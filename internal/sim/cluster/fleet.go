@@ -30,6 +30,8 @@ const (
 const (
 	uplinkBPS   = 2_000_000
 	downlinkBPS = 50_000_000
+	// recorderLimitBytes holds a pass of ten minutes.
+	recorderLimitBytes = 4 << 30
 )
 
 // Fleet describes a cluster's nodes, users and schedule.
@@ -108,11 +110,11 @@ func BuildPlanFleet(contacts []fleet.Contact) *Fleet {
 	return result
 }
 
-// BuildSmallFleet returns 3 spacecraft, 3 stations and 2 customers. Every minute,
+// BuildSmallFleet returns 3 spacecraft, 3 stations with recorders, and 2 customers. Every minute,
 // each spacecraft has a pass of 40 s with an overlapping handover, and a gap of 20 s.
 func BuildSmallFleet() *Fleet {
 	result := &Fleet{
-		Name: "small", Scenario: workload.Scenario{Duration: 60, GatewayCount: 3, BackhaulDelayMS: 10},
+		Name: "small", Scenario: workload.Scenario{Duration: 60, GatewayCount: 3, BackhaulDelayMS: 10, RecorderLimitBytes: recorderLimitBytes},
 		Stations: []string{"gs-01", "gs-02", "gs-03"}, IsPeriodic: true,
 	}
 	for index, station := range result.Stations {
@@ -126,11 +128,11 @@ func BuildSmallFleet() *Fleet {
 	return result
 }
 
-// BuildKovarraFleet returns 300 spacecraft, 24 stations and 2,000 engineers. Its passes are booked from orbits.
+// BuildKovarraFleet returns 300 spacecraft, 24 stations with recorders, and 2,000 engineers. Its passes are booked from orbits.
 func BuildKovarraFleet() *Fleet {
 	const spacecraftCount, stationCount, customerCount, engineerCount = 300, 24, 100, 2000
 	result := &Fleet{
-		Name: "kovarra", Scenario: workload.Scenario{Duration: 12 * 3600, GatewayCount: 3, BackhaulDelayMS: 30},
+		Name: "kovarra", Scenario: workload.Scenario{Duration: 12 * 3600, GatewayCount: 3, BackhaulDelayMS: 30, RecorderLimitBytes: recorderLimitBytes},
 		IsPeriodic: true, OrbitSeed: 1,
 	}
 	formatCustomer := func(index int) string { return fmt.Sprintf("cust-%03d", index%customerCount+1) }

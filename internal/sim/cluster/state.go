@@ -71,7 +71,7 @@ func (c *Cluster) loadState() error {
 		return err
 	case c.state.Version != stateVersion || c.state.Fleet == nil || c.state.Deployment == nil:
 		return fmt.Errorf("%s has version %d, expected %d with a fleet and a deployment", path, c.state.Version, stateVersion)
-	case c.options.Fleet != nil && !reflect.DeepEqual(c.options.Fleet, c.state.Fleet):
+	case c.options.Fleet != nil && !c.state.Fleet.isResumedBy(*c.options.Fleet):
 		return fmt.Errorf("%s holds a cluster with a different fleet (%s): name no fleet to resume it, or use another directory", c.options.Directory, c.state.Fleet.Name)
 	}
 	listeners, err := c.state.Ports.waitForBlocks()
@@ -80,6 +80,14 @@ func (c *Cluster) loadState() error {
 	}
 	c.closers = append(c.closers, listeners...)
 	return nil
+}
+
+// isResumedBy lets a built-in fleet resume a cluster that an earlier release has created without recorders.
+func (f *Fleet) isResumedBy(named Fleet) bool {
+	if f.RecorderLimitBytes == 0 && named.IsPeriodic {
+		named.RecorderLimitBytes = 0
+	}
+	return reflect.DeepEqual(f, &named)
 }
 
 func (c *Cluster) createState(source *Fleet) error {
