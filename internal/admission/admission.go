@@ -19,8 +19,9 @@ const (
 	DefaultGatewayStreamLimit = 131072
 	// MaxDatagramCount limits a customer's waiting datagrams on one spacecraft.
 	MaxDatagramCount = 16384
-	// Each stream, and each LargeExtentBytes of backlog, may have one extent. Further extents, and all datagrams, are excess index.
-	LargeExtentBytes = 32 << 10
+	// Each stream may have streamExtentCount extents, and each LargeExtentBytes of backlog one. Further extents, and all datagrams, are excess index.
+	LargeExtentBytes  = 32 << 10
+	streamExtentCount = 8
 	// MaxIndexBytes is the most excess index of one account on a node. GuaranteedIndexBytes
 	// of it are always available, for each spacecraft and direction.
 	MaxIndexBytes        = 48 << 20
@@ -79,7 +80,7 @@ func (u *Usage) CountInboundIndexBytes() int64 {
 func (u *Usage) CountDatagramIndexBytes() int64 { return int64(u.DatagramCount) * datagramIndexBytes }
 
 func (u *Usage) countExcessExtents(extentCount int, byteCount int64) int64 {
-	return max(int64(extentCount-u.StreamCount)-byteCount/LargeExtentBytes, 0)
+	return max(int64(extentCount-streamExtentCount*u.StreamCount)-byteCount/LargeExtentBytes, 0)
 }
 
 func getPriorityIndex(priority fleet.Priority) int {

@@ -62,6 +62,8 @@ type Result struct {
 	IsIncomplete bool
 	// HasAppended says that an Append saved new bytes or a FIN.
 	HasAppended bool
+	// IsPlainAppend says that it changed nothing but the length of a backlog.
+	IsPlainAppend bool
 	// Stream is the stream that the command addressed or created.
 	Stream *Stream
 	// Changed lists the streams of the command's spacecraft that changed or were deleted.

@@ -18,7 +18,9 @@ func startFuzzPair(t testing.TB) (pair *testPair, numbers []uint64) {
 	pair.deliverToPayload(numbers[0], 100)
 	pair.space.transmit(numbers[0], pair.ground)
 	pair.space.transmit(numbers[3], pair.ground)
-	return pair, append(numbers, pair.ground.openStream(numbers[1]), 1, 3)
+	incomplete := pair.ground.openStream(0)
+	pair.ground.apply(incomplete, Command{Operation: &Append{}}, 100)
+	return pair, append(numbers, pair.ground.openStream(numbers[1]), 1, 3, incomplete)
 }
 
 // FuzzApply applies any commands, a peer's reports among them. Besides what testSide.apply
@@ -39,6 +41,9 @@ func FuzzApply(f *testing.F) {
 				pair.now = pair.now.Add(time.Duration(input.ReadIndex(100)) * testLifetime)
 			}
 			side.apply(number, command, input.ReadIndex(256))
+			if stream := side.GetQueue(1).GetStream(number); stream != nil && input.ReadIndex(2) == 0 { // It may be a plain append.
+				side.apply(number, Command{OwnerEpoch: stream.OwnerEpoch, Operation: &Append{Offset: stream.Out.Saved}}, 10)
+			}
 			indexedCount := side.GetQueue(1).countDatagrams() + len(side.ListHistoryBatches())
 			for _, stream := range side.GetQueue(1).ListStreamsWithHistory(func(*Stream) bool { return true }) {
 				if outcome := outcomes[stream.Sequence]; outcome.IsOutcome() && outcome != stream.State {

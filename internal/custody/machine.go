@@ -111,7 +111,9 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	} else if operation, isQueueOperation := command.Operation.(queueOperation); isQueueOperation {
 		operation.applyToQueue(t)
 	}
-	t.storeFinishedStreams()
+	if !result.IsPlainAppend {
+		t.storeFinishedStreams()
+	}
 	if payloadBytes > 0 && !t.isPayloadKept {
 		t.result.FreedPayloads = append(t.result.FreedPayloads, index)
 	}

@@ -22,9 +22,9 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 		deadlines[out.Saved] = pair.now.Add(testLifetime)
 		pair.ground.apply(number, Command{Operation: &Append{Offset: out.Saved - overlapBytes}}, int(overlapBytes)+1+random.IntN(1400))
 		if random.IntN(30) == 0 {
-			pair.ground.indexStream(stream, -1)
+			pair.ground.deleteStream(stream)
 			out.freeBytesBelow(out.Start+random.Uint64N(out.CountHeldBytes()+1), &Result{})
-			pair.ground.indexStream(stream, +1)
+			pair.ground.insertStream(stream)
 		}
 		if random.IntN(4) == 0 {
 			if run != nil {

@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,7 +77,13 @@ func (s *testSide) apply(number uint64, command Command, payloadBytes int) *Resu
 		t.Fatalf("%+v changed a snapshot that was captured before it", command)
 	}
 	s.requireCountedIfDecisive(twin, &decoded)
-	twin.Apply(s.index, &decoded, payloadBytes)
+	if result.IsPlainAppend {
+		decoded.Operation = generalAppend{GetOperation[Append](&decoded)}
+	}
+	twinResult := twin.Apply(s.index, &decoded, payloadBytes)
+	if result.IsPlainAppend && (!slices.Equal(result.Changed, twinResult.Changed) || s.FindNextDeadline(s.GetQueue(1)) != twin.FindNextDeadline(twin.GetQueue(1))) {
+		t.Fatalf("the plain append %+v has result %+v, expected %+v and the same next deadline", command, result, twinResult)
+	}
 	if !bytes.Equal(s.Snapshot()(), twin.Snapshot()()) {
 		t.Fatalf("a restored replica diverged on %+v", command)
 	}
@@ -168,3 +175,8 @@ func (p *testPair) requireState(number uint64, state State, delivered, inDoubt u
 			info.State, info.DeliveredBytes, info.InDoubtBytes, state, delivered, inDoubt)
 	}
 }
+
+// generalAppend is an Append that is never taken for a plain one.
+type generalAppend struct{ write *Append }
+
+func (o generalAppend) applyToStream(t *transaction, stream *Stream) { t.applyAppend(stream, o.write) }

@@ -40,13 +40,21 @@ type Append struct {
 }
 
 func (o *Append) applyToStream(t *transaction, stream *Stream) {
-	if t.admitEdge(stream) {
-		t.updateStream(stream, func() {
-			if t.appendBytes(stream, o); t.result.HasAppended {
-				stream.recordDevices(o.WriterDevice)
-			}
-		})
+	switch {
+	case !t.admitEdge(stream):
+	case t.isPlainAppend(stream, o):
+		t.applyPlainAppend(stream)
+	default:
+		t.applyAppend(stream, o)
 	}
+}
+
+func (t *transaction) applyAppend(stream *Stream, write *Append) {
+	t.updateStream(stream, func() {
+		if t.appendBytes(stream, write); t.result.HasAppended {
+			stream.recordDevices(write.WriterDevice)
+		}
+	})
 }
 
 // Release raises the send limit. BootID and Process are those of the current PeerBoot.

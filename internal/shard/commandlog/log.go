@@ -56,7 +56,7 @@ type batch struct {
 	// payload has the small payloads. largePayload, unless nil, replaces it.
 	encoded, payload, largePayload []byte
 	observers                      []Observer
-	isCounted                      bool
+	isCounted, hasMerges           bool
 	// isExclusive says that no further command may join.
 	isExclusive bool
 	proposedAt  time.Duration
@@ -111,18 +111,21 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 		l.flusher.logs = append(l.flusher.logs, l)
 	}
 	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, payloadBytes)
-	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].hasSpace(len(l.flusher.scratch)+payloadBytes) {
+	isMerge := custody.IsOperation[custody.Merge](command)
+	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].accepts(len(l.flusher.scratch), payloadBytes, isMerge) {
 		next := cmp.Or(l.spare, &batch{})
 		*next = batch{encoded: append(next.encoded[:0], batchVersion), payload: next.payload[:0], observers: next.observers[:0], isExclusive: needsOwnEntry(command)}
 		l.unsent, l.spare = append(l.unsent, next), nil
 	}
 	last := l.unsent[len(l.unsent)-1]
-	last.encoded = append(last.encoded, l.flusher.scratch...)
+	last.encoded, last.hasMerges = append(last.encoded, l.flusher.scratch...), last.hasMerges || isMerge
 	return last
 }
 
-func (b *batch) hasSpace(byteCount int) bool {
-	return !b.isExclusive && len(b.encoded)+len(b.payload)+byteCount <= maxBatchBytes
+// accepts keeps merged bytes apart from new ones. Those are merged within seconds, and their entry can then be freed.
+func (b *batch) accepts(commandBytes, payloadBytes int, isMerge bool) bool {
+	return !b.isExclusive && len(b.encoded)+len(b.payload)+commandBytes+payloadBytes <= maxBatchBytes &&
+		(payloadBytes == 0 || len(b.payload) == 0 || isMerge == b.hasMerges)
 }
 
 func (l *Log) proposeUnsent() {

@@ -11,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// This file handles, on a leader, the writes and the watch of an attachment.
+// This file handles, on a leader, the writes of an attachment.
 
 func (t *writerTable) buildStatusReply(w *writer) protocol.StreamReply {
 	if w.isRefusalPending() {
@@ -143,6 +143,9 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 	t, stream, offset := p.table, result.Stream, p.Append.Offset
 	w := t.findOrAttachWriter(stream, p.Attachment.Credit)
 	w.recordAppend(p.Attachment.HandleID, result.HasAppended)
+	if result.IsPlainAppend {
+		t.host.index.keepBytes(mergeKey{t.queueContext, stream.ID.Number, false}, offset, p.payload)
+	}
 	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.payload))
 	if isOverlapping {
 		savedBytes := int(w.status.Saved - offset) // Without them, the state machine can compare their hash.
@@ -163,51 +166,6 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 	}
 	p.finishReply()
 	t.proposeParkedAppends(stream, w)
-}
-
-func (r *replica) handleWatch(call *rpc.Incoming[protocol.WatchRequest, protocol.StreamReply]) {
-	key := call.Request.Attachment
-	q, stream := r.findStream(key.Stream)
-	if stream == nil {
-		recallStream(r, call, key.Stream, r.handleWatch)
-		return
-	}
-	// Replies to appends raise the credit without ending a watch, so one that was made for an earlier leader may report too little.
-	if call.Request.Known.Fence == r.fence {
-		q.admission.inherited.removeStream(stream)
-	} else if q.admission.needsCreditReport(stream) {
-		call.Reply(protocol.StreamReply{Version: protocol.StatusVersion{Fence: r.fence}}, nil)
-		return
-	}
-	w := q.writers.attachWriter(stream, key.Credit)
-	w.holders.addHandle(key.HandleID)
-	if w.watchCount++; call.Request.BlockedEnd > w.blockedEnd {
-		w.blockedEnd = call.Request.BlockedEnd
-		q.writers.refreshWriter(key.Stream.Number)
-	}
-	stopWaiting := r.WaitForStream(key.Stream, func() bool {
-		var reply protocol.StreamReply
-		switch {
-		case r.machine.GetStream(key.Stream) == nil, r.IsServing() && r.queues[key.Stream.Spacecraft] == nil:
-			reply = protocol.ReplyNotFound
-		case stream.IsFenced(key.OwnerEpoch):
-			reply = protocol.StreamReply{Failure: protocol.Failure(custody.FailureFenced)}
-		case w.isRefusalPending(), call.Request.Known == protocol.StatusVersion{Fence: r.fence, Counter: w.version}, w.repliedID == key.HandleID && w.repliedVersion == w.version:
-			return false
-		default:
-			reply = q.writers.buildStatusReply(w)
-		}
-		w.watchCount, w.lastSeenAt = w.watchCount-1, r.host.config.Loop.Now()
-		q.writers.unwatched.Add(key.Stream.Number)
-		call.Reply(reply, nil)
-		return true
-	})
-	call.OnCancel(func() {
-		stopWaiting()
-		if w.watchCount--; w.watchCount == 0 {
-			q.writers.removeWriter(key.Stream.Number)
-		}
-	})
 }
 
 // sliceAppend returns the append of payload[start:end], given that of the whole payload.

@@ -48,6 +48,7 @@ type writerTable struct {
 // writer is the leader's state of a stream that has an attachment.
 type writer struct {
 	customer      fleet.CustomerID
+	totals        *customerTotals
 	credit        uint64
 	reservedBytes int64
 	holders       creditHolders
@@ -68,8 +69,10 @@ type writer struct {
 	repliedID, repliedVersion uint64
 	// lastAppenderID is the handle that saved the last bytes, or 0 if another has attached or appended since.
 	lastAppenderID uint64
-	watchCount     int
-	lastSeenAt     time.Duration
+	// watches usually has one element, which is then firstWatch.
+	watches    []watch
+	firstWatch [1]watch
+	lastSeenAt time.Duration
 }
 
 func newWriterTable(q *queueLeader) *writerTable {
@@ -86,13 +89,14 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 	w := t.byStream[number]
 	if w == nil {
 		w = &writer{customer: stream.Spec.Customer}
+		w.watches = w.firstWatch[:0]
 		if r := t.retained[number]; r != nil {
 			w.holders, w.credit = r.holders, t.takeRetainedCredit(number)
 		}
 		t.byStream[number] = w
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()
-	if w.watchCount == 0 {
+	if len(w.watches) == 0 {
 		t.unwatched.Add(number)
 	}
 	t.refreshWriter(number)
@@ -101,7 +105,7 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 
 // findOrAttachWriter is attachWriter without the refresh of a known writer, which follows each of its commands anyway.
 func (t *writerTable) findOrAttachWriter(stream *custody.Stream, heldCredit uint64) *writer {
-	if w := t.byStream[stream.ID.Number]; w != nil && w.watchCount > 0 && w.credit >= heldCredit {
+	if w := t.byStream[stream.ID.Number]; w != nil && len(w.watches) > 0 && w.credit >= heldCredit {
 		return w
 	}
 	return t.attachWriter(stream, heldCredit)
@@ -118,7 +122,7 @@ func (t *writerTable) removeWriter(number uint64) {
 
 func (t *writerTable) sweepWriter(number uint64) {
 	w := t.byStream[number]
-	if w == nil || w.watchCount > 0 {
+	if w == nil || len(w.watches) > 0 {
 		return
 	}
 	if t.loop.Now()-w.lastSeenAt >= watchGracePeriod {
@@ -139,9 +143,12 @@ func (t *writerTable) returnAllCredit() {
 }
 
 func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
+	if w.totals == nil {
+		w.totals = t.host.totals.getCustomerTotals(w.customer)
+	}
 	t.admission.creditedBytes[w.customer] += byteCount - w.reservedBytes
 	t.host.totals.reservedBytes.Add(byteCount - w.reservedBytes)
-	t.host.totals.getCustomerTotals(w.customer).promisedBytes.Add(byteCount - w.reservedBytes)
+	w.totals.promisedBytes.Add(byteCount - w.reservedBytes)
 	t.memory.ChargeBytes(w.customer, max(byteCount, guaranteedWindowBytes)-max(w.reservedBytes, guaranteedWindowBytes))
 	w.reservedBytes = byteCount
 }
@@ -202,7 +209,11 @@ func (t *writerTable) refreshWriter(number uint64) {
 // mustPostponeRead applies the rule of onboardSide.mustDelayOffer to the bytes of an established connection.
 // With a clock, it postpones overdue bytes until their cut is committed, which follows their arrival or an election only after minExpiryInterval.
 func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) bool {
-	in, now := &stream.In, t.host.config.Clock.Now()
+	in := &stream.In
+	if in.CountHeldBytes() == 0 && len(in.Extents)+len(in.PeerDeadlines) == 0 {
+		return false
+	}
+	now := t.host.config.Clock.Now()
 	if now == 0 {
 		return !t.side.passesThrough() && in.CountHeldBytes() > 0
 	}

@@ -150,6 +150,11 @@ func (q *queueLeader) stop() {
 func (q *queueLeader) observeResult(command *custody.Command, result *custody.Result) {
 	q.side.observeResult(command, result)
 	for _, number := range result.Changed {
+		if result.IsPlainAppend {
+			q.writers.refreshWriter(number)
+			q.changes.notifyLink(number)
+			continue
+		}
 		stream := q.queue.GetStream(number)
 		if stream != nil {
 			q.expiry.scheduleExpiry(q.shard.machine.GetNextDeadline(stream))
@@ -178,8 +183,8 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 		q.expiry.scheduleExpiry(operation.Datagram.Deadline)
 		q.changes.notifyDatagrams()
 	case *custody.Append:
-		q.host.index.scheduleMerge(q.queueContext, result.Stream, false, operation.Offset)
+		q.host.index.addExtent(q.queueContext, result.Stream, false, operation.Offset)
 	case *custody.Receive:
-		q.host.index.scheduleMerge(q.queueContext, result.Stream, true, operation.Offset)
+		q.host.index.addExtent(q.queueContext, result.Stream, true, operation.Offset)
 	}
 }

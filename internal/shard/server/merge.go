@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
@@ -24,6 +25,11 @@ const (
 	// A node with this many extents merges coarsely, which rewrites the uploads of fast clients too.
 	largeIndexExtentCount = 1 << 17
 	coarseMergeDelay      = mergeDelay / 4
+	// A merge costs as much as several writes, so it waits for mergeBatchLength new extents, or for maxCollectionTime.
+	mergeBatchLength  = 16
+	maxCollectionTime = 30 * time.Second
+	// maxRecentBytes limits mergeTask.recent.
+	maxRecentBytes = 4 << 10
 )
 
 // mergeKey names one direction of a stream.
@@ -33,9 +39,16 @@ type mergeKey struct {
 	isInbound bool
 }
 
-// mergeTask has the offsets from start to end, whose runs have not been examined. end is set when the task is due.
+// mergeTask collects new extents. Then it has the offsets from start to end, whose runs have not been examined. end is set when the task is due.
 type mergeTask struct {
 	mergeKey
+	// newCount counts the extents since the task was last due.
+	newCount     int
+	isCollecting bool
+	// recent has the stream's bytes from recentStart, which saves reading each small write from an entry of its own.
+	recent      []byte
+	recentStart uint64
+
 	start, end  uint64
 	scheduledAt time.Duration
 	activeBytes int
@@ -46,38 +59,88 @@ type extentIndex struct {
 	loop   loop.Loop
 	totals *nodeTotals
 
-	// scheduled has the keys of the tasks that wait or are active.
-	scheduled   map[mergeKey]struct{}
-	tasks       []mergeTask
+	// scheduled has the tasks that collect, wait or are active. tasks has those that wait.
+	scheduled   map[mergeKey]*mergeTask
+	collecting  *loop.WorkQueue[*mergeTask]
+	tasks       []*mergeTask
 	activeBytes int
 	timer       loop.Timer
 }
 
 func newExtentIndex(target loop.Loop, totals *nodeTotals) *extentIndex {
-	x := &extentIndex{loop: target, totals: totals, scheduled: map[mergeKey]struct{}{}}
-	x.timer = target.NewTimer(x.startDueMerges)
+	x := &extentIndex{loop: target, totals: totals, scheduled: map[mergeKey]*mergeTask{}}
+	x.timer, x.collecting = target.NewTimer(x.startDueMerges), loop.NewWorkQueue(target, maxCollectionTime, x.endCollection)
 	return x
 }
 
-// scheduleMerge has the bytes that are saved from start on examined after mergeDelay, with the run that they may have ended.
-func (x *extentIndex) scheduleMerge(q *queueContext, stream *custody.Stream, isInbound bool, start uint64) {
-	if stream == nil || len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
+// addExtent has the bytes that are saved from start on examined, with the run that they may have ended.
+func (x *extentIndex) addExtent(q *queueContext, stream *custody.Stream, isInbound bool, start uint64) {
+	if stream == nil {
 		return
 	}
-	key := mergeKey{q, stream.ID.Number, isInbound}
-	if _, isScheduled := x.scheduled[key]; isScheduled {
+	task := x.scheduled[mergeKey{q, stream.ID.Number, isInbound}]
+	if task == nil && len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
 		return
 	}
-	x.scheduled[key] = struct{}{}
-	x.tasks = append(x.tasks, mergeTask{mergeKey: key, start: max(start, 1) - 1, scheduledAt: q.host.config.Loop.Now()})
+	if task == nil {
+		task = x.addTask(mergeKey{q, stream.ID.Number, isInbound}, start)
+	}
+	if task.newCount++; task.newCount >= mergeBatchLength {
+		x.endCollection(task)
+	}
+}
+
+func (x *extentIndex) addTask(key mergeKey, start uint64) *mergeTask {
+	task := &mergeTask{mergeKey: key}
+	x.scheduled[key] = task
+	x.startCollection(task, start)
+	return task
+}
+
+func (x *extentIndex) startCollection(task *mergeTask, start uint64) {
+	task.isCollecting, task.start, task.end = true, max(start, 1)-1, 0
+	x.collecting.Add(task)
+}
+
+// endCollection has task wait for the merge delay, or ends it if its stream has saved nothing since it was last due.
+func (x *extentIndex) endCollection(task *mergeTask) {
+	switch {
+	case !task.isCollecting:
+	case task.newCount == 0:
+		task.isCollecting = false
+		delete(x.scheduled, task.mergeKey)
+	default:
+		task.isCollecting = false
+		x.queueTask(task)
+	}
+}
+
+func (x *extentIndex) queueTask(task *mergeTask) {
+	task.scheduledAt, x.tasks = x.loop.Now(), append(x.tasks, task)
 	loop.ArmTimer(x.timer, coarseMergeDelay)
+}
+
+// keepBytes takes the payload of a new extent that starts at the end of the previous one.
+func (x *extentIndex) keepBytes(key mergeKey, offset uint64, payload []byte) {
+	switch task := x.scheduled[key]; {
+	case task == nil:
+	case len(payload) >= protocol.MinBulkPieceBytes || len(task.recent) >= maxRecentBytes:
+		task.recent = nil
+	case offset == task.recentStart+uint64(len(task.recent)):
+		task.recent = append(task.recent, payload...)
+	default:
+		task.recent, task.recentStart = append(task.recent[:0], payload...), offset
+	}
 }
 
 // restoreMerges schedules the runs that an earlier leader may have left unmerged.
 func (x *extentIndex) restoreMerges(q *queueContext, stream *custody.Stream) {
 	for _, isInbound := range []bool{false, true} {
-		if buffer := stream.GetBuffer(isInbound); uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes {
-			x.scheduleMerge(q, stream, isInbound, buffer.Start)
+		if buffer := stream.GetBuffer(isInbound); len(buffer.Extents) >= custody.MinRunExtentCount &&
+			uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes && x.scheduled[mergeKey{q, stream.ID.Number, isInbound}] == nil {
+			task := x.addTask(mergeKey{q, stream.ID.Number, isInbound}, buffer.Start)
+			task.newCount = len(buffer.Extents)
+			x.endCollection(task)
 		}
 	}
 }
@@ -96,11 +159,15 @@ func (x *extentIndex) getMergeDelay() time.Duration {
 func (x *extentIndex) startDueMerges() {
 	for count := 0; len(x.tasks) > 0 && x.activeBytes < maxActiveMergeBytes; count++ {
 		task := x.tasks[0]
-		if delay := task.scheduledAt + x.getMergeDelay() - x.loop.Now(); delay > 0 || count == mergeSliceLength {
-			x.timer.Reset(min(delay, coarseMergeDelay))
+		if x.loop.Now() < task.scheduledAt+x.getMergeDelay() {
+			x.timer.Reset(coarseMergeDelay) // The merges that become due meanwhile then share entries.
 			return
 		}
-		x.tasks[0], x.tasks = mergeTask{}, x.tasks[1:]
+		if count == mergeSliceLength {
+			x.timer.Reset(0)
+			return
+		}
+		x.tasks[0], x.tasks, task.newCount = nil, x.tasks[1:], 0
 		task.mergeNextRun()
 	}
 }
@@ -108,10 +175,10 @@ func (x *extentIndex) startDueMerges() {
 func (t *mergeTask) mergeNextRun() {
 	q, x := t.leader, t.leader.host.index
 	stream := q.queue.GetStream(t.number)
-	if t.activeBytes > 0 {
-		x.activeBytes, t.activeBytes = x.activeBytes-t.activeBytes, 0
+	if t.activeBytes > 0 && x.activeBytes >= maxActiveMergeBytes {
 		x.timer.Reset(0)
 	}
+	x.activeBytes, t.activeBytes = x.activeBytes-t.activeBytes, 0
 	if stream == nil || q.isStopped {
 		delete(x.scheduled, t.mergeKey)
 		return
@@ -122,8 +189,8 @@ func (t *mergeTask) mergeNextRun() {
 		run, offset = omitLargeExtents(run, offset)
 	}
 	if len(run) >= custody.MinRunExtentCount && q.shard.getFreeBytes() == 0 {
-		x.tasks = append(x.tasks, mergeTask{mergeKey: t.mergeKey, start: offset, scheduledAt: x.loop.Now()})
-		loop.ArmTimer(x.timer, coarseMergeDelay)
+		t.start, t.end = offset, 0
+		x.queueTask(t)
 		return
 	}
 	if len(run) >= custody.MinRunExtentCount {
@@ -133,8 +200,11 @@ func (t *mergeTask) mergeNextRun() {
 		t.readRun(run, offset, make([]byte, 0, t.start-offset))
 		return
 	}
-	if delete(x.scheduled, t.mergeKey); stream.GetBuffer(t.isInbound).Saved > t.end {
-		x.scheduleMerge(q, stream, t.isInbound, t.end)
+	if count := t.end - t.recentStart; t.recentStart <= t.end && count <= uint64(len(t.recent)) {
+		t.recent, t.recentStart = slices.Delete(t.recent, 0, int(count)), t.end
+	}
+	if x.startCollection(t, t.end); t.newCount >= mergeBatchLength {
+		x.endCollection(t)
 	}
 }
 
@@ -147,17 +217,26 @@ func omitLargeExtents(run []custody.Extent, offset uint64) ([]custody.Extent, ui
 	return run, offset
 }
 
-// readRun appends the bytes of extents to merged, which starts at offset, and then proposes it.
+// readRun appends the bytes of extents to merged, which starts at offset and will end at t.start, and then proposes it.
 func (t *mergeTask) readRun(extents []custody.Extent, offset uint64, merged []byte) {
-	q, count := t.leader, min(len(extents), maxReadExtentCount)
-	q.shard.ReadExtents(q.buildID(t.number), extents[:count], offset+uint64(len(merged)), func(data []byte) {
-		switch merged = append(merged, data...); {
-		case data == nil || q.isStopped:
+	start, end, recentEnd := offset+uint64(len(merged)), t.start, t.recentStart+uint64(len(t.recent))
+	if start == end {
+		t.proposeMerge(offset, merged)
+		return
+	}
+	if t.recentStart <= start && end <= recentEnd {
+		t.proposeMerge(offset, append(merged, t.recent[start-t.recentStart:end-t.recentStart]...))
+		return
+	}
+	q, count := t.leader, 1
+	for count < min(len(extents), maxReadExtentCount) && (extents[count-1].End < t.recentStart || end > recentEnd) {
+		count++
+	}
+	q.shard.ReadExtents(q.buildID(t.number), extents[:count], start, func(data []byte) {
+		if data == nil || q.isStopped {
 			t.mergeNextRun()
-		case count < len(extents):
-			t.readRun(extents[count:], offset, merged)
-		default:
-			t.proposeMerge(offset, merged)
+		} else {
+			t.readRun(extents[count:], offset, append(merged, data...))
 		}
 	})
 }

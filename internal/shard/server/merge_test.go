@@ -18,7 +18,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
+	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
 )
 
 type absentLinks struct{}
@@ -68,7 +70,7 @@ func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
 		q.receiver.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
 		scheduler.RunFor(5 * time.Millisecond)
 	}
-	scheduler.RunFor(3 * mergeDelay)
+	scheduler.RunFor(3 * maxCollectionTime)
 	for _, isInbound := range []bool{false, true} {
 		var stored []byte
 		extents := stream.GetBuffer(isInbound).Extents
@@ -169,5 +171,38 @@ func TestFullIndexAdmitsAnExpeditedCommand(t *testing.T) {
 	scheduler.RunFor(usageUpdateInterval)
 	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1, Priority: fleet.PriorityExpedited}, 0, false); reason != "" {
 		t.Errorf("the command is refused with %s", reason)
+	}
+}
+
+func TestMergesOfSlowWritersKeepEveryByteAndReadFewExtents(t *testing.T) {
+	const streamCount, writeCount = 20, 200
+	g := startGroundLeader(t)
+	g.replicas[1].queues[1].queue.GetCustomerUsage(99).OutboundExtentCount = largeIndexExtentCount
+	handles, contents := make([]*client.Handle, streamCount), make([][]byte, streamCount)
+	for index := range handles {
+		handles[index] = g.requireOpen("")
+	}
+	group := g.replicas[1].group.(*localGroup)
+	for range writeCount {
+		for index, handle := range handles {
+			if g.Random.IntN(10) == 0 {
+				continue
+			}
+			data := fuzzinput.GenerateSeed(g.Random.Uint64(), 1+g.Random.IntN(20)+1500*(index%2)*(g.Random.IntN(30)/29))
+			handle.Write(uint64(len(contents[index])), data)
+			contents[index] = append(contents[index], data...)
+		}
+		g.RunFor(time.Second)
+	}
+	if g.RunFor(3 * maxCollectionTime); group.readCount > streamCount*writeCount/2 || len(g.index.scheduled) > 0 {
+		t.Errorf("%d writes caused %d reads, and left %d tasks", streamCount*writeCount, group.readCount, len(g.index.scheduled))
+	}
+	for index, handle := range handles {
+		var saved []byte
+		stream := g.replicas[1].machine.GetStream(handle.GetInfo().ID)
+		g.replicas[1].ReadExtents(stream.ID, stream.Out.Extents, 0, func(data []byte) { saved = data })
+		if g.RunFor(0); !bytes.Equal(saved, contents[index]) || len(stream.Out.Extents) > mergeBatchLength {
+			t.Errorf("stream %d has %d bytes in %d extents, expected the %d that were written", index, len(saved), len(stream.Out.Extents), len(contents[index]))
+		}
 	}
 }

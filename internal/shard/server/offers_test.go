@@ -29,6 +29,7 @@ type localGroup struct {
 	lastIndex  uint64
 	payloads   map[uint64][]byte
 	readErrors map[uint64]error
+	readCount  int
 	// isDeposed keeps proposals from committing.
 	isDeposed bool
 	// postponed has the proposals made while isDeposed.
@@ -50,6 +51,7 @@ func (g *localGroup) Propose(command, payload []byte, done func(any, error)) {
 }
 
 func (g *localGroup) ReadPayload(index uint64, done func([]byte, error)) {
+	g.readCount++
 	payload, err := g.payloads[index], g.readErrors[index]
 	g.loop.Post(func() { done(payload, err) })
 }

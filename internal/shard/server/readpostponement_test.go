@@ -29,7 +29,7 @@ func restartWithHeldBytes(now *fleet.Time, lifetime, age time.Duration) (*localL
 	l.RunFor(time.Second)
 	q, stream := l.replicas[l.FindShard(1)].findStream(id)
 	w := q.writers.attachWriter(stream, 0)
-	w.watchCount++
+	w.parked = append(w.parked, &pendingAppend{}) // It keeps the writer, as a watch would.
 	return l, q.writers, w
 }
 
@@ -82,7 +82,7 @@ func TestTrickleCountsTheUptimeOfEarlierProcesses(t *testing.T) {
 				l.RunFor(time.Millisecond)
 				q, stream := l.replicas[1].findStream(fleet.StreamID{Spacecraft: 1, Number: 2})
 				w = q.writers.attachWriter(stream, 0)
-				w.watchCount++
+				w.parked = append(w.parked, &pendingAppend{}) // It keeps the writer, as a watch would.
 			}
 			l.RunFor(time.Second)
 			// The process of restartWithHeldBytes ran for another second.

@@ -219,6 +219,7 @@ func (r *replica) updateQueues() {
 		if registry.GetSpacecraft(id) == nil && !registry.IsSpacecraftRemoved(id) {
 			r.queues[id].isolation.cutForbiddenStreams()
 			r.queues[id].isolation.proposeAllDeferredCuts()
+			r.queues[id].writers.failWatches()
 			r.queues[id].stop()
 			delete(r.queues, id)
 		}
@@ -304,6 +305,9 @@ func (r *replica) removeWaiter(id fleet.StreamID, entry *waiter) {
 }
 
 func (r *replica) wakeWaiters(id fleet.StreamID) {
+	if q := r.queues[id.Spacecraft]; q != nil {
+		q.writers.answerWatches(id.Number, q.queue.GetStream(id.Number))
+	}
 	var buffer [4]*waiter
 	for _, entry := range append(buffer[:0], r.waiters[id]...) {
 		if entry.tryFinish != nil && entry.tryFinish() {
