@@ -36,6 +36,10 @@ const (
 
 	minAckInterval = 40 * time.Millisecond
 	maxAckInterval = 2 * time.Second
+	// A return link is slow if its acknowledgements are further apart than this.
+	slowAckInterval = 250 * time.Millisecond
+	// A slow link that has nothing else to send requests repairs this many times as often.
+	idleAckDivisor = 6
 	// On a slow link, acknowledgements are this many bytes of airtime apart.
 	ackSpacingBytes = 2900
 
@@ -285,7 +289,7 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 			}
 			c.isStandby = c.standbyFrameEnd == c.frameEnd
 			c.sealer.MarkAcknowledged(ack.frameEnd)
-			s.receiveAck(&ack)
+			s.receiveAck(&ack, computeAckInterval(c.rates.Receive) > slowAckInterval)
 			s.limit = min(s.limit, s.base+c.sendWindowBlocks+maxSpanBlocks) // False credit must not grow the sender.
 			c.counters.LostFrames, s.lostCount = c.counters.LostFrames+s.lostCount, 0
 		}

@@ -149,6 +149,8 @@ type Acceptor struct {
 	*Connection
 	hello, welcome []byte
 	isWelcomeDue   bool
+	// welcomedAckAt is lastAckAt at the last welcome.
+	welcomedAckAt time.Duration
 	// The station sent hellos, and acknowledged nothing, from firstHelloAt to lastHelloAt.
 	firstHelloAt, lastHelloAt time.Duration
 }
@@ -184,10 +186,13 @@ func (a *Acceptor) IsPeerUnresponsive() bool {
 
 // AppendFrame is as for a Connection.
 func (a *Acceptor) AppendFrame(now time.Duration, buffer []byte) []byte {
-	if !a.isWelcomeDue {
+	// Until the station acknowledges a frame, it may lack the welcome, without which it can read no acknowledgement.
+	// A far slower uplink would take seconds to ask again.
+	isUnconfirmed := a.acknowledgedFrameEnd == 0 && a.welcomedAckAt != a.lastAckAt && now >= a.getAckDeadline() && computeSpanBlocks(a.rates.Send, a.rates.Receive) > 0
+	if !a.isWelcomeDue && !isUnconfirmed {
 		return a.Connection.AppendFrame(now, buffer)
 	}
-	a.isWelcomeDue = false
+	a.isWelcomeDue, a.welcomedAckAt = false, a.lastAckAt
 	buffer, _ = a.sealFrame(buffer, a.welcome, nil)
 	return buffer
 }

@@ -13,6 +13,12 @@ import (
 // queuedFrame is the frame number of a block that waits for its repair.
 const queuedFrame = math.MaxUint64
 
+const (
+	// The loss rate is an average over about lossAverageSpans. No number of rows repairs more than maxLossRate.
+	lossAverageSpans = 8
+	maxLossRate      = 0.5
+)
+
 // A repeated block is sent again this far behind its first copy, which outlasts most fades.
 var repeatDelays = [...]time.Duration{20 * time.Millisecond, 60 * time.Millisecond}
 
@@ -52,6 +58,8 @@ type sender struct {
 	repeats     []repeat
 	lastSentAt  time.Duration
 	lostCount   uint64
+	// lossRate is the average share of a span that its first request lacks.
+	lossRate float64
 }
 
 func (s *sender) getEnd() uint64 { return s.base + uint64(len(s.blocks)) }
@@ -134,7 +142,8 @@ func (s *sender) freeBlocks(base uint64) {
 	}
 }
 
-func (s *sender) receiveAck(ack *acknowledgement) {
+// receiveAck queues repairs. With isReturnSlow, it adds parity for the repairs that will be lost.
+func (s *sender) receiveAck(ack *acknowledgement, isReturnSlow bool) {
 	s.freeBlocks(ack.base)
 	if s.limit = ack.limit; len(ack.requests) == 0 {
 		s.receivedEnd = ack.end
@@ -142,7 +151,7 @@ func (s *sender) receiveAck(ack *acknowledgement) {
 	for _, requested := range ack.requests {
 		if missing := (span{requested.start, requested.count}); requested.deficit == 0 {
 			s.resendBlocks(missing.start, missing.getEnd(), ack.frameEnd)
-		} else if s.isAnswered(missing, ack.frameEnd) && !s.queueParity(missing, requested.deficit) {
+		} else if s.isAnswered(missing, ack.frameEnd) && !s.queueParity(missing, s.countRepairRows(requested, isReturnSlow)) {
 			s.resendBlocks(missing.start, missing.getEnd(), ack.frameEnd)
 		}
 	}
@@ -150,6 +159,21 @@ func (s *sender) receiveAck(ack *acknowledgement) {
 	for number := max(ack.end, s.base); number < s.getEnd() && s.getBlock(number).frame < ack.frameEnd; number++ {
 		s.resendBlocks(number, number+1, ack.frameEnd)
 	}
+}
+
+// countRepairRows updates lossRate. A further round would cost seconds of the window on a slow return link.
+func (s *sender) countRepairRows(requested request, isReturnSlow bool) int {
+	sentRows, deficit := s.getBlock(requested.start).parityRows, float64(requested.deficit)
+	if sentRows == 0 {
+		s.lossRate += (min(deficit/groupBlocks, maxLossRate) - s.lossRate) / lossAverageSpans
+	}
+	if !isReturnSlow {
+		return requested.deficit
+	}
+	if sentRows > 0 { // The rest is small, so one standard deviation more costs little.
+		deficit += math.Sqrt(deficit * s.lossRate)
+	}
+	return max(min(int(math.Round(deficit/(1-s.lossRate))), maxParityRows-sentRows), requested.deficit)
 }
 
 func (s *sender) resendBlocks(start, end, frameEnd uint64) {

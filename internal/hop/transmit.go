@@ -2,6 +2,7 @@ package hop
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -13,12 +14,21 @@ import (
 // This file chooses the content of a connection's next frame.
 
 func (c *Connection) getAckDeadline() time.Duration {
+	interval := computeAckInterval(c.rates.Send)
+	if bulk := &c.receivers[LaneBulk]; interval > slowAckInterval && bulk.contiguousEnd < bulk.getEnd() && c.isIdle() {
+		interval = max(interval/idleAckDivisor, slowAckInterval)
+	}
 	for lane := range LaneCount {
 		if c.receivers[lane].isAckDue {
-			return c.lastAckAt + computeAckInterval(c.rates.Send)
+			return c.lastAckAt + interval
 		}
 	}
 	return airtime.Never
+}
+
+// isIdle reports whether no lane has anything to send.
+func (c *Connection) isIdle() bool {
+	return c.CountQueuedBytes() == 0 && !slices.ContainsFunc(c.senders[:], func(s sender) bool { return len(s.repairs) > 0 })
 }
 
 // getPollDeadline returns when an idle lane asks for the acknowledgement that reveals the loss of its last blocks.
