@@ -179,6 +179,9 @@ func (a *Acceptor) ReceiveHello(now time.Duration, hello Hello) error {
 	return nil
 }
 
+// IsConfirmed reports whether the station has acknowledged a frame.
+func (a *Acceptor) IsConfirmed() bool { return a.acknowledgedFrameEnd > 0 }
+
 // IsPeerUnresponsive reports whether the station has repeated its hello for longer than a welcome takes, and acknowledged nothing since.
 func (a *Acceptor) IsPeerUnresponsive() bool {
 	return a.firstHelloAt >= a.acknowledgedAt && a.lastHelloAt-a.firstHelloAt > silenceTimeout+a.rates.ComputeFrameQueueing()
@@ -188,7 +191,7 @@ func (a *Acceptor) IsPeerUnresponsive() bool {
 func (a *Acceptor) AppendFrame(now time.Duration, buffer []byte) []byte {
 	// Until the station acknowledges a frame, it may lack the welcome, without which it can read no acknowledgement.
 	// A far slower uplink would take seconds to ask again.
-	isUnconfirmed := a.acknowledgedFrameEnd == 0 && a.welcomedAckAt != a.lastAckAt && now >= a.getAckDeadline() && computeSpanBlocks(a.rates.Send, a.rates.Receive) > 0
+	isUnconfirmed := !a.IsConfirmed() && a.welcomedAckAt != a.lastAckAt && now >= a.getAckDeadline() && computeSpanBlocks(a.rates.Send, a.rates.Receive) > 0
 	if !a.isWelcomeDue && !isUnconfirmed {
 		return a.Connection.AppendFrame(now, buffer)
 	}

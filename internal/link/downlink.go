@@ -31,11 +31,13 @@ type downlink struct {
 	siteTag     uint32
 	bypassUntil time.Duration
 	table       *held.Table
+	// paused has the streams that the ground has paused.
+	paused map[uint64]bool
 	// unsettled has the segments that their hop may yet lose, oldest first.
 	unsettled []unsettledSegment
 	// repeats has the ranges that idle airtime sends again.
-	repeats                                []segment.Range
-	nextSweepAt, nextClaimAt, nextRepeatAt time.Duration
+	repeats                                                  []segment.Range
+	nextSweepAt, nextClaimAt, nextRepeatAt, broadcastEndedAt time.Duration
 	// hasVerdict says that the ground has answered a claim over the current output, so the table lacks what it has committed.
 	hasVerdict bool
 }
@@ -63,11 +65,24 @@ func (s *Space) setDataKey(key session.DataKey) {
 	}
 }
 
+// applyPause returns the outbox's view of a stream. A recorder keeps what the ground cannot take yet, so there a paused stream only goes behind its customer's others.
+func (d *downlink) applyPause(number uint64, view *custody.LinkStream) *custody.LinkStream {
+	if delete(d.paused, number); view == nil || !view.IsPaused {
+		return view
+	}
+	if d.paused[number] = true; d.holder.RecorderTag == 0 {
+		return view
+	}
+	demoted := *view
+	demoted.IsPaused, demoted.Sequence = false, view.Sequence|1<<63
+	return &demoted
+}
+
 // usesSession reports whether a stream's next bytes go to the leader in a segment of the session, with their report.
 // That is for commands and keystrokes. A recorder takes even small files, so that a slow backhaul does not delay the radio.
 func (s *Space) usesSession(c *cursor) bool {
 	view, offset := c.view, c.getNextRange().start
-	isRecorded := s.downlink.holder.RecorderTag != 0 && view.IsForInbox && view.Priority != fleet.PriorityExpedited
+	isRecorded := s.downlink.holder.RecorderTag != 0 && (view.IsForInbox && view.Priority != fleet.PriorityExpedited || s.downlink.paused[c.number])
 	return s.channel.path.rates.IsTwoWay() && !isRecorded && offset >= c.dataEnd && view.SendEnd <= offset+custody.OpeningBytes && view.Priority > fleet.PriorityBulk
 }
 

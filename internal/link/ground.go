@@ -239,8 +239,8 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	return nil
 }
 
-// ReceiveSegment processes a segment of the session, and takes ownership of it. It reports whether that is authentic and has stream bytes. Call Advance after a batch of them.
-func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (hasBytes bool) {
+// ReceiveSegment processes a segment of the session, and takes ownership of it. It reports whether that is authentic and new. Call Advance after a batch of them.
+func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (isNew bool) {
 	if g.channel == nil {
 		g.config.Counters.UnauthenticFrames++
 		return false
@@ -257,7 +257,7 @@ func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (hasBytes bool
 	if g.channel.receiveSegment(now, number, &received, g.inbox); received.claims != nil {
 		g.fetch.receiveClaims(now, received.claims)
 	}
-	return len(received.data) > 0
+	return true
 }
 
 // ReceiveStatus processes the status of a station's spool.

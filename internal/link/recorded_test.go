@@ -131,6 +131,25 @@ func TestRecorderThatSwallowsSegmentsIsBypassed(t *testing.T) {
 	p.waitUntilDrained(10 * time.Second)
 }
 
+func TestPausedStreamWaitsAtARecorderAndOtherwiseOnBoard(t *testing.T) {
+	const byteCount = 10 * fileBytes
+	p := newConnectedPair(t)
+	p.openFile(3, byteCount)
+	p.waitUntil(time.Second, "the stream", func() bool { return p.ground.store.Streams[3] != nil })
+	p.ground.store.UpdateStream(3, func(stream *linktest.Stream) { stream.Report.IsPaused = true })
+	p.scheduler.RunFor(2 * time.Second)
+	sentBytes, receivedBytes := p.countSentBytes(), p.ground.store.ReceivedBytes
+	if p.scheduler.RunFor(2 * time.Second); sentBytes[3] > 0 {
+		t.Fatalf("%d bytes went to the station's memory, expected 0", sentBytes[3])
+	}
+	p.startPass(2, firstRecorder, true)
+	if p.scheduler.RunFor(time.Minute); sentBytes[3] < byteCount-2*fileBytes || sentBytes[3] > byteCount || p.ground.store.ReceivedBytes != receivedBytes {
+		t.Fatalf("%d bytes were sent and %d saved, expected the rest once, and %d", sentBytes[3], p.ground.store.ReceivedBytes, receivedBytes)
+	}
+	p.ground.store.UpdateStream(3, func(stream *linktest.Stream) { stream.Report.IsPaused = false })
+	p.waitUntilDrained(4 * time.Second)
+}
+
 func TestBusyPassRepeatsOnlyWhatMustNotWaitAtAnotherSite(t *testing.T) {
 	const routine, expedited, awaited, continued, backlog = 3, 5, 7, 9, 11
 	p, _ := newRecordedPair(t, func(p *pair) {

@@ -126,12 +126,13 @@ func (s *Space) settleSegments(now time.Duration) {
 }
 
 func (s *Space) sendClaims(now time.Duration) {
-	d, sentBy := &s.downlink, now-claimDelay
+	d := &s.downlink
+	sentBy := max(now-claimDelay, d.broadcastEndedAt) // Possibly no station received that broadcast.
 	if now < d.nextClaimAt || d.table.IsEmpty() {
 		return
 	}
 	if len(d.unsettled) > 0 && d.unsettled[0].connection == s.output {
-		sentBy = min(sentBy, d.unsettled[0].sentAt-claimDelay/2)
+		sentBy = min(sentBy, max(d.unsettled[0].sentAt-claimDelay/2, d.broadcastEndedAt))
 	}
 	maxCount := min(max(d.rate.CountBytes(claimTime), fleet.MaxFrameBytes/2)/held.MaxClaimBytes, segment.MaxRangeCount)
 	if claims := d.table.BuildClaims(now, sentBy, d.holder, maxCount); len(claims.Claims) > 0 {
@@ -191,7 +192,7 @@ func (s *Space) listRepeats(now time.Duration) []segment.Range {
 		return d.table.ListRanges(func(entry *held.Entry) bool { return entry.RecorderTag == 0 && entry.SentAt <= sentBy })
 	}
 	ranges := d.table.ListRanges(func(entry *held.Entry) bool {
-		if entry.RecorderTag == 0 || s.outbox.cursors[entry.Stream].view.IsPaused {
+		if entry.RecorderTag == 0 || d.paused[entry.Stream] {
 			return false
 		}
 		if entry.Holder == d.holder && entry.SentAt+idleHandoverTimeout < now {
@@ -224,7 +225,7 @@ func (s *Space) stopBroadcast(now time.Duration) {
 		}
 		return sent.connection == s.broadcast
 	})
-	s.broadcast = nil
+	s.broadcast, d.broadcastEndedAt = nil, now-time.Millisecond
 }
 
 // repeatFadeBroadcast has what was broadcast in a fade sent again. The faded station supplied its

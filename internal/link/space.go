@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -22,6 +24,8 @@ const (
 	// A downlink segment has this much airtime, and at least minDownlinkSegmentBytes.
 	downlinkSegmentTime     = 20 * time.Millisecond
 	minDownlinkSegmentBytes = 4 << 10
+	// A hop normally starts within unansweredTimeout of its carrier.
+	unansweredTimeout = 2 * time.Second
 )
 
 // SpaceConfig configures a Space.
@@ -65,6 +69,8 @@ type Space struct {
 	carrierAt time.Duration
 	// nextListener is that of the last selected station, whose hop it outlives.
 	nextListener segmentcache.Window
+	// answeredAt is when a station last had a two-way hop, and heard the spacecraft.
+	answeredAt time.Duration
 	// broadcast is set while no station can answer.
 	broadcast *hop.Connection
 	// fadeBroadcastAt is the start of the first broadcast in a fade that repeatFadeBroadcast has not repeated, or airtime.Never.
@@ -91,6 +97,7 @@ func NewSpace(config SpaceConfig) *Space {
 		panic(fmt.Sprintf("read the boot's secret: %v", err))
 	}
 	s.outbox, s.downlink.table = newOutbox(config.Store, 0, func(*custody.LinkStream) bool { return true }), held.NewTable()
+	s.downlink.paused = map[uint64]bool{}
 	s.inbox = newInbox(config.Store, func(stream *inboundStream) {
 		for _, listener := range s.stations {
 			listener.markChanged(stream)
@@ -112,7 +119,7 @@ func NewSpace(config SpaceConfig) *Space {
 
 func (s *Space) refreshStream(number uint64) {
 	view := readStream(s.config.Store, number)
-	s.outbox.updateStream(number, view)
+	s.outbox.updateStream(number, s.downlink.applyPause(number, view))
 	if committed := (segment.Range{Stream: number, End: segment.Finished}); !hasOutput(view) {
 		s.downlink.table.RemoveRange(committed, airtime.Never)
 	} else if committed.End = 1 + view.SendStart; view.Report.Spec == nil {
@@ -279,8 +286,15 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	return min(deadline, s.advanceResends(now))
 }
 
-// updateListener reports whether an announced receive-only contact is certain to be in progress, and returns when to call it again.
+// updateListener reports whether a receive-only contact may use a downlink that no two-way station takes, and returns when to call it again.
+// The spacecraft has no plan. It presumes such a contact until a station has answered, and then needs an announcement.
 func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline time.Duration) {
+	if s.hasTwoWayHop(now) && s.selected.IsConfirmed() {
+		s.answeredAt = now
+	}
+	if s.rates.Send > 0 && s.answeredAt < s.carrierAt {
+		return now-s.carrierAt > unansweredTimeout+s.rates.ComputeFrameQueueing(), now + stationTimeout
+	}
 	if s.selected != nil {
 		s.nextListener = s.selected.state.NextListener
 		s.nextListener.End = min(s.nextListener.End, s.selected.permits[0].End) // A false state must not affect later passes.
@@ -298,9 +312,10 @@ func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline ti
 // selectOutput leaves the downlink on board while no station could forward or record it.
 func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsUplinkOnly || s.selected.state.HasListener))
-	if isOneWay {
+	if isOneWay || hasListener && s.fadeBroadcastAt < s.carrierAt {
 		s.repeatFadeBroadcast(now)
-	} else if hasListener && !s.hasTwoWayHop(now) {
+	}
+	if !isOneWay && hasListener && s.answeredAt < now {
 		isOneWay, s.fadeBroadcastAt = true, min(s.fadeBroadcastAt, now)
 	}
 	if s.rates.Receive == 0 && s.rates.Send > 0 {
@@ -312,6 +327,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		s.startBroadcast(now)
 	}
 	d, output, next := &s.downlink, s.broadcast, path{}
+	wasRecorded := d.holder.RecorderTag != 0
 	if d.rate = 0; isOneWay {
 		next.rates.Send, d.holder = s.rates.Send, held.Holder{IsBroadcast: true}
 		output.SetRates(next.rates)
@@ -322,6 +338,11 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		}
 		if state.HasGateway && output == s.output && now < d.bypassUntil {
 			d.holder = held.Holder{}
+		}
+	}
+	if wasRecorded != (d.holder.RecorderTag != 0) {
+		for _, number := range slices.Sorted(maps.Keys(d.paused)) {
+			s.refreshStream(number)
 		}
 	}
 	if output != nil {
