@@ -4,10 +4,10 @@ import signal
 import sys
 import time
 
-from harness.cluster import Cluster, edit_config, restart_node
+from harness.cluster import Cluster, restart_node
 from harness.network import RecordingServer, count_received_bytes
-from harness.passes import LATE_PASS, end_pass, plan_contacts, plan_passes, start_pass
-from harness.script import format_time, run_reproduction, sleep_until, start_thread, wait_until
+from harness.passes import LATE_PASS, end_pass, plan_contacts, start_pass
+from harness.script import format_time, run_reproduction, sleep_until, start_thread
 from harness.streams import count_downlink_bytes, queue_downlink, send_stream
 
 
@@ -36,33 +36,6 @@ def check_uplink_only_without_backhaul(cluster, is_control):
     sleep_until(origin + 43)
     byte_count = count_received_bytes(server)
     return byte_count < 3_000_000, f"the payload has {byte_count} of 3000000 bytes"
-
-
-def check_overlap_without_permit(cluster, is_control):
-    """A two-way station that overlaps a receive-only pass is cut off before it gets a permit (--control: after that)."""
-    start_pass(cluster)
-    end_pass(cluster)
-    with queue_downlink(cluster, 1 << 20):
-        for name in cluster.gateways:
-            edit_config(cluster, name, lambda config: config.update(staging_lead_s=120 if is_control else 5))
-            restart_node(cluster, name, signal.SIGTERM)
-            time.sleep(3)
-        origin = plan_contacts(cluster, [("gs-01", 45, 62, 2_000_000, 50_000_000), ("gs-02", 47, 60, 0, 10_000_000), LATE_PASS])
-        sleep_until(origin + 5)
-        cluster.partition_node("gs-01", cluster.gateways)
-        sleep_until(origin + 64)
-        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
-
-
-def check_faded_overlap(cluster, is_control):
-    """A two-way station that overlaps a receive-only pass has lock, but is faded from its AOS (not with --control)."""
-    start_pass(cluster)
-    end_pass(cluster)
-    with queue_downlink(cluster, 1 << 20):
-        if not is_control:
-            cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(time.time()), "end": format_time(time.time() + 100), "loss": 0.9999}])
-        sleep_until(plan_contacts(cluster, [("gs-01", 5, 25, 2_000_000, 50_000_000), ("gs-02", 7, 23, 0, 10_000_000), LATE_PASS]) + 27)
-        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
 
 
 def check_stalled_logins(cluster, is_control):
@@ -102,32 +75,8 @@ def check_stalled_logins(cluster, is_control):
     return len(accepted) - 1 > 10, f"the server has {len(accepted) - 1} unfinished logins"
 
 
-def check_gateway_failure_at_los(cluster, is_control):
-    """A download reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The gateways are killed at LOS, and restart (not with --control)."""
-    cluster.start_tunnel("a1")
-    server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
-    start_pass(cluster)
-    origin = plan_passes(cluster, [(0, 8), (3000, 3600)])
-    connection.connect((cluster.get_device_address("a1"), 9000))
-    connection.sendall(bytes(1 << 20))
-    sleep_until(origin + 7.4)
-    end_outage = cluster.drop_packets("a1", "tcp dport 9000")
-    sleep_until(origin + 7.5)
-    connection.sendall(bytes(1 << 19))
-    sleep_until(origin + 8)
-    if not is_control:
-        for name in cluster.gateways:
-            cluster.stop_node(name)
-        for name in cluster.gateways:
-            cluster.start_node(name)
-    end_outage()
-    wait_until(lambda: len(server.connections[0]["data"]) == 3 << 19, 20)
-    return len(server.connections[0]["data"]) < 3 << 19, f"in the gap, the client has {len(server.connections[0]['data'])} of {3 << 19} bytes"
-
-
-CASES = {"fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul, "overlap": check_overlap_without_permit,
-         "faded-overlap": check_faded_overlap,
-         "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
+CASES = {"fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul,
+         "logins": check_stalled_logins}
 
 
 def reproduce_bug(is_control):

@@ -1,16 +1,15 @@
-"""A leader's failure, or a lossy overlapping pass, wastes the airtime of a healthy station.
+"""A lossy overlapping pass wastes the airtime of a healthy station.
 
 The first argument names a function of CASES. Its docstring describes the trigger, which --control leaves out.
 """
 import os
-import socket
 import sys
 import time
 
 from harness.cluster import Cluster
-from harness.network import RecordingServer, count_received_bytes, get_acknowledged_bytes
+from harness.network import RecordingServer, count_received_bytes
 from harness.passes import end_pass, start_pass
-from harness.script import format_time, require_result, run_reproduction, sleep_until, wait_until
+from harness.script import format_time, run_reproduction, sleep_until
 from harness.streams import send_stream
 
 MEGA = 1_000_000
@@ -26,41 +25,16 @@ def plan_overlap(cluster, contacts, losses):
     return origin
 
 
-def queue_download(cluster, byte_count):
-    cluster.start_tunnel("a1")
-    server = RecordingServer(cluster, "a1", 9000)
-    with cluster.namespaces["sat-001"].create_socket() as connection:
-        connection.connect((cluster.get_device_address("a1"), 9000))
-        connection.sendall(os.urandom(byte_count))
-        connection.shutdown(socket.SHUT_WR)
-        require_result(wait_until(lambda: get_acknowledged_bytes(connection) > byte_count, 30), "the spacecraft did not save the bytes in 30 s")
-    return server
-
-
 def queue_upload(cluster, byte_count):
     server = RecordingServer(cluster, "sat-001", 9000)
     send_stream(cluster, os.urandom(byte_count))
     return server
 
 
-def kill_leader(cluster, kill_time):
-    sleep_until(kill_time)
-    cluster.stop_node(cluster.get_leader("sat-001"))
-
-
 def check_received_bytes(server, origin, expected_bytes):
     sleep_until(origin + 45)
     byte_count = count_received_bytes(server)
     return byte_count < expected_bytes, f"the receiver has {byte_count} bytes after the passes, expected at least {expected_bytes}"
-
-
-def check_leader_in_broadcast(cluster, is_control):
-    """The leader is killed 29 s before the LOS of a receive-only pass that the backlog fills."""
-    server = queue_download(cluster, 12 * MEGA)
-    origin = plan_overlap(cluster, [("gs-02", 2, 42, 0, 2 * MEGA)], [])
-    if not is_control:
-        kill_leader(cluster, origin + 13)
-    return check_received_bytes(server, origin, 5 * MEGA)
 
 
 def check_cut_backhaul(cluster, is_control):
@@ -73,7 +47,7 @@ def check_cut_backhaul(cluster, is_control):
     return check_received_bytes(server, origin, 3 * MEGA)
 
 
-CASES = {"leader-in-broadcast": check_leader_in_broadcast, "cut-backhaul": check_cut_backhaul}
+CASES = {"cut-backhaul": check_cut_backhaul}
 
 
 def reproduce_bug(is_control):

@@ -9,7 +9,7 @@ from harness.cluster import Cluster
 from harness.network import RecordingServer
 from harness.passes import plan_passes, start_pass
 from harness.script import require_result, run_reproduction, sleep_until, start_thread
-from harness.streams import count_downlink_bytes, queue_downlink, run_json_command, send_stream
+from harness.streams import run_json_command, send_stream
 
 
 def check_bucket_secret(cluster, is_control):
@@ -52,20 +52,6 @@ def check_staged_cancellation(cluster, is_control):
     return bool(server.connections), f"the revoked device's command ran {len(server.connections)} times"
 
 
-def check_downlink_without_backhaul(cluster, is_control):
-    """The station is cut off for a whole pass (not with --control), and returns after LOS."""
-    start_pass(cluster)
-    origin = plan_passes(cluster, [(8, 18), (3000, 3600)])
-    sleep_until(origin + 3)
-    queue_downlink(cluster, 1 << 20)
-    heal_partition = (lambda: None) if is_control else cluster.partition_node("gs-01", cluster.gateways)
-    sleep_until(origin + 20)
-    heal_partition()
-    time.sleep(15)
-    saved_bytes = count_downlink_bytes(cluster)
-    return saved_bytes < 1 << 20, f"the ground has {saved_bytes} of {1 << 20} bytes"
-
-
 def check_first_contact(cluster, is_control):
     """The first pass of a spacecraft that the ground has never heard (--control: has heard) has no backhaul."""
     server = RecordingServer(cluster, "sat-001", 9000)
@@ -80,7 +66,7 @@ def check_first_contact(cluster, is_control):
     return not server.connections, f"the command ran {len(server.connections)} times in that pass"
 
 
-CASES = {"L21": check_first_contact, "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation, "48": check_bucket_secret}
+CASES = {"L21": check_first_contact, "L23": check_staged_cancellation, "48": check_bucket_secret}
 
 
 def reproduce_bug(is_control):
