@@ -144,7 +144,7 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	}
 	t.reportLateArrival(stream, uplinkBefore)
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
-	t.countDownlinkBytes(stream.Spec.Customer, stream.In.Saved-downlinkBefore)
+	t.countDownlinkBytes(stream, stream.In.Saved-downlinkBefore)
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
 	t.settleStream(stream)
 	if t.markReplyInDoubt(stream); hadConditionalCut {

@@ -325,14 +325,33 @@ func (t *transaction) countTraffic(added Traffic) {
 	}
 }
 
+// Carrier is the pass that brought downlink bytes to the ground. A recorder can hand them over long after it.
+type Carrier struct {
+	Station string
+	Contact fleet.ContactID
+}
+
+// SetCarrier sets Inbound.Carrier.
+type SetCarrier struct{ Carrier Carrier }
+
+func (o *SetCarrier) applyToStream(t *transaction, stream *Stream) {
+	if stream.In.IsReceiving() {
+		t.updateStream(stream, func() { stream.In.Carrier = o.Carrier })
+	}
+}
+
 // countDownlinkBytes adds to the pass that forwarded them. The spacecraft transmits at the rate of the fastest contact
 // with lock, which a slower station may receive too. What exceeds the slower one's planned volume counts toward the faster.
-func (t *transaction) countDownlinkBytes(customer fleet.CustomerID, byteCount uint64) {
+func (t *transaction) countDownlinkBytes(stream *Stream, byteCount uint64) {
 	if byteCount == 0 {
 		return
 	}
-	log := &t.queue.passLog
-	source := log.findPass(log.DownlinkSource)
+	log, customer, carrier := &t.queue.passLog, stream.Spec.Customer, stream.In.Carrier
+	source := log.findPass(cmp.Or(carrier.Contact, log.DownlinkSource))
+	if carrier.Station != "" && (source == nil || source.Contact.Station != carrier.Station) {
+		log.getUsage(t.now.Add(log.UTCOffset), carrier.Station, customer).DownlinkBytes += byteCount
+		return
+	}
 	if source == nil {
 		t.countTraffic(Traffic{Customer: customer, DownlinkBytes: byteCount})
 		return

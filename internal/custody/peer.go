@@ -23,7 +23,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	view := LinkStream{
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
 		IsForInbox: stream.Spec.DeviceAddress.Addr() == fleet.InboxAddress, IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
-		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
+		Carrier: in.Carrier, SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,

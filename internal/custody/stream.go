@@ -126,6 +126,8 @@ type Inbound struct {
 	StopDetail              StopDetail `cbor:",omitzero"`
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
+	// Carrier, unless zero, gets the bytes that are saved next, instead of the queue's downlink source.
+	Carrier Carrier `cbor:",omitzero"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
 	ReadLimit uint64 `cbor:",omitempty"`
 	// OverdueAt is when the ground last found the oldest byte of an established connection overdue.

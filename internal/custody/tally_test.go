@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -64,6 +65,28 @@ func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
 				t.Errorf("pass %d has %+v after a rebooking at %s, expected %d bytes", index, traffic, station, expectedBytes)
 			}
 		}
+	}
+}
+
+func TestRecordedBytesCountTowardTheirOwnStation(t *testing.T) {
+	pair := newTestPair(t)
+	recorded, unobserved, live := pair.saveUpload(1), pair.saveUpload(1), pair.saveUpload(1)
+	passes := []PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
+	pair.observePasses(false, passes[0])
+	pair.now = pair.now.Add(10 * time.Second)
+	pair.observePasses(false, passes[1])
+	pair.ground.apply(0, Command{Operation: &SetDownlinkSource{Contact: passes[1].Contact.ID}}, 0)
+	pair.ground.apply(recorded, Command{Operation: &SetCarrier{Carrier{"gs-01", passes[0].Contact.ID}}}, 0)
+	pair.ground.apply(unobserved, Command{Operation: &SetCarrier{Carrier{"gs-03", "unknown"}}}, 0)
+	for number, byteCount := range map[uint64]int{recorded: 100, live: 200, unobserved: 300} {
+		pair.ground.apply(number, Command{Operation: &Receive{}}, byteCount)
+	}
+	actual := map[string]uint64{}
+	for _, usage := range pair.ground.GetQueue(1).ListUsageRecords() {
+		actual[usage.Station] = usage.DownlinkBytes
+	}
+	if expected := (map[string]uint64{"gs-01": 100, "gs-02": 200, "gs-03": 300}); !maps.Equal(actual, expected) {
+		t.Errorf("the usage is %v, expected %v", actual, expected)
 	}
 }
 

@@ -134,6 +134,8 @@ type LinkStream struct {
 	IsUnreadable bool
 	// IsReceiving is false once arriving bytes are of no use.
 	IsReceiving bool
+	// Carrier is that of Inbound.
+	Carrier Carrier
 	// Report is this side's current report.
 	Report Report
 }

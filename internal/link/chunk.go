@@ -51,6 +51,8 @@ type streamData struct {
 	data           []byte
 	// origin is zero unless the bytes were staged.
 	origin origin
+	// carrier is zero unless the bytes come from a holder.
+	carrier custody.Carrier
 	// deadlines ascends in both fields. It can omit what the stream's reports say.
 	deadlines []custody.DeadlineMark
 }

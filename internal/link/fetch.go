@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -69,7 +68,7 @@ func (g *Ground) ReceiveDelivery(now time.Duration, holder string, delivery *seg
 	}
 }
 
-func (f *fetch) ReceiveSegment(contact fleet.ContactID, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
+func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
 	g := f.ground
 	received, err := OpenDataSegment(f.cipher, label, sealed, labelBytes)
 	if g.config.Counters.countError(err); err != nil {
@@ -103,7 +102,7 @@ func (f *fetch) ReceiveSegment(contact fleet.ContactID, label *segment.Label, se
 		g.config.Counters.DeferredSegments++
 		return segment.ResultDeferred
 	}
-	g.config.Store.SetDownlinkSource(contact)
+	data.carrier = custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}
 	g.inbox.appendContiguous(s, data)
 	g.inbox.drainReordered(s)
 	f.MarkChanged(s.number)

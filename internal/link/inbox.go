@@ -78,6 +78,7 @@ type inboundStream struct {
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
+	carrier         custody.Carrier
 	durable         uint64
 	// knownSaved and knownEnd are, on the ground, the most that a report or a data segment has told custody.
 	knownSaved uint64
@@ -110,7 +111,7 @@ func mayYetOpen(view *custody.LinkStream) bool {
 func (i *inbox) findStream(number uint64) *inboundStream {
 	if i.streams[number] == nil {
 		if view := readStream(i.store, number); view != nil && !mayYetOpen(view) {
-			i.streams[number] = &inboundStream{number: number, customer: view.Customer}
+			i.streams[number] = &inboundStream{number: number, customer: view.Customer, carrier: view.Carrier}
 			i.updateStream(number, view)
 		}
 	}
@@ -292,6 +293,13 @@ func (i *inbox) appendContiguous(s *inboundStream, next streamData) {
 	}
 	if next.origin.permit != nil {
 		i.tallies.addBytes(next.origin, s.customer, len(data))
+	}
+	if next.carrier != s.carrier {
+		if i.saveReports(); s.contiguousBytes > 0 {
+			i.saveContiguous(s)
+		}
+		i.store.SetCarrier(s.number, next.carrier)
+		s.carrier = next.carrier
 	}
 	if s.contiguousBytes == 0 {
 		i.unsaved = append(i.unsaved, s)

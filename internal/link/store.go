@@ -58,8 +58,10 @@ type Store interface {
 	SaveReports(reports []custody.Report)
 	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
 	SaveTallies(tallies []custody.Tally)
-	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment. Bytes that are saved later count toward it.
+	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment of the session. Bytes that are saved later count toward it.
 	SetDownlinkSource(contact fleet.ContactID)
+	// SetCarrier names another for one stream, unless carrier is zero.
+	SetCarrier(number uint64, carrier custody.Carrier)
 	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
 	// data. In a session, calls for a stream are contiguous from Report.Durable
 	// or earlier. The stream must be known, or its Spec already passed to SaveReports.

@@ -36,8 +36,8 @@ const (
 
 // Consumer takes the segments of a Fetcher, in order for each stream.
 type Consumer interface {
-	// ReceiveSegment takes ownership of sealed, which starts with label in labelBytes bytes.
-	ReceiveSegment(contact fleet.ContactID, label *Label, sealed []byte, labelBytes int) Result
+	// ReceiveSegment takes ownership of sealed, a segment of delivery, which starts with label in labelBytes bytes.
+	ReceiveSegment(delivery *Delivery, label *Label, sealed []byte, labelBytes int) Result
 	// GetPosition leaves IsRewound false.
 	GetPosition(stream uint64) Position
 	// CountBacklogBytes returns the accepted bytes that count against the credit.
@@ -151,7 +151,7 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		if s.receivedBytes += uint64(len(sealed)); err != nil || label.KeyID != f.config.KeyID || !hasCredit {
 			continue
 		}
-		result := f.config.Consumer.ReceiveSegment(delivery.Contact, &label, sealed, labelBytes)
+		result := f.config.Consumer.ReceiveSegment(delivery, &label, sealed, labelBytes)
 		if result == ResultAccepted {
 			s.recentBytes += float64(len(sealed))
 		}

@@ -405,6 +405,11 @@ func (s *Store) IsBufferFull() bool { return s.HasFullBuffer }
 // SetDownlinkSource implements link.Store.
 func (s *Store) SetDownlinkSource(contact fleet.ContactID) { s.DownlinkSource = contact }
 
+// SetCarrier implements link.Store.
+func (s *Store) SetCarrier(number uint64, carrier custody.Carrier) {
+	s.scheduleChange(s.CommitDelay, func() { s.Streams[number].Carrier = carrier })
+}
+
 // SaveTallies implements link.Store.
 func (s *Store) SaveTallies(tallies []custody.Tally) { s.Tallies = append(s.Tallies, tallies...) }
 

@@ -117,7 +117,7 @@ func (g *gateway) SendQuery(holder string, query *segment.Query) {
 	g.network.Send(holder, transport.ProtocolHolder, transport.ClassUrgent, radio.EncodeValue(segment.KindQuery, query))
 }
 
-func (g *gateway) ReceiveSegment(_ fleet.ContactID, label *segment.Label, _ []byte, _ int) segment.Result {
+func (g *gateway) ReceiveSegment(_ *segment.Delivery, label *segment.Label, _ []byte, _ int) segment.Result {
 	next := g.next[label.Stream]
 	if label.Start > next {
 		g.gapCount++

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
@@ -135,7 +136,7 @@ func (h *Host) ReceiveDelivery(holder string, delivery *segment.Delivery) {
 	r.advanceFetcher()
 }
 
-func (r *directReceiver) ReceiveSegment(_ fleet.ContactID, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
+func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
 	buffer := r.buffers[label.Stream]
 	if !slices.Contains(r.streams, label.Stream) {
 		return segment.ResultAccepted // The leader gets it again.
@@ -147,6 +148,10 @@ func (r *directReceiver) ReceiveSegment(_ fleet.ContactID, label *segment.Label,
 	}
 	if !buffer.addSegment(received.Offset, received.Data) {
 		return segment.ResultGap
+	}
+	if h, carrier := buffer.handle, (custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}); carrier != buffer.carrier {
+		buffer.carrier = carrier
+		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, Operation: &custody.SetCarrier{Carrier: carrier}}, func() {})
 	}
 	if !slices.Contains(r.extended, buffer) {
 		r.extended = append(r.extended, buffer)

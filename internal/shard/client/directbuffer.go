@@ -35,6 +35,7 @@ type directBuffer struct {
 	segments       []heldSegment
 	endOffset      uint64
 	requestedLimit uint64
+	carrier        custody.Carrier
 	// progressAt is when the last ACK was committed.
 	progressAt time.Duration
 	timer      loop.Timer

@@ -33,7 +33,7 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 		return false
 	}
 	switch operation := command.Operation.(type) {
-	case *custody.Merge, *custody.SaveDeadlines:
+	case *custody.Merge, *custody.SaveDeadlines, *custody.SetCarrier:
 		return true
 	case *custody.Release:
 		return stream.Out.SendLimit >= admission.SmallStreamBytes && operation.Limit < stream.Out.Saved

@@ -136,6 +136,10 @@ func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
 	}
 }
 
+func (s *linkStore) SetCarrier(number uint64, carrier custody.Carrier) {
+	s.proposeCommand(number, custody.Command{Operation: &custody.SetCarrier{Carrier: carrier}}, nil, nil)
+}
+
 func (s *linkStore) HasStreamEnded(number uint64) bool {
 	return s.shard.machine.HasStreamEnded(s.buildID(number))
 }
