@@ -129,3 +129,14 @@ func TestBackhaulUtilizationCoversTheRecordersBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestDownlinkYieldLeavesOutALaterHandOver(t *testing.T) {
+	f := newFixture()
+	f.limitBackhaul(testRate / 2)
+	f.addContact(testStation, 150, 170)
+	f.addIdleSite(4e6)
+	f.storeFile(9e6, interval{10, 190}).sendReply(210, 211)
+	report := f.buildValidReport(t)
+	expectNear(t, "downlink_yield", report.DownlinkYield.Mean, 1.02)
+	expectNear(t, "downlink_radio_yield", report.DownlinkRadioYield, 1)
+}

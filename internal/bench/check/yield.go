@@ -115,7 +115,13 @@ func (r *run) scorePasses() {
 			// Bytes that crossed the link in this pass may reach the application after LOS.
 			deliveryWindow := interval{pass.start, min(craft.passes.findNext(pass.end), r.Duration)}
 			for direction, target := range []*PassDirection{uplink: &detail.Uplink, downlink: &detail.Downlink} {
+				if directions[direction] == downlink && len(r.sites) > 0 { // What a recorder hands over later is not limited by the backhaul's rate in the pass.
+					deliveryWindow.end = min(deliveryWindow.end, pass.end+maxLateSeconds)
+				}
 				*target = craft.scorePass(directions[direction], pass, deliveryWindow)
+				if directions[direction] == downlink && r.countRecordedBytes(craft, interval{0, pass.start}) > 0 { // The bytes may be those of an earlier pass.
+					target.Yield = nil
+				}
 				if target.Yield != nil {
 					subject := fmt.Sprintf("%s through %v", craft.name, detail.Stations)
 					yields[direction] = append(yields[direction], Measurement{Value: *target.Yield, Time: pass.start, Subject: subject})
