@@ -2,25 +2,35 @@
 
 ## Problem
 
-The worst faults were in the edge, which the simulator replaced with a model. The model lacks TCP, WireGuard, takeover, dial order, pacing and redialling.
+The worst faults were in the edge, which the simulator replaced with a model. The model lacked TCP, takeover, dial order, pacing and redialling.
 
 ## Options
 
-1. **Make the whole edge a state machine.** That alone gives exact replay. Its TCP now is one, but the other 3,600 lines are goroutines that block on custody. Not built.
-2. **Run the goroutines in a `testing/synctest` bubble** (built). After each callback, the scheduler waits until they are all blocked, and takes what they posted.
-   Every 2 ms it advances the bubble's clock. The product needed only a replaceable UDP socket.
+1. **Run the edge's goroutines in a `testing/synctest` bubble** (built first, and removed). The runtime randomizes `select`, so a seed did not replay, and the model had to stay.
+   A seed took 2 s of one core, without datagrams, cancellations or receivers that are off.
+2. **Make the edge [a state machine](edge-loop.md)** (built). Every seed runs it, with package `tcp` on both ends of each connection, and replays exactly.
 
-The runtime randomizes `select`, so option 2 does not replay exactly, and the model stays for the regression seeds. A seed takes about 2 s of one core.
+WireGuard remains a model, because its peers still use runtime timers, and its cryptography is costly. The MTU is 16 KiB, since the number of packets sets the cost of a run.
+A wrapper around `shard.EdgeService` gives each stream the lifetime and priority that its seed drew, and keeps the model's checks of refusals, zero windows and rebuilds.
 
 ## Results
 
-Of about 750 seeds, six ended with a payload's connection still open after its spacecraft's disk had been rolled back. The edge may wait 130 s before it resets such a
-connection, which outlasted the last pass. With that pass 130 s longer, those six and 301 more runs passed. No fault of the product was found.
+| | Model | Real edge |
+|---|---|---|
+| CPU time of seeds 1 to 60 | 68 s | 84 s |
+| Bytes delivered in them | 306 MB | 322 MB |
 
-| Bug planted in the edge | Failing seeds of 12 |
+1,400 seeds of all five classes and the regression seeds pass. The product needed no fix, but three rules changed:
+
+- The last pass is 130 s longer. A spacecraft may wait that long before it resets a connection whose acknowledged bytes its disk has lost.
+- A port refuses only during the fault phase, because the edge repeats a refused SYN until the deadline unless a client is waiting.
+- A payload that aborts before its handshake is confirmed leaves no event. Its stream never leaves the spacecraft.
+
+| Bug planted in the edge | Failing seeds of 24 |
 |---|---|
-| Bytes are acknowledged before their commit | 2 |
-| A cut stream ends with a FIN | 4 |
+| Bytes are acknowledged before their commit | 4 |
+| A cut stream ends with a FIN | 20 |
+| Sent bytes are reported as delivered | 9 |
 | Unacknowledged bytes are not reported as in doubt | 0 |
 
-The last needs a host that stops answering, which these runs lack.
+The last needs a host whose ACKs are lost just before it vanishes.
