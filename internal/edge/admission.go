@@ -3,6 +3,7 @@ package edge
 import (
 	"errors"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -71,9 +72,9 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 			release()
 			p.edge.limiter.Finish(admission)
 			if errors.Is(err, shard.ErrForbidden) {
-				p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
+				p.rejectDatagram(packet, reply.Forbidden, forbiddenPackets)
 			} else if err != nil && !errors.Is(err, shard.ErrOutcomeUnknown) {
-				p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
+				p.rejectDatagram(packet, reply.Refused, refusedDatagrams)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -46,8 +47,8 @@ func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing
 	if err := <-dialErr; !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("the dial returned %v, expected a refusal", err)
 	}
-	if message := <-icmpErrors; (icmpError{header.ICMPv4Type(message.Type), header.ICMPv4Code(message.Code)}) != icmpRefused {
-		t.Errorf("the datagram got %+v, expected %+v", message, icmpRefused)
+	if message := <-icmpErrors; (reply.ICMPError{Type: header.ICMPv4Type(message.Type), Code: header.ICMPv4Code(message.Code)}) != reply.Refused {
+		t.Errorf("the datagram got %+v, expected %+v", message, reply.Refused)
 	}
 	f.waitUntil("each refusal has its event", func() bool {
 		events, _, err := f.Ground.ListEvents(f.ctx, shard.EventFilter{Limit: 1000})

@@ -3,12 +3,10 @@ package edge
 import (
 	"bytes"
 	"net/netip"
-	"slices"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -17,21 +15,6 @@ const (
 	// maxPendingFrames bounds the datagrams that wait for a stalled loop, by shard.CountFrames. Each peer may have minPendingFrames regardless.
 	maxPendingFrames = 32768
 	minPendingFrames = 64
-	icmpTTL          = 64
-)
-
-type icmpError struct {
-	kind header.ICMPv4Type
-	code header.ICMPv4Code
-}
-
-// Linux reports the two "prohibited" codes to a connected UDP socket, but hides "host unreachable".
-var (
-	icmpForbidden  = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4AdminProhibited}
-	icmpRefused    = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4HostProhibited}
-	icmpOversize   = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4FragmentationNeeded}
-	icmpExpired    = icmpError{header.ICMPv4TimeExceeded, header.ICMPv4TTLExceeded}
-	icmpIncomplete = icmpError{header.ICMPv4TimeExceeded, header.ICMPv4ReassemblyTimeout}
 )
 
 func getSource(packet header.IPv4) netip.Addr { return netip.AddrFrom4(packet.SourceAddress().As4()) }
@@ -44,11 +27,11 @@ func getDestination(packet header.IPv4) netip.Addr {
 // Fragments are reassembled first, so that a datagram has one port rule, one admission and one deadline.
 func (p *peer) forwardDatagram(packet header.IPv4) {
 	if !p.edge.side.isAllowed(p.address, getDestination(packet)) {
-		p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
+		p.rejectDatagram(packet, reply.Forbidden, forbiddenPackets)
 		return
 	}
 	if len(packet) > shard.MaxDatagramBytes && packet.Flags()&header.IPv4FlagDontFragment != 0 {
-		p.rejectDatagram(packet, icmpOversize, oversizeDatagrams)
+		p.rejectDatagram(packet, reply.Oversize, oversizeDatagrams)
 		return
 	}
 	if !ipfragment.IsFragment(packet) {
@@ -61,7 +44,7 @@ func (p *peer) forwardDatagram(packet header.IPv4) {
 }
 
 func (p *peer) rejectIncompleteDatagram(fragment header.IPv4) {
-	p.rejectDatagram(fragment, icmpIncomplete, malformedPackets)
+	p.rejectDatagram(fragment, reply.Incomplete, malformedPackets)
 }
 
 // saveDatagram takes ownership of packet.
@@ -81,39 +64,15 @@ func (p *peer) saveDatagram(packet header.IPv4) {
 // refuseDatagram gives a datagram that custody has not seen its event and its ICMP error.
 func (p *peer) refuseDatagram(datagram shard.Datagram, reason string) {
 	p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress, Reason: reason, IsDatagram: true})
-	p.rejectDatagram(datagram.Packet, icmpRefused, refusedDatagrams)
+	p.rejectDatagram(datagram.Packet, reply.Refused, refusedDatagrams)
 }
 
 // rejectDatagram counts a packet, which may be truncated after its IP header, and reports it to the peer.
-func (p *peer) rejectDatagram(packet header.IPv4, reason icmpError, index counter) {
+func (p *peer) rejectDatagram(packet header.IPv4, reason reply.ICMPError, index counter) {
 	p.edge.counters[index]++
-	if reply := buildICMPError(packet, reason); reply != nil {
-		p.queueOutput(outputPacket{data: reply})
+	if message := reply.BuildICMPError(packet, reason); message != nil {
+		p.queueOutput(outputPacket{data: message})
 	}
-}
-
-// buildICMPError returns nil for a later fragment or an ICMP message other than ping (RFC 1122, section 3.2.2).
-func buildICMPError(packet header.IPv4, reason icmpError) []byte {
-	headerBytes := int(packet.HeaderLength())
-	isPing := len(packet) > headerBytes && header.ICMPv4Type(packet[headerBytes]) == header.ICMPv4Echo
-	if packet.FragmentOffset() != 0 || packet.TransportProtocol() == header.ICMPv4ProtocolNumber && !isPing {
-		return nil
-	}
-	quote := packet[:min(len(packet), custody.QuoteBytes)]
-	reply := slices.Concat(make(header.IPv4, header.IPv4MinimumSize+header.ICMPv4MinimumSize), quote)
-	reply.Encode(&header.IPv4Fields{
-		TotalLength: uint16(len(reply)), TTL: icmpTTL, Protocol: uint8(header.ICMPv4ProtocolNumber),
-		SrcAddr: packet.DestinationAddress(), DstAddr: packet.SourceAddress(),
-	})
-	reply.SetChecksum(^reply.CalculateChecksum())
-	message := header.ICMPv4(reply.Payload())
-	message.SetType(reason.kind)
-	message.SetCode(reason.code)
-	if reason == icmpOversize {
-		message.SetMTU(shard.MaxDatagramBytes)
-	}
-	message.SetChecksum(^checksum.Checksum(message, 0))
-	return reply
 }
 
 // handleDatagramNotice passes an arrived datagram to its destination, or reports an expired one to its source.
@@ -133,7 +92,7 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 	case local == nil:
 		e.counters[undeliverableNotices]++
 	case notice.Kind == shard.NoticeDatagramExpired:
-		local.rejectDatagram(packet, icmpExpired, expiredDatagrams)
+		local.rejectDatagram(packet, reply.Expired, expiredDatagrams)
 	default:
 		local.deliverDatagram(packet)
 	}

@@ -12,6 +12,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -54,14 +55,14 @@ func TestUndeliverableDatagramsGetICMPErrors(t *testing.T) {
 	f, received := startFixture(t, records), make(chan tunnel.ICMPError, 8)
 	f.engineer.SetICMPErrorHandler(func(message tunnel.ICMPError) { received <- message })
 	f.waitUntil("the device is claimed", func() bool { return len(requireValue(f.Ground.ListDevices(f.ctx, shardtest.GatewayName))) == 1 })
-	for remote, expected := range map[netip.AddrPort]icmpError{
-		netip.AddrPortFrom(payloadService.Addr(), 1): icmpRefused, netip.AddrPortFrom(payloadService.Addr(), 2): icmpExpired, otherService: icmpForbidden,
+	for remote, expected := range map[netip.AddrPort]reply.ICMPError{
+		netip.AddrPortFrom(payloadService.Addr(), 1): reply.Refused, netip.AddrPortFrom(payloadService.Addr(), 2): reply.Expired, otherService: reply.Forbidden,
 	} {
 		requireValue(requireValue(f.engineer.DialUDP(remote)).Write([]byte("data")))
 		f.waitUntil("an ICMP error arrives", func() bool { return len(received) > 0 })
 		message := <-received
 		port := header.UDP(message.Packet[header.IPv4MinimumSize:]).DestinationPort()
-		if message.Type != uint8(expected.kind) || message.Code != uint8(expected.code) || port != remote.Port() {
+		if message.Type != uint8(expected.Type) || message.Code != uint8(expected.Code) || port != remote.Port() {
 			t.Errorf("%s gave %+v, expected %+v", remote, message, expected)
 		}
 	}
@@ -80,7 +81,7 @@ func TestPayloadPacketsAreValidated(t *testing.T) {
 		buildPacket(payloadService.Addr(), deviceAddress, 2000, header.IPv4FlagDontFragment),
 	})
 	f.waitUntil("an ICMP error arrives", func() bool { return len(replies) > 0 })
-	if message := header.ICMPv4((<-replies).Payload()); message.Code() != icmpOversize.code || message.MTU() != shard.MaxDatagramBytes {
+	if message := header.ICMPv4((<-replies).Payload()); message.Code() != reply.Oversize.Code || message.MTU() != shard.MaxDatagramBytes {
 		t.Errorf("ICMP code is %d with MTU %d, expected fragmentation needed", message.Code(), message.MTU())
 	}
 	if totals := f.onBoard.GetCounters().Totals; totals["malformed_packets"] != 1 || totals["forbidden_packets"] != 1 || totals["oversize_datagrams"] != 1 {
@@ -107,7 +108,7 @@ func FuzzDatagram(f *testing.F) {
 		if !bytes.Equal(payload, packet.Payload()) {
 			t.Fatal("the fragments differ from the payload")
 		}
-		if reply := header.IPv4(buildICMPError(packet, icmpRefused)); reply != nil && (!reply.IsChecksumValid() || checksum.Checksum(reply.Payload(), 0) != 0xffff) {
+		if message := header.IPv4(reply.BuildICMPError(packet, reply.Refused)); message != nil && (!message.IsChecksumValid() || checksum.Checksum(message.Payload(), 0) != 0xffff) {
 			t.Fatal("the ICMP error has an invalid checksum")
 		}
 	})

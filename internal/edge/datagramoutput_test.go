@@ -9,6 +9,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -18,7 +19,7 @@ func TestICMPErrorsAreSentInBatches(t *testing.T) {
 	client, writeCount, errorCount := startScriptedClient(), 0, 0
 	client.receive = func(packets [][]byte) { writeCount, errorCount = writeCount+1, errorCount+len(packets) }
 	for range datagramCount {
-		client.peer.rejectDatagram(buildPacket(deviceAddress, payloadService.Addr(), 60, 0), icmpRefused, refusedDatagrams)
+		client.peer.rejectDatagram(buildPacket(deviceAddress, payloadService.Addr(), 60, 0), reply.Refused, refusedDatagrams)
 	}
 	if client.RunFor(0); errorCount != datagramCount || writeCount > datagramCount/outputBatchCount {
 		t.Errorf("%d errors were sent in %d writes, expected %d in full batches", errorCount, writeCount, datagramCount)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -46,7 +47,7 @@ type dialer struct {
 }
 
 // startDial connects a stream. It calls onLeave, unless that is nil, once the dial has left its queue.
-func (p *peer) startDial(id fleet.StreamID, class orderClass, onLeave func()) {
+func (p *peer) startDial(id fleet.StreamID, class dialoffer.Class, onLeave func()) {
 	if s := p.reserveStream(id); s != nil {
 		p.getDialQueue(class).appendDial(s)
 		s.order.onLeave = onLeave

@@ -6,24 +6,16 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-// orderClass is a set of one peer's streams that are connected in order. A device has one class.
-type orderClass struct {
-	engineer fleet.EngineerID
-	priority fleet.Priority
-}
-
-func buildOrderClass(spec *custody.Spec) orderClass { return orderClass{spec.Engineer, spec.Priority} }
-
-func (p *peer) getOrderClass(spec *custody.Spec) orderClass {
+func (p *peer) getOrderClass(spec *custody.Spec) dialoffer.Class {
 	if p.isPayload() {
-		return buildOrderClass(spec)
+		return dialoffer.BuildClass(spec)
 	}
-	return orderClass{}
+	return dialoffer.Class{}
 }
 
 func buildTarget(flow tcp.Flow) dialorder.Target {
@@ -32,7 +24,7 @@ func buildTarget(flow tcp.Flow) dialorder.Target {
 
 const retractionSlotCount = math.MaxInt32
 
-// dialQueue has the streams of one orderClass that the peer has yet to accept.
+// dialQueue has the streams of one dialoffer.Class that the peer has yet to accept.
 type dialQueue struct {
 	dialorder.Queue
 	streams map[*dialorder.Dial]*stream
@@ -49,7 +41,7 @@ type queuedDial struct {
 	onLeave                   func()
 }
 
-func (p *peer) getDialQueue(class orderClass) *dialQueue {
+func (p *peer) getDialQueue(class dialoffer.Class) *dialQueue {
 	if p.dials[class] == nil {
 		p.dials[class] = &dialQueue{streams: map[*dialorder.Dial]*stream{}, commits: slotPool{freeCount: retractionSlotCount}}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
@@ -20,20 +21,20 @@ func TestStreamOvertakesASilentPortWithoutDiallingAllOfItsStreams(t *testing.T) 
 	})
 	listener, command := requireValue(f.payload.ListenTCP(openPort)), []byte("command")
 	f.SetContact(true)
-	for range 2 * maxActiveDialCount {
+	for range 2 * dialoffer.MaxActiveDialCount {
 		f.openThroughAPI(silentPort, command)
 	}
 	f.openThroughAPI(openPort, command)
 	f.expectBytes(f.acceptFrom(listener), command)
 	filter.mutex.Lock()
 	defer filter.mutex.Unlock()
-	if len(sourcePorts) > maxActiveDialCount {
-		t.Errorf("the silent port got %d dials, expected at most %d", len(sourcePorts), maxActiveDialCount)
+	if len(sourcePorts) > dialoffer.MaxActiveDialCount {
+		t.Errorf("the silent port got %d dials, expected at most %d", len(sourcePorts), dialoffer.MaxActiveDialCount)
 	}
 }
 
 func TestSkippedStreamsRegainTheirOrderWhenTheirPortOpens(t *testing.T) {
-	const firstPort, secondPort, firstCount, secondCount = 22, 23, maxActiveDialCount + 20, 5 // The limit of logins holds the streams to port 22 until earlier ones end.
+	const firstPort, secondPort, firstCount, secondCount = 22, 23, dialoffer.MaxActiveDialCount + 20, 5 // The limit of logins holds the streams to port 22 until earlier ones end.
 	f, sentIndexes := startSpaceSegment(t, shardtest.NewRecords()), map[byte]bool{}
 	var isSecondDialled, isFirstAnswered, isOutOfOrder atomic.Bool
 	f.startFilteredPayload(func(segment header.TCP) bool {

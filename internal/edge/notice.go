@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
@@ -36,9 +37,9 @@ func (g *Gateway) handleOwnerNotice(notice shard.Notice) {
 	case device == nil:
 		g.counters[undeliverableNotices]++
 	case notice.Kind == shard.NoticeStream && notice.Spec != nil:
-		device.offers.addOffer(notice.Stream, notice.Spec)
+		device.offers.AddOffer(notice.Stream, notice.Spec)
 	case notice.Kind == shard.NoticeStream:
-		device.startDial(notice.Stream, orderClass{}, nil)
+		device.startDial(notice.Stream, dialoffer.Class{}, nil)
 	case notice.Kind == shard.NoticeSYN:
 		device.handleForwardedSYN(notice.Packet)
 	case notice.Kind == shard.NoticeDeviceLost:

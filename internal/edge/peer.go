@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/edge/reassembly"
@@ -45,10 +46,10 @@ type peer struct {
 	lastOpening uint64
 	recovery    recovery
 
-	offers *offerQueue
+	offers *dialoffer.Queue
 	// routeTimer runs routeOffers.
 	routeTimer    loop.Timer
-	dials         map[orderClass]*dialQueue
+	dials         map[dialoffer.Class]*dialQueue
 	pacer         dialpace.Pacer
 	confirmations map[confirmationClass][]*pump
 	// resets has the connections that repeat a RST for no stream.
@@ -67,15 +68,18 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 	p := &peer{
 		lifetime: lifetime{loop: e.loop}, edge: e, timing: e.timing, network: network, address: address, device: device,
 		streams: map[fleet.StreamID]*stream{}, flows: map[tcp.Flow]*stream{}, probes: map[tcp.Flow]*tcp.Conn{}, openings: map[tcp.Record]*opening{},
-		dials: map[orderClass]*dialQueue{}, confirmations: map[confirmationClass][]*pump{}, resets: map[*tcp.Conn]bool{},
+		dials: map[dialoffer.Class]*dialQueue{}, confirmations: map[confirmationClass][]*pump{}, resets: map[*tcp.Conn]bool{},
 		pacer:     dialpace.Pacer{Loop: e.loop, IsDistant: device != 0},
 		fragments: reassembly.Reassembler{Loop: e.loop}, outputFragments: reassembly.Reassembler{Loop: e.loop, IsOfLink: true},
 		recovery: recovery{isLookupRunning: true, deferredFlows: map[tcp.Flow]bool{}}, // by recoverConnections
 	}
 	p.routeTimer, p.output.timer = e.loop.NewTimer(p.routeOffers), e.loop.NewTimer(p.sendOutput)
-	p.offers = newOfferQueue(e.timing, func() { p.routeTimer.Reset(0) })
-	p.offers.isOfDevice = !p.isPayload()
-	p.offers.findSilentTargets = func(class orderClass) map[dialorder.Target]bool { return p.getDialQueue(class).FindSilentTargets() }
+	p.offers = dialoffer.NewQueue(dialoffer.Config{
+		StallTimeout: e.timing.DialStallTimeout, MinSuspension: e.timing.MinSuspension, OnChange: func() { p.routeTimer.Reset(0) }, IsOfDevice: !p.isPayload(),
+		FindSilentTargets: func(class dialoffer.Class) map[dialorder.Target]bool {
+			return p.getDialQueue(class).FindSilentTargets()
+		},
+	})
 	return p
 }
 

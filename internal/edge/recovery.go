@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
@@ -33,7 +34,7 @@ type recordedConnection struct {
 	record tcp.Record
 	// mayBeHalfOpen says that custody has no proof that a payload has accepted the connection.
 	mayBeHalfOpen bool
-	class         orderClass
+	class         dialoffer.Class
 }
 
 func (p *peer) isDeferred(flow tcp.Flow) bool { return p.recovery.deferredFlows[flow] }
@@ -168,7 +169,7 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool, isRe
 			r.deferred, r.deferredFlows[record.Flow] = append(r.deferred, recordedConnection{stream: info.ID, record: record}), true
 		default:
 			mayBeHalfOpen := p.isPayload() && record.IsActive && info.SavedBytes == 0 && info.ReplyDeliveredBytes == 0
-			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen, buildOrderClass(&info.Spec)}, nil)
+			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen, dialoffer.BuildClass(&info.Spec)}, nil)
 		}
 	}
 	if !r.isPacing {

@@ -3,6 +3,7 @@ package edge
 import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
@@ -13,7 +14,7 @@ func (n *netInterface) isRefusing() bool { return n.refusesAll != nil && n.refus
 
 // refuseDatagram reports a packet other than TCP to its sender.
 func (n *netInterface) refuseDatagram(packet header.IPv4) {
-	if reply := buildICMPError(packet, icmpRefused); reply != nil {
+	if reply := reply.BuildICMPError(packet, reply.Refused); reply != nil {
 		n.sendPackets([][]byte{reply})
 	}
 }

@@ -79,7 +79,7 @@ func (s *Spacecraft) handleNotice(notice shard.Notice) {
 		s.counters[undeliverableNotices]++
 	default:
 		if payload := s.payloads[notice.Spec.PayloadAddress.Addr()]; !payload.signalOffer(notice.Stream) {
-			payload.offers.addOffer(notice.Stream, notice.Spec)
+			payload.offers.AddOffer(notice.Stream, notice.Spec)
 		}
 	}
 }

@@ -8,12 +8,13 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
 func TestScanOfSilentPortsKeepsOrderAndLosesNoStream(t *testing.T) {
-	const firstPort, queuedPort, lastPort = 1, maxTargetLimit + 100, maxTargetLimit + 200
-	const lastOpenedPort = firstPort + maxRedialledTargetCount + 10
+	const firstPort, queuedPort, lastPort = 1, dialoffer.MaxTargetLimit + 100, dialoffer.MaxTargetLimit + 200
+	const lastOpenedPort = firstPort + dialoffer.MaxRedialledTargetCount + 10
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout) // Each of over 2,000 streams takes several commits.
 	defer cancel()
@@ -39,7 +40,7 @@ func TestScanOfSilentPortsKeepsOrderAndLosesNoStream(t *testing.T) {
 	f.expectBytes(f.acceptFrom(last), command)
 	filter.expectAscendingPorts(t)
 
-	// At most maxRedialledTargetCount of these dials were not suspended.
+	// At most dialoffer.MaxRedialledTargetCount of these dials were not suspended.
 	var listeners []net.Listener
 	for port := uint16(firstPort + 1); port <= lastOpenedPort; port++ {
 		listeners = append(listeners, requireValue(f.payload.ListenTCP(port)))

@@ -1,4 +1,5 @@
-package edge
+// Package dialoffer decides when the streams that custody offers to one peer may dial. It bounds the dials, and keeps their order.
+package dialoffer
 
 import (
 	"cmp"
@@ -10,16 +11,8 @@ import (
 
 // This file restores the order of a dial that started ahead of a silent target's offers, if that target answers before the dial's commit.
 
-// requeueDial frees the stream, and reports true, if its answered dial must wait for an earlier stream as an offer. It is called in the dial's turn to commit.
-func (s *stream) requeueDial() bool {
-	return s.peer.offers.requeueDial(s.id, &s.info.Spec, func() {
-		s.conn.ResetHalfOpen()
-		s.freeStream()
-	})
-}
-
-// requeueDial decides once for each dial, so it frees none that was committed.
-func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial func()) (isRequeued bool) {
+// RequeueDial calls freeDial, and reports true, if an answered dial must wait for an earlier stream as an offer. It decides once for each dial, so it frees none that was committed.
+func (q *Queue) RequeueDial(id fleet.StreamID, spec *custody.Spec, freeDial func()) (isRequeued bool) {
 	waiting, target := q.findTarget(spec)
 	if waiting.hasNewCommit = true; !waiting.hasSkippedOffers {
 		return false
@@ -29,7 +22,7 @@ func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial
 		return false
 	}
 	dial := target.dials[index]
-	if dial.isInOrder = dial.isInOrder || !q.isAheadOfEarlierStream(buildOrderClass(spec), dial); dial.isInOrder {
+	if dial.isInOrder = dial.isInOrder || !q.isAheadOfEarlierStream(BuildClass(spec), dial); dial.isInOrder {
 		return false
 	}
 	freeDial()
@@ -40,10 +33,10 @@ func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial
 }
 
 // isAheadOfEarlierStream reports whether a stream that dial may not overtake is still an offer, or has started after it.
-func (q *offerQueue) isAheadOfEarlierStream(class orderClass, dial *startedDial) bool {
-	waiting, isSilent := q.classes[class], q.findSilentTargets(class)
+func (q *Queue) isAheadOfEarlierStream(class Class, dial *startedDial) bool {
+	waiting, isSilent := q.classes[class], q.config.FindSilentTargets(class)
 	mustPrecede := func(other offer) bool {
-		return other.sequence < dial.sequence && (other.target == dial.target || !other.wasSuspended && !isSilent[other.target.key])
+		return other.sequence < dial.sequence && (other.target == dial.target || !other.wasSuspended && !isSilent[other.target.Key])
 	}
 	for _, target := range waiting.targets {
 		for _, other := range target.dials {

@@ -1,4 +1,4 @@
-package edge
+package dialoffer
 
 import (
 	"slices"
@@ -13,20 +13,16 @@ import (
 
 const (
 	// A refused or silent dial is suspended while its class dials more targets than this.
-	maxRedialledTargetCount = 128
-	// In each Timing.DialStallTimeout, resumedTargetCount targets dial again.
+	MaxRedialledTargetCount = 128
+	// In each Config.StallTimeout, resumedTargetCount targets dial again.
 	resumedTargetCount = 32
 )
 
-// suspendDial frees the stream, and reports true, if its refused or silent dial is to be repeated much later.
-func (s *stream) suspendDial() bool {
-	return s.peer.offers.suspendDial(s.now, s.id, &s.info.Spec, func() { s.freeStream() })
-}
-
-// suspendDial accepts only a target's latest dial, so that its dials keep their order.
-func (q *offerQueue) suspendDial(now time.Time, id fleet.StreamID, spec *custody.Spec, freeDial func()) (isSuspended bool) {
+// SuspendDial calls freeDial, and reports true, if a refused or silent dial is to be repeated much later.
+// It accepts only a target's latest dial, so that its dials keep their order.
+func (q *Queue) SuspendDial(now time.Time, id fleet.StreamID, spec *custody.Spec, freeDial func()) (isSuspended bool) {
 	waiting, target := q.findTarget(spec)
-	if waiting.activeTargetCount <= maxRedialledTargetCount {
+	if waiting.activeTargetCount <= MaxRedialledTargetCount {
 		return false
 	}
 	if target.removeEndedDials(); len(target.dials) == 0 || target.dials[len(target.dials)-1].stream != id {
@@ -41,16 +37,16 @@ func (q *offerQueue) suspendDial(now time.Time, id fleet.StreamID, spec *custody
 	return true
 }
 
-func (t *targetCounts) removeEndedDials() {
+func (t *Target) removeEndedDials() {
 	t.dials = slices.DeleteFunc(t.dials, func(dial *startedDial) bool { return dial.hasEnded })
 }
 
 // resumeOldestTargets reports whether suspended targets remain.
-func (q *offerQueue) resumeOldestTargets(now time.Time, class orderClass, start dialStarter) (hasMore bool) {
+func (q *Queue) resumeOldestTargets(now time.Time, class Class, start Starter) (hasMore bool) {
 	waiting := q.classes[class]
-	if now.Sub(waiting.resumedAt) >= q.timing.DialStallTimeout && waiting.activeTargetCount < minTargetLimit {
+	if now.Sub(waiting.resumedAt) >= q.config.StallTimeout && waiting.activeTargetCount < minTargetLimit {
 		waiting.resumedAt = now
-		for count := 0; count < resumedTargetCount && len(waiting.suspended) > 0 && now.Sub(waiting.suspended[0].suspendedAt) >= q.timing.MinSuspension; count++ {
+		for count := 0; count < resumedTargetCount && len(waiting.suspended) > 0 && now.Sub(waiting.suspended[0].suspendedAt) >= q.config.MinSuspension; count++ {
 			target := waiting.suspended[0]
 			waiting.suspended, target.suspendedAt = waiting.suspended[1:], time.Time{}
 			q.resumeTarget(class, target, start)
@@ -59,7 +55,7 @@ func (q *offerQueue) resumeOldestTargets(now time.Time, class orderClass, start 
 	return len(waiting.suspended) > 0
 }
 
-func (q *offerQueue) resumeTarget(class orderClass, target *targetCounts, start dialStarter) {
+func (q *Queue) resumeTarget(class Class, target *Target, start Starter) {
 	for _, suspended := range target.suspended {
 		q.startOffer(class, suspended, start)
 	}
