@@ -58,6 +58,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Client failover](client-failover.md) | Health probes on a second connection | An upload ends 0.85 s after its gateway pauses |
 | [Failover stalls](failover-stalls.md) | Remove each timer from the path of a failover | Longest halt under dense faults: 2.19 to 1.05 s |
 | [Overload](overload.md) | A window of uncommitted work that follows the commit delay, shared max-min; refuse after 1 s | Longest wait for an answer at 4 times capacity: 21 s to about 2 s |
+| [Edge loop](edge-loop.md) | The edge is a state machine on one event loop | The simulator replays it exactly |
 | [Edge overload](edge-overload.md) | Answer the newest handshake, keep sessions through a delay, and give a connection no goroutine | P3 violations in one overload: 3,174 to 0 |
 | [Ends of local tools](local-tool-ends.md) | A signal ends only the input of `proxy`, and an SSH client ends its own session | A logout survives an outage of 3 s, where 1 s lost it |
 
@@ -167,9 +168,9 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 
 | Page | Decision | Main number |
 |---|---|---|
-| [Simulator](simulator.md) | Production cores in virtual time, with a model of the edge | 0.9 s of one core for a seed |
+| [Simulator](simulator.md) | Production cores in virtual time | 0.9 s of one core for a seed |
 | [Simulator bugs](simulator-bugs.md) | Keep each failing seed as a regression test | 22 bugs |
-| [Simulated edge](simulated-edge.md) | Run the real edge under `testing/synctest` | It detects 2 of 3 planted bugs |
+| [Simulated edge](simulated-edge.md) | Every seed runs the real edge and TCP | It detects 3 of 4 planted bugs |
 | [Simulated radio](simulated-radio.md) | Count airtime in integers, not with timers | At least 0.999 of the link rate |
 | [Local cluster](local-cluster.md) | Real processes on loopback, with faults that need no root | 300 spacecraft are ready in 4.1 s |
 | [Benchmark runner](benchmark-runner.md) | Engineers and payloads are IP stacks in one process | 1.3 GB for 1,967 engineers and 805 payloads |

@@ -75,38 +75,20 @@ type Service interface {
 	// and are not detached, linearizably. Spacecraft 0 means all of the
 	// customer's. On board, pass 0 for both.
 	ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error)
-	// VisitConnections is ListConnections that calls visit as each shard answers.
-	// Unless isLinearizable is set, it does not wait for a commit, and may miss the latest streams.
-	VisitConnections(ctx context.Context, device fleet.DeviceID, isLinearizable bool, visit func([]custody.StreamInfo)) error
 
 	// SendDatagram queues an IP packet without blocking, and takes ownership of
 	// it. Datagrams of one spacecraft keep their order. done runs on the loop of their shard, so it must not block.
 	SendDatagram(datagram Datagram, done func(err error))
 	// ReportRefusal adds the event of traffic that the edge has refused by itself. It does not block.
 	ReportRefusal(refusal Refusal)
-	// ReportDiscardedLinkPacket takes a NoticeDatagram's packet that was discarded before reassembly. It does not block.
-	// It adds an event only for a datagram's last fragment, because the sender can queue the datagram again until it has sent that.
-	ReportDiscardedLinkPacket(packet []byte, reason string)
-	// ReportUndeliveredPacket adds the event of a datagram whose last fragment has arrived, and that is never delivered.
-	// packet is any of its fragments. It does not block.
-	ReportUndeliveredPacket(packet []byte, reason string)
 	// SetNoticeHandler sets the edge's receiver of notices. It runs on several loops at once, so it must not block.
 	SetNoticeHandler(handler func(Notice))
 
 	// ClaimDevice makes this gateway the device's owner, or updates its endpoint.
 	// It fails with ErrFenced if the claim is out of date.
 	ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error)
-	// NotifyGateway sends a notice to a gateway's edge, without blocking.
-	NotifyGateway(gateway string, notice Notice)
-	// NotifyOwner sends a notice to the edge that owns its device, without blocking. It may be lost.
-	NotifyOwner(notice Notice)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
-	// VisitDevices is ListDevices that calls visit as each shard answers. Unless isLinearizable is set, it may miss the
-	// latest claims, and covers only the shards that this gateway leads, or wins the current election of.
-	VisitDevices(ctx context.Context, gateway string, isLinearizable bool, visit func([]custody.DeviceOwner)) error
-	// ListLiveGateways returns this gateway and those that it has exchanged messages with, both ways, within the last half second, sorted.
-	ListLiveGateways() []string
 
 	// GetStream returns a stream. The caller checks who may see it.
 	GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
@@ -173,9 +155,6 @@ type Attachment interface {
 	GetInfo() custody.StreamInfo
 	// GetStatus returns the latest status, and a channel that is closed when it changes.
 	GetStatus() (Status, <-chan struct{})
-	// AfterChange calls callback, which must not block, once changed is closed. changed is from GetStatus.
-	// It replaces the callback of an earlier call.
-	AfterChange(changed <-chan struct{}, callback func())
 	// Write queues data for commit without blocking, and takes ownership of it.
 	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
 	// Those of a stream with IsHashed start at GetInfo().SavedBytes or earlier.
@@ -184,15 +163,11 @@ type Attachment interface {
 	SetWriterDevice(device fleet.DeviceID)
 	// ReportBlockedByte says that an API upload has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
 	ReportBlockedByte(offset uint64)
-	// GetClusterTime returns the time with which to compare Status.ReadDeadlines, or 0. It does not block.
-	GetClusterTime() fleet.Time
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
 	// Read is Service.ReadReply, but waits for a leader indefinitely, and may
 	// instead return up to maxBufferedBytes that are only in a gateway's memory.
 	Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error)
-	// ReadDirect returns up to maxBytes readable bytes at offset, if this gateway has them in direct segments. It does not block.
-	ReadDirect(offset, maxBytes uint64) [][]byte
 	// MarkDelivered records that the local receiver acknowledged the bytes below
 	// offset, and the FIN if isComplete. It does not block, and coalesces calls.
 	MarkDelivered(offset uint64, isComplete bool)

@@ -55,7 +55,7 @@ func (r *reportedFragments) findFirstFragment(packet header.IPv4) header.IPv4 {
 	return packet
 }
 
-// ReportDiscardedLinkPacket implements Service.
+// ReportDiscardedLinkPacket implements shard.EdgeService.
 func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
 	switch fragment := header.IPv4(packet); {
 	case len(packet) < header.IPv4MinimumSize:
@@ -66,7 +66,7 @@ func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
 	}
 }
 
-// ReportUndeliveredPacket implements Service.
+// ReportUndeliveredPacket implements shard.EdgeService.
 func (s queryService) ReportUndeliveredPacket(packet []byte, reason string) {
 	if len(packet) >= header.IPv4MinimumSize && (!ipfragment.IsFragment(packet) || s.LocalEvents.fragments.addFragment(packet)) {
 		s.reportExpiredDatagram(packet, reason)

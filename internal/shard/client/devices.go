@@ -27,13 +27,13 @@ func (h *Host) StartClaimDevice(claim shard.DeviceClaim, done func(custody.Devic
 	})
 }
 
-// NotifyGateway implements Service.
+// NotifyGateway implements shard.EdgeService.
 func (s deviceService) NotifyGateway(gateway string, notice shard.Notice) {
 	host := s.GetDeviceHost(notice.Device)
 	host.config.Loop.Post(func() { protocol.NoticeNotification.Send(host.router, gateway, notice) })
 }
 
-// NotifyOwner implements Service.
+// NotifyOwner implements shard.EdgeService.
 func (s deviceService) NotifyOwner(notice shard.Notice) {
 	host := s.GetDeviceHost(notice.Device)
 	host.config.Loop.Post(func() { host.Notices.SendNotice(notice) })
@@ -42,13 +42,4 @@ func (s deviceService) NotifyOwner(notice shard.Notice) {
 // ListDevices implements Service.
 func (s deviceService) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(0, 0), protocol.MethodListDevices, protocol.DeviceQuery{Gateway: gateway})
-}
-
-// VisitDevices implements Service.
-func (s deviceService) VisitDevices(ctx context.Context, gateway string, isLinearizable bool, visit func([]custody.DeviceOwner)) error {
-	query := protocol.DeviceQuery{Gateway: gateway}
-	if !isLinearizable {
-		query.RequiredLeader = s.config.Name
-	}
-	return visitShards(ctx, s.hostSet, s.ListShards(0, 0), protocol.MethodListDevices, query, visit)
 }

@@ -39,8 +39,6 @@ type Handle struct {
 	// progress is committed once it reaches dueOffset, which is 0 while progressTimer is not armed.
 	progress  custody.MarkDelivered
 	dueOffset uint64
-	// afterChange, if not nil, is called when changed is closed.
-	afterChange func()
 
 	// The remaining fields belong to the loop.
 	Version    protocol.StatusVersion
@@ -83,7 +81,7 @@ func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint6
 // GetInfo implements Attachment.
 func (h *Handle) GetInfo() custody.StreamInfo { return h.info }
 
-// GetClusterTime implements Attachment.
+// GetClusterTime implements shard.EdgeAttachment.
 func (h *Handle) GetClusterTime() fleet.Time { return h.host.config.Clock.Now() }
 
 // GetStatus implements Attachment.
@@ -101,17 +99,6 @@ func (h *Handle) PeekStatus() shard.Status {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.status
-}
-
-// AfterChange implements Attachment.
-func (h *Handle) AfterChange(changed <-chan struct{}, callback func()) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if changed == h.changed {
-		h.afterChange = callback
-	} else {
-		callback()
-	}
 }
 
 // SetObserver sets, on the loop, a callback that runs there right after each change of the status.
@@ -132,10 +119,6 @@ func (h *Handle) publishStatus(status shard.Status) {
 		close(h.changed)
 	}
 	h.status, h.changed = status, nil
-	if h.afterChange != nil {
-		h.afterChange()
-		h.afterChange = nil
-	}
 	h.mutex.Unlock()
 	if h.direct.retryRead != nil {
 		h.direct.retryRead()

@@ -81,7 +81,7 @@ func NewNode(configs ...Config) *Node {
 // SetNoticeHandler implements Service.
 func (n *Node) SetNoticeHandler(handler func(shard.Notice)) { n.noticeHandler.Store(&handler) }
 
-// ListLiveGateways implements Service.
+// ListLiveGateways implements shard.EdgeService.
 func (n *Node) ListLiveGateways() []string { return n.config.Router.ListTwoWayGateways() }
 
 // hostSet finds the host of a shard. An unknown spacecraft or payload has the first host.

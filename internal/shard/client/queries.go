@@ -58,18 +58,6 @@ func gatherFromShards[Request, Item any](
 	return slices.Concat(replies...), errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
 }
 
-// visitShards passes visit each reply that is not empty, as it arrives.
-func visitShards[Request, Item any](
-	ctx context.Context, hosts *hostSet, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request, visit func([]Item),
-) (shardErr error) {
-	err := callShards(ctx, hosts, shards, method, request, func(_ int, items []Item, err error) {
-		if shardErr = cmp.Or(shardErr, err); len(items) > 0 {
-			visit(items)
-		}
-	})
-	return cmp.Or(err, shardErr)
-}
-
 // GetStream implements Service.
 func (s queryService) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
 	return fetchInfo(ctx, s.hostSet, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id}, s.getCallOptions())
@@ -84,15 +72,6 @@ func (s queryService) WaitForOutcome(ctx context.Context, id fleet.StreamID) (cu
 func (s queryService) ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error) {
 	filter := shard.StreamFilter{Spacecraft: spacecraft, Device: device}
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(s.FindDeviceCustomer(device), spacecraft), protocol.MethodListConnections, filter)
-}
-
-// VisitConnections implements Service.
-func (s queryService) VisitConnections(ctx context.Context, device fleet.DeviceID, isLinearizable bool, visit func([]custody.StreamInfo)) error {
-	method := protocol.MethodPeekConnections
-	if isLinearizable {
-		method = protocol.MethodListConnections
-	}
-	return visitShards(ctx, s.hostSet, s.ListShards(s.FindDeviceCustomer(device), 0), method, shard.StreamFilter{Device: device}, visit)
 }
 
 // StartListConnections is Service.ListConnections, for one spacecraft, for code on the loop.
