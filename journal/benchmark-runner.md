@@ -61,3 +61,23 @@ at a load average of 130 to 150; the three changes were not measured apart.
 
 The field workload's drain took over 200 s, because its contacts shared 600 Mbit/s on any machine. They now share 75 Mbit/s for each core, which
 changes nothing up to 8 cores. On 32 cores, 3.2 GB of pulls drained in 21 s instead of 56 s (one run each, at a load average of 45).
+
+## 100,000 small writes a second
+
+A write cost the runner 47 µs at 30,000 a second, of which the scheduler took 26 %. The floor is about 14 µs: two system calls, two ciphers and two TCP steps.
+
+- Paced writes wake on a grid of 1 ms and reuse their timer, and ACK samples are encoded without reflection. Together: 47 to 44 µs on loopback, one run each.
+- *Two sockets for each core instead of 256* should have let a reader take several packets at each wake-up. The readers' time rose from 6.9 to 8.9 s, so it was reverted.
+  The run above still had it.
+- *One event loop in place of a goroutine for each stream* was not built. The writers' timers and selects are 1 to 2 % of the profile. The rest is system calls, thread
+  wake-ups, and cache misses on each stream's state in the tunnel and in TCP, which a loop would keep.
+
+The cost falls with the rate, because wake-ups are shared. These runs are valid, and include the profiler's cost:
+
+| Load | Gateways | Runner |
+|---|---|---|
+| 100,000 writes a second from 20,000 streams, on loopback | 3 of one core | 30 µs a write: 3 cores |
+| The same with a ground network | 3 of two cores | 47 µs: 4.7 cores |
+| 3 Gbit/s of downloads with a ground network | 3 of two cores | 2.7 cores |
+
+Stations, spacecraft and radios are still real processes. Stubs for them would save about 3 cores for each fleet, but would have to follow every change of the protocols.

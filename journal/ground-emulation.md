@@ -22,6 +22,24 @@ Only the last was built.
   With a 1 ms lossless backhaul, 90501a9 got 0.85 of a 1.2 Gbit/s downlink in a 12 s pass, and the relay missed no packet. Offload was not timed by itself.
 - On separate machines the relays exchange packets over TCP, because UDP would add loss that no row describes. This was tested with five parts on one machine only.
 
+## Relaying whole frames
+
+The relay took 47 % of the runner in downloads. wireguard-go's device split each write of 64 KiB into packets and computed their checksums; the relay queued
+each packet in a heap; and the device joined them again. The relay now reads the virtio header itself. It draws loss and rate for each segment, queues each run that
+arrives within 0.5 ms as one frame, and leaves the checksum to the kernel. Its timers fire on a grid of 0.5 ms.
+
+The runner's CPU, one run each, with the nodes of 60afb575 on the same 8 cores:
+
+| Load | Before | After |
+|---|---|---|
+| 1.5 Gbit/s of downloads: the relay; the whole runner | 0.77; 1.66 cores | 0.26; 1.21 |
+| 30,000 small writes a second: the relay; the whole runner | 0.61; 2.14 | 0.43; 1.52 |
+| The first 50 s of one fleet: the relay; the whole runner | 1.14; 2.33 | 0.53; 1.81 |
+
+The whole runner also had the [changes to small writes](benchmark-runner.md#100000-small-writes-a-second).
+The relay no longer joins packets that were sent apart, which a network card would. The gateways' CPU time in the downloads stayed at 18.2 and 18.5 s.
+One geostationary pass of the fleet fell from 0.88 to 0.71, so six slow links were run three times with each relay, side by side: the mean yields were 0.904, 0.912 and 0.906 before, and 0.903, 0.916 and 0.915 after.
+
 ## Scoring
 
 - A first idea for paced pushes was to count the time from each write to its delivery. Writes are 20 ms apart and take 100 ms, so that time has no
