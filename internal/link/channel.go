@@ -84,7 +84,9 @@ type segmentAges struct {
 }
 
 func newChannel(config *Config, established *session.Session, fence fleet.Fence, lastOrder *uint64) *channel {
-	config.Counters.Sessions++
+	if established != nil {
+		config.Counters.Sessions++
+	}
 	eventStore, _ := config.Store.(EventStore)
 	diskStore, _ := config.Store.(DiskStore)
 	return &channel{

@@ -51,12 +51,12 @@ func (d *DataSegment) sealDataSegment(cipher *session.DataCipher, label *segment
 	for _, part := range parts {
 		sealed = append(sealed, part...)
 	}
-	return cipher.Seal(sealed, labelBytes, label.Number)
+	return cipher.Seal(label, sealed, labelBytes)
 }
 
 // OpenDataSegment decrypts sealed in place. It starts with label, in labelBytes bytes.
 func OpenDataSegment(cipher *session.DataCipher, label *segment.Label, sealed []byte, labelBytes int) (DataSegment, error) {
-	plaintext, err := cipher.Open(sealed, labelBytes, label.Number)
+	plaintext, err := cipher.Open(label, sealed, labelBytes)
 	if err != nil {
 		return DataSegment{}, err
 	}

@@ -24,6 +24,8 @@ type downlink struct {
 	key        session.DataKey
 	cipher     *session.DataCipher
 	nextNumber uint64
+	// processSalt is 0 unless key is that of an earlier process.
+	processSalt uint64
 	// rate is 0 while no holder could take a segment. Otherwise they go to holder.
 	rate   airtime.Rate
 	holder held.Holder
@@ -50,6 +52,28 @@ type unsettledSegment struct {
 	sentAt time.Duration
 }
 
+// SavedKey lets the next process of the same boot use a pass in which no handshake is possible. The ground replaces the key at the next handshake.
+type SavedKey struct {
+	Key   session.DataKey
+	Epoch uint64
+}
+
+// ResumeKey must precede the other methods. GetTimeBounds must be valid.
+func (s *Space) ResumeKey(now time.Duration, saved SavedKey) {
+	s.startChannel(now, nil, fleet.Fence{Epoch: saved.Epoch})
+	s.setDataKey(saved.Key)
+	s.downlink.processSalt = max(s.config.readRandomNumber(), 1)
+}
+
+// receiveSalt takes the key that the ground has chosen.
+func (s *Space) receiveSalt(salt uint64) {
+	saved := SavedKey{session.DeriveDataKey(s.secret, s.config.Keys.Public, s.channel.fence.Epoch, salt), s.channel.fence.Epoch}
+	if saved.Key != s.downlink.key && s.config.SaveKey != nil {
+		s.config.SaveKey(saved)
+	}
+	s.setDataKey(saved.Key)
+}
+
 // setDataKey forgets what was sent under another key, because the ground refuses that.
 func (s *Space) setDataKey(key session.DataKey) {
 	d := &s.downlink
@@ -57,6 +81,7 @@ func (s *Space) setDataKey(key session.DataKey) {
 		return
 	}
 	hadEntries := !d.table.IsEmpty()
+	d.processSalt = 0
 	if d.key, d.cipher, d.table, d.unsettled, d.repeats = key, nil, held.NewTable(), nil, nil; key.ID != 0 {
 		d.cipher = key.NewCipher()
 	}
@@ -100,7 +125,7 @@ func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
 	}
 	content := DataSegment{Offset: added.start, facts: view.Report}
 	label := segment.Label{
-		KeyID: d.key.ID, Number: d.nextNumber, Customer: view.Customer, Priority: view.Priority, IsAwaited: !view.IsForInbox,
+		KeyID: d.key.ID, Number: d.nextNumber, ProcessSalt: d.processSalt, Customer: view.Customer, Priority: view.Priority, IsAwaited: !view.IsForInbox,
 		Range: segment.Range{Stream: c.number, Start: 1 + added.start, End: getEndPosition(&view.Report, added.end)},
 	}
 	entry := held.Entry{Holder: d.holder, SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0}

@@ -9,7 +9,9 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -34,6 +36,13 @@ type Config struct {
 	Counters *Counters
 	// OnWork is called, from a Store callback, when the endpoint should be advanced.
 	OnWork func()
+}
+
+func (c *Config) readRandomNumber() (number uint64) {
+	if err := binary.Read(c.Keys.Entropy, binary.BigEndian, &number); err != nil {
+		panic(fmt.Sprintf("read a random number: %v", err))
+	}
+	return number
 }
 
 // Counters are totals over any number of endpoints.

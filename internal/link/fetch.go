@@ -2,8 +2,6 @@ package link
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -33,20 +31,13 @@ type fetch struct {
 	available     []segment.Range
 }
 
-func (g *Ground) readRandomNumber() (number uint64) {
-	if err := binary.Read(g.config.Keys.Entropy, binary.BigEndian, &number); err != nil {
-		panic(fmt.Sprintf("read a random number: %v", err))
-	}
-	return number
-}
-
 // startFetch begins new subscriptions under the key of g.peer, if that has one.
 func (g *Ground) startFetch() {
 	key := session.DeriveDataKey(g.peer.Secret, g.config.Keys.PeerPublic, g.config.Fence.Epoch, g.peer.DataSalt)
 	if key.ID == 0 {
 		return
 	}
-	g.fetch = &fetch{ground: g, key: key, cipher: key.NewCipher(), queryID: g.readRandomNumber()}
+	g.fetch = &fetch{ground: g, key: key, cipher: key.NewCipher(), queryID: g.config.readRandomNumber()}
 	g.fetch.Fetcher = segment.NewFetcher(segment.FetcherConfig{
 		Network: g.config.Holders, Consumer: g.fetch, Spacecraft: g.config.Spacecraft, Fence: g.config.Fence, KeyID: key.ID, FirstEpoch: g.fetch.queryID,
 	})

@@ -218,7 +218,7 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		g.stagers, g.unconfirmed = nil, nil
 	}
 	if answer.Secret != g.peer.Secret || dataSalt == 0 {
-		dataSalt, g.fetch, g.inbox = max(g.readRandomNumber(), 1), nil, nil
+		dataSalt, g.fetch, g.inbox = max(g.config.readRandomNumber(), 1), nil, nil
 	}
 	for _, s := range g.stagers {
 		s.isInterrupted = false

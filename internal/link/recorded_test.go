@@ -278,6 +278,33 @@ func TestNewLeaderUsesAReceiveOnlyPass(t *testing.T) {
 	p.waitUntil(5*time.Second, "the downlink", func() bool { return p.ground.store.ReceivedBytes == 3*fileBytes })
 }
 
+func TestRestartedSpacecraftUsesAReceiveOnlyPassWithNewNonces(t *testing.T) {
+	p, saved := newPair(t, 1), SavedKey{}
+	p.spaceLink.config.SaveKey = func(key SavedKey) { saved = key }
+	ciphertexts := map[string]bool{}
+	p.filterData = func(_ string, sealed []byte) []byte {
+		if label, labelBytes, _ := segment.ParseLabel(sealed); label.Number == 0 {
+			ciphertexts[string(sealed[labelBytes+100:][:16])] = true
+		}
+		return sealed
+	}
+	p.scheduler.RunFor(time.Second)
+	p.runGap(time.Second)
+	p.openFile(3, fileBytes)
+	for number := range uint64(2) {
+		p.restartSpacecraft()
+		p.spaceLink.ResumeKey(p.getTime(), saved)
+		p.setCarrier(2+number, 0, testRateBPS)
+		p.scheduler.RunFor(3 * time.Second)
+	}
+	if p.ground.store.ReceivedBytes != fileBytes || len(ciphertexts) != 2 {
+		t.Fatalf("the ground has %d bytes, and the first segments %d ciphertexts, expected %d and 2", p.ground.store.ReceivedBytes, len(ciphertexts), fileBytes)
+	}
+	p.space.store.OpenStream(5, 1, fleet.PriorityNormal, fileBytes)
+	p.startPass(4, "", true)
+	p.waitUntilDrained(5 * time.Second)
+}
+
 func TestLostSegmentIsRepeatedSoonOnASlowUplink(t *testing.T) {
 	for name, isLost := range map[string]func(*segment.Label) bool{
 		"middle": func(label *segment.Label) bool { return label.Number == 20 },
@@ -310,7 +337,7 @@ func FuzzDataSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, start, end uint64, plaintext []byte) {
 		cipher, label := session.DeriveDataKey(fleet.Key{1}, fleet.Key{2}, 1, 1).NewCipher(), segment.Label{KeyID: 1, Range: segment.Range{Stream: 3, Start: start, End: end}}
 		encoded := label.AppendTo(nil)
-		sealed := cipher.Seal(append(bytes.Clone(encoded), plaintext...), len(encoded), 0)
+		sealed := cipher.Seal(&label, append(bytes.Clone(encoded), plaintext...), len(encoded))
 		if _, _, err := segment.ParseLabel(sealed); err != nil {
 			return
 		}

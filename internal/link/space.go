@@ -37,6 +37,8 @@ type SpaceConfig struct {
 	// SetTime receives the ground's cluster time, and an upper bound on its age. GetTimeBounds is valid after the first call.
 	SetTime       func(received fleet.Time, maxAge time.Duration)
 	GetTimeBounds func() (earliest, latest fleet.Time)
+	// SaveKey, unless nil, stores each new key for ResumeKey.
+	SaveKey func(SavedKey)
 }
 
 // Space is a spacecraft's end of its link, for one boot. It transmits on carrier lock, and needs no plan.
@@ -56,7 +58,7 @@ type Space struct {
 	outbox     *outbox
 	downlink   downlink
 	tombstones tombstones
-	// channel is nil until the first session.
+	// channel is nil until the first session. After ResumeKey it has no session, and no path.
 	channel   *channel
 	lastOrder uint64
 	// minSerial is that of the ground's keys when the session began.
@@ -173,7 +175,7 @@ func (s *Space) receiveInitiation(now time.Duration, frame []byte) error {
 	}
 	// A higher fence proves that the current leader is deposed. But if the response is lost, a new leader of the same
 	// epoch has only the current session's downlink key. An initiation that a station held until AOS precedes its hop.
-	if next := s.responder.CandidateFence; err == nil && s.channel != nil && s.channel.fence.IsBelow(next) && (next.Epoch != s.channel.fence.Epoch || s.hasTwoWayHop(now)) {
+	if next := s.responder.CandidateFence; err == nil && s.getSession() != nil && s.channel.fence.IsBelow(next) && (next.Epoch != s.channel.fence.Epoch || s.hasTwoWayHop(now)) {
 		s.startSession(s.responder.Candidate)
 	}
 	return err
@@ -200,7 +202,7 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 		s.tombstones.recordCloses(s.channel.fence, &received)
 		s.channel.receiveSegment(now, number, &received, s.inbox)
 		if received.dataSalt != 0 {
-			s.setDataKey(session.DeriveDataKey(s.secret, s.config.Keys.Public, s.channel.fence.Epoch, received.dataSalt))
+			s.receiveSalt(received.dataSalt)
 		}
 		if received.verdict != nil {
 			s.receiveVerdict(now, received.verdict)
@@ -210,18 +212,22 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 }
 
 func (s *Space) startSession(established *session.Session) {
+	fence := s.responder.CandidateFence
 	s.inbox.flush(airtime.Never)
-	s.Stop()
-	s.config.Store.StartSession(custody.PeerBoot{GroundEpoch: s.responder.CandidateFence.Epoch + 1})
-	if s.channel != nil && s.channel.fence.Epoch != s.responder.CandidateFence.Epoch {
+	if s.Stop(); s.channel != nil && s.channel.fence.Epoch != fence.Epoch {
 		s.setDataKey(session.DataKey{})
 	}
-	s.channel = newChannel(&s.config.Config, established, s.responder.CandidateFence, &s.lastOrder)
 	if minSerial := s.config.Keys.GetMinSerial(); minSerial != s.minSerial {
 		s.minSerial = minSerial
-		s.forgetOrdersAbove(s.channel.fence)
+		s.forgetOrdersAbove(fence)
 	}
-	s.channel.ages = segmentAges{sessionAt: s.respondedAt, receiptedAt: s.respondedAt}
+	s.startChannel(s.respondedAt, established, fence)
+}
+
+func (s *Space) startChannel(now time.Duration, established *session.Session, fence fleet.Fence) {
+	s.config.Store.StartSession(custody.PeerBoot{GroundEpoch: fence.Epoch + 1})
+	s.channel = newChannel(&s.config.Config, established, fence, &s.lastOrder)
+	s.channel.ages = segmentAges{sessionAt: now, receiptedAt: now}
 	s.channel.outbox, s.downlink.nextClaimAt = s.outbox, 0
 	s.resendUnheld()
 	earliest, _ := s.config.GetTimeBounds()
@@ -229,7 +235,7 @@ func (s *Space) startSession(established *session.Session) {
 	s.channel.tallies.startSession(earliest)
 	s.channel.setTime = s.receiveTime
 	s.unrefreshed = s.config.Store.OpenCursor()
-	refreshNextStreams(s.respondedAt, &s.unrefreshed, s.refreshStream)
+	refreshNextStreams(now, &s.unrefreshed, s.refreshStream)
 }
 
 // forgetOrdersAbove follows a revocation, since a stolen key could have used a fence that no leader reaches.
@@ -352,8 +358,9 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		s.output, s.pathID = output, s.pathID+1
 		d.repeats, d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = nil, false, 0, 0, 0, 0
 	}
-	next.id = s.pathID
-	s.channel.setPath(next)
+	if next.id = s.pathID; s.channel.session != nil {
+		s.channel.setPath(next)
+	}
 }
 
 // AppendFrame appends the next frame to buffer, if there is anything to send.
@@ -390,7 +397,7 @@ func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 }
 
 func (s *Space) getHintDeadline() time.Duration {
-	if s.isHintDue || s.channel == nil && s.responder.Candidate == nil {
+	if s.isHintDue || s.getSession() == nil && s.responder.Candidate == nil {
 		return s.hint.dueAt
 	}
 	return airtime.Never

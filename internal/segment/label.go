@@ -43,12 +43,14 @@ type Label struct {
 	IsAwaited bool
 	// Expiry, in whole seconds, is when the last byte expires on board, or 0 if the spacecraft does not know.
 	Expiry fleet.Time
+	// ProcessSalt is 0 unless the spacecraft has restarted since it got the key. It then selects a key of that process, so that no nonce repeats.
+	ProcessSalt uint64
 }
 
 const (
 	keyIDBytes = 4
 	// MaxLabelBytes bounds the result of AppendTo.
-	MaxLabelBytes = 1 + keyIDBytes + 7*binary.MaxVarintLen64
+	MaxLabelBytes = 1 + keyIDBytes + 8*binary.MaxVarintLen64
 
 	second = fleet.Time(time.Second)
 	// The class field is the priority above bulk, plus awaitedFlag.
@@ -63,6 +65,9 @@ func (l *Label) AppendTo(buffer []byte) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint32(append(buffer, 0), l.KeyID)
 	buffer = wire.AppendVarints(buffer, l.Number, l.Stream, l.Start, l.End-l.Start, uint64(l.Customer), class, uint64((l.Expiry+second-1)/second))
+	if l.ProcessSalt != 0 {
+		buffer = wire.AppendVarints(buffer, l.ProcessSalt)
+	}
 	buffer[start] = byte(len(buffer) - start - 1)
 	return buffer
 }
@@ -81,6 +86,9 @@ func ParseLabel(sealed []byte) (label Label, labelBytes int, err error) {
 	class := reader.ReadVarint(math.MaxUint8)
 	label.Priority, label.IsAwaited = fleet.PriorityBulk+fleet.Priority(class%awaitedFlag), class&awaitedFlag != 0
 	label.Expiry = fleet.Time(reader.ReadVarint(uint64(math.MaxInt64/second-1))) * second
+	if reader.CountUnreadBytes() > 0 {
+		label.ProcessSalt = reader.ReadVarint(math.MaxUint64)
+	}
 	if reader.HasFailed() || label.KeyID == 0 || label.Stream == 0 || label.Start == label.End || label.Priority > fleet.PriorityExpedited {
 		return Label{}, 0, ErrMalformed
 	}

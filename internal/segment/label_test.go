@@ -12,7 +12,7 @@ import (
 var exampleLabels = []Label{
 	{KeyID: 1, Range: Range{Stream: 1, End: 1}},
 	{KeyID: 7, Number: 300, Range: Range{Stream: 43, Start: 4097, End: 69633}, Customer: 9, Priority: fleet.PriorityBulk, Expiry: fleet.Time(1_800_000_000 * time.Second)},
-	{KeyID: math.MaxUint32, Number: math.MaxUint64, Range: Range{Stream: math.MaxUint64, Start: 1, End: MaxPosition}, Customer: math.MaxUint32, Priority: fleet.PriorityExpedited, IsAwaited: true},
+	{KeyID: math.MaxUint32, Number: math.MaxUint64, Range: Range{Stream: math.MaxUint64, Start: 1, End: MaxPosition}, Customer: math.MaxUint32, Priority: fleet.PriorityExpedited, IsAwaited: true, ProcessSalt: math.MaxUint64},
 }
 
 func TestLabelRoundTrips(t *testing.T) {

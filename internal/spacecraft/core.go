@@ -57,6 +57,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
 	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
 		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: fleet.GetSoftwareVersion(),
+		KeyFile: vfs.AtomicFile{FS: environment.FS, Name: "downlink-key"}, Logger: environment.Logger,
 		Keys: session.Keys{
 			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
 			Authority: loadLinkAuthority(&environment),

@@ -1,10 +1,10 @@
-"""After a SIGTERM restart of the spacecraft in a gap, the next receive-only pass carries nothing. --control omits the restart."""
+"""After a reboot of the spacecraft in a gap, the next receive-only pass carries nothing. --control omits the reboot."""
 import os
 import signal
 import socket
 import time
 
-from harness.cluster import Cluster, restart_node
+from harness.cluster import Cluster
 from harness.network import RecordingServer, count_received_bytes, get_acknowledged_bytes
 from harness.passes import end_pass, start_pass
 from harness.script import require_result, run_reproduction, sleep_until, wait_until
@@ -25,7 +25,9 @@ def reproduce_bug(is_control):
         require_result(wait_until(lambda: get_acknowledged_bytes(connection) > BYTE_COUNT, 30), "the spacecraft did not save the bytes in 30 s")
         connection.close()
         if not is_control:
-            restart_node(cluster, "sat-001", signal.SIGTERM)
+            cluster.stop_node("sat-001", signal.SIGTERM)
+            os.remove(f"{cluster.directory}/data/sat-001/time")  # A reboot invalidates it.
+            cluster.start_node("sat-001")
         origin = time.time() + 5
         cluster.apply_plan([("gs-01", "sat-001", origin, origin + 15, 0, 2_000_000), ("gs-01", "sat-001", origin + 3000, origin + 3600, 2_000_000, 2_000_000)])
         sleep_until(origin + 17)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -26,27 +27,39 @@ func DeriveDataKey(bootSecret, spacecraftPublic fleet.Key, epoch, salt uint64) D
 }
 
 // DataCipher seals or opens under a DataKey. It has no replay window, because a repeated range is harmless.
-type DataCipher struct{ keys epochKeys }
+type DataCipher struct {
+	secret fleet.Key
+	// keys belong to the process with processSalt.
+	keys        epochKeys
+	processSalt uint64
+}
 
 // NewCipher returns a cipher of k.
 func (k DataKey) NewCipher() *DataCipher {
-	return &DataCipher{epochKeys{secret: k.Secret, tagBytes: tagBytes}}
+	return &DataCipher{secret: k.Secret, keys: epochKeys{secret: k.Secret, tagBytes: tagBytes}}
 }
 
-// Seal encrypts, in place, what follows the labelBytes of a segment's label, and appends the tag. The caller must never repeat number.
-func (c *DataCipher) Seal(segment []byte, labelBytes int, number uint64) []byte {
-	cipher := c.keys.getCipher(number)
+func (c *DataCipher) getCipher(label *segment.Label) epochCipher {
+	if label.ProcessSalt != c.processSalt {
+		if c.processSalt, c.keys = label.ProcessSalt, (epochKeys{secret: c.secret, tagBytes: tagBytes}); c.processSalt != 0 {
+			c.keys.secret = deriveKey(c.secret, wire.AppendVarints([]byte("process salt"), c.processSalt))
+		}
+	}
+	cipher := c.keys.getCipher(label.Number)
 	c.keys.cacheCipher(cipher)
-	return cipher.Encrypt(segment[:labelBytes], number, segment[:labelBytes], segment[labelBytes:])
+	return cipher
+}
+
+// Seal encrypts, in place, what follows the labelBytes of label in buffer, and appends the tag. The caller must never repeat a Number with the same ProcessSalt.
+func (c *DataCipher) Seal(label *segment.Label, buffer []byte, labelBytes int) []byte {
+	return c.getCipher(label).Encrypt(buffer[:labelBytes], label.Number, buffer[:labelBytes], buffer[labelBytes:])
 }
 
 // Open is the inverse of Seal, and returns the plaintext.
-func (c *DataCipher) Open(sealed []byte, labelBytes int, number uint64) ([]byte, error) {
-	cipher := c.keys.getCipher(number)
-	plaintext, err := cipher.Decrypt(sealed[labelBytes:labelBytes], number, sealed[:labelBytes], sealed[labelBytes:])
+func (c *DataCipher) Open(label *segment.Label, sealed []byte, labelBytes int) ([]byte, error) {
+	plaintext, err := c.getCipher(label).Decrypt(sealed[labelBytes:labelBytes], label.Number, sealed[:labelBytes], sealed[labelBytes:])
 	if err != nil {
 		return nil, ErrUnauthentic
 	}
-	c.keys.cacheCipher(cipher)
 	return plaintext, nil
 }

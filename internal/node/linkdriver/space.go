@@ -1,6 +1,7 @@
 package linkdriver
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
@@ -12,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/pacer"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // SpaceConfig configures a spacecraft's link.
@@ -27,6 +29,9 @@ type SpaceConfig struct {
 	SoftwareVersion string
 	// Clock is set from the ground's time.
 	Clock *clock.Onboard
+	// KeyFile, if its FS is set, keeps the key of the data segments for the next process of this boot.
+	KeyFile vfs.AtomicFile
+	Logger  *slog.Logger
 }
 
 // Space runs a spacecraft's link.
@@ -38,6 +43,8 @@ type Space struct {
 	bootTime time.Duration
 	endpoint spaceEndpoint
 	pacer    *pacer.Pacer
+	// unsavedKeys has the keys for KeyFile, of which the first is being written.
+	unsavedKeys []link.SavedKey
 }
 
 // NewSpace returns a driver that waits for Start.
@@ -54,7 +61,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 	s.pacer = pacer.New(config.Loop, &s.endpoint)
 	s.endpoint = spaceEndpoint{modem: config.Modem, Space: link.NewSpace(link.SpaceConfig{
 		Config:      link.Config{Keys: config.Keys, Store: store, Counters: &s.Counters, OnWork: s.pacer.ScheduleRun},
-		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime,
+		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey,
 		GetTimeBounds: func() (earliest, latest fleet.Time) {
 			return config.Clock.GetEarliestTime(), config.Clock.GetLatestTime()
 		},
@@ -65,6 +72,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 			}
 		},
 	})}
+	s.resumeKey()
 	config.Modem.OnFrames(func(batch radio.Batch) {
 		now := config.Loop.Now()
 		for frame := range batch.All() {
