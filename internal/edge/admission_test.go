@@ -42,7 +42,7 @@ func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing
 	f.expectBytes(client, []byte("reply")) // A download does not wait.
 
 	now.Store(int64(overload.MaxWait))
-	f.limiter.Tick(true)
+	f.limiter.Tick(overload.Load{IsSaturated: true})
 	f.limiter.DecideRequests()
 	if err := <-dialErr; !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("the dial returned %v, expected a refusal", err)

@@ -36,7 +36,7 @@ func (g *Gateway) balanceDevices() {
 			loads = append(loads, load)
 		}
 	}
-	if g.gate.isOpen() {
+	if g.gate.isOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
 		g.moveDevices(online, planMoves(len(online), isHealthy, loads))
 	}
 }

@@ -81,6 +81,7 @@ func (s *Server) startLoop(edge *Edge) {
 	ctx, stopLoop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.Loop.Run(ctx) })
+	_, _ = loop.Call(ctx, s.Loop, s.Loop.Now) // RunOnCaller needs a running loop.
 	s.edge, s.ctx = edge, ctx
 	s.closeOnce = sync.OnceValue(func() error {
 		edge.service.Close()
@@ -100,34 +101,9 @@ func (s *Server) closeDevices() (err error) {
 	return err
 }
 
-// handover passes one reader's packets to the loop.
-type handover struct {
-	packets  [][]byte
-	run      func()
-	finished chan struct{}
-}
-
-// receiveOnLoop returns a receiver that waits until the loop has handled its packets, so that none is copied, and
-// a backlog stays in the socket. An idle loop runs on the reader's goroutine.
+// receiveOnLoop returns a receiver that handles its packets on the reader's goroutine, so that none is copied, and a backlog stays in the socket.
 func (s *Server) receiveOnLoop(receive func(packets [][]byte)) func(packets [][]byte) {
-	handovers := sync.Pool{New: func() any {
-		h := &handover{finished: make(chan struct{}, 1)}
-		h.run = func() {
-			receive(h.packets)
-			h.finished <- struct{}{}
-		}
-		return h
-	}}
-	return func(packets [][]byte) {
-		h := handovers.Get().(*handover)
-		h.packets = packets
-		s.Loop.PostAndRun(h.run)
-		select {
-		case <-h.finished:
-			handovers.Put(h)
-		case <-s.ctx.Done(): // A callback ends ctx, so h.run is not running, and never will be.
-		}
-	}
+	return func(packets [][]byte) { s.Loop.RunOnCaller(func() { receive(packets) }) }
 }
 
 // GetCounters is Edge.GetCounters. It fails if ctx ends first.

@@ -38,6 +38,9 @@ type loadMonitor struct {
 	// utilization is that of the busiest resource.
 	utilization           float64
 	remoteSaturationUntil time.Duration
+	// takeInputDelay is nil until the edge runs. inputDelay is its latest result.
+	takeInputDelay func() time.Duration
+	inputDelay     time.Duration
 }
 
 // resourceLoad describes a loop, or all processors.
@@ -67,6 +70,13 @@ func (c *Core) startLoadMonitor() {
 	loop.StartTicker(main, overload.TickInterval, m.runTick)
 }
 
+// watchEdge may be called from any goroutine.
+func (m *loadMonitor) watchEdge(edgeLoop loop.Loop, takeInputDelay func() time.Duration) {
+	m.core.config.Loop.Post(func() {
+		m.resources, m.takeInputDelay = append(m.resources, resourceLoad{readBusyTime: edgeLoop.GetBusyTime}), takeInputDelay
+	})
+}
+
 func (m *loadMonitor) runTick() {
 	c := m.core
 	now := c.config.Loop.Now()
@@ -78,14 +88,16 @@ func (m *loadMonitor) runTick() {
 		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
 		m.utilization = max(m.utilization, load.utilization)
 	}
-	m.sampledAt = now
+	if m.sampledAt = now; m.takeInputDelay != nil {
+		m.inputDelay = m.takeInputDelay()
+	}
 	isSaturated := m.utilization >= saturatedUtilization
 	for _, name := range c.Router.ListLiveGateways() {
 		if isSaturated && name != c.config.Name {
 			saturationNotification.Send(c.Router, name, struct{}{})
 		}
 	}
-	c.Limiter.Tick(isSaturated || now < m.remoteSaturationUntil)
+	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay})
 	m.decideRequests()
 }
 
@@ -100,6 +112,7 @@ func (m *loadMonitor) addMetrics(set *metrics.Set) {
 	set.AddCounters("overload", &status.Counters)
 	set.AddGauge("cpu_utilization", "Use of the processors, or of the busiest event loop if that is higher.", m.utilization, nil)
 	set.AddGauge("overload_commit_delay_seconds", "Mean time from the admission of customers' traffic to its commit.", status.CommitDelay.Seconds(), nil)
+	set.AddGauge("overload_input_delay_seconds", "Time for which a WireGuard socket has not been empty.", m.inputDelay.Seconds(), nil)
 	set.AddGauge("overload_window_cost", "Work that may wait for its commit, in small writes.", float64(status.WindowCost), nil)
 	set.AddGauge("overload_queued_cost", "Work that waits for admission, in small writes.", float64(status.QueuedCost), nil)
 	set.AddGauge("overload_refused_customers", "Customers that were refused as overloaded in the last 10 s.", float64(len(status.RefusedCustomers)), nil)

@@ -200,9 +200,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, err
 	}
-	runtime.Loop.Post(func() {
-		c.load.resources = append(c.load.resources, resourceLoad{readBusyTime: customerEdge.Loop.GetBusyTime})
-	})
+	c.load.watchEdge(customerEdge.Loop, server.TakeBacklogAge)
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)
 	if err != nil {

@@ -36,7 +36,7 @@ func TestOverloadGets507WithRetryAfterAndTheSavedOffset(t *testing.T) {
 	c.pollUntil(func() bool { return limiter.GetStatus().DelayedRequests == 3 })
 	c.withToken(apitest.OtherCustomer).sendStream(`{"target": "sat-002", "port": 7}`, "within its share")
 	c.cluster.LimiterTime.Store(int64(overload.MaxWait))
-	limiter.Tick(true)
+	limiter.Tick(overload.Load{IsSaturated: true})
 	limiter.DecideRequests()
 	var bodies string
 	for range 3 {

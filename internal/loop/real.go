@@ -19,7 +19,7 @@ const (
 )
 
 // Real is a Loop in real time. A turn runs the posted callbacks, then the due timers. Turns never
-// overlap, but they run on the goroutine of Run, of any caller of PostAndRun, or of a loop that called PostFrom.
+// overlap, but they run on the goroutine of Run, of any caller of PostAndRun or RunOnCaller, or of a loop that called PostFrom.
 type Real struct {
 	wakeup     chan struct{}
 	sleepTimer *time.Timer
@@ -113,6 +113,13 @@ func (r *Real) PostAndRun(callback func()) {
 	if r.enqueueCallback(callback) {
 		runChain(r.runTurns(0), 0) // The caller's next input must not wait for another loop.
 	}
+}
+
+// RunOnCaller runs callback as a callback of the loop, unless that has ended, and then a turn of those that are due. Run must have started.
+// Unlike a posted callback it waits for no other goroutine to be scheduled, which on a saturated processor takes tens of milliseconds.
+func (r *Real) RunOnCaller(callback func()) {
+	r.enqueueCallback(callback)
+	runChain(r.runTurns(0), 0)
 }
 
 func (r *Real) enqueueCallback(callback func()) (wasIdle bool) {

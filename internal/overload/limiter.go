@@ -166,8 +166,16 @@ func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (c
 	return count
 }
 
-// Tick adapts the window. isSaturated says that some gateway has lacked CPU time since the last call. DecideRequests must follow.
-func (l *Limiter) Tick(isSaturated bool) {
+// Load describes the time since the last Tick.
+type Load struct {
+	// IsSaturated says that some gateway has lacked CPU time.
+	IsSaturated bool
+	// InputDelay is how long packets have waited to be read. It counts as commit delay, so that commits leave the reader enough CPU time.
+	InputDelay time.Duration
+}
+
+// Tick adapts the window. DecideRequests must follow.
+func (l *Limiter) Tick(load Load) {
 	now := l.readTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -185,7 +193,7 @@ func (l *Limiter) Tick(isSaturated bool) {
 		}
 		return isIdle
 	})
-	l.window.update(now, isSaturated, l.countQueuedCost() > 0)
+	l.window.update(now, load, l.countQueuedCost() > 0)
 }
 
 func (l *Limiter) countQueuedCost() (cost int) {
@@ -227,3 +235,6 @@ func (l *Limiter) GetStatus() Status {
 	slices.Sort(status.RefusedCustomers)
 	return status
 }
+
+// IsRefusing reports whether Status has RefusedCustomers.
+func (l *Limiter) IsRefusing() bool { return l != nil && len(l.GetStatus().RefusedCustomers) > 0 }

@@ -84,7 +84,7 @@ func (m *model) runFor(duration time.Duration) []result {
 			m.Finish(&m.replying[0].Request)
 		}
 		if m.now%TickInterval == 0 {
-			m.Tick(time.Duration(m.busyStepCount)*step > TickInterval*8/10)
+			m.Tick(Load{IsSaturated: time.Duration(m.busyStepCount)*step > TickInterval*8/10})
 			for m.busyStepCount = 0; m.DecideRequests(); {
 				continue
 			}
@@ -177,7 +177,7 @@ func TestPausedWriteKeepsItsPositionBehindRebuilds(t *testing.T) {
 	m.Submit(withdrawn, OpenCost)
 	m.Finish(withdrawn)
 	m.now = MaxWait
-	m.Tick(true)
+	m.Tick(Load{IsSaturated: true})
 	m.DecideRequests()
 	m.Submit(new(build("later open", KindRefusable)), OpenCost)
 	if verdict := writer.AdmitBytes(3 * bytesPerCost); verdict != Refused {
@@ -202,7 +202,7 @@ func TestDecideRequestsDoesBoundedWork(t *testing.T) {
 		m.Submit(&Request{Notify: func(Verdict) { refusedCount++ }}, 1)
 	}
 	m.now = MaxWait
-	if m.Tick(true); !m.DecideRequests() || refusedCount != maxBatchLength {
+	if m.Tick(Load{IsSaturated: true}); !m.DecideRequests() || refusedCount != maxBatchLength {
 		t.Errorf("one call refused %d requests, expected %d and more to come", refusedCount, maxBatchLength)
 	}
 }
@@ -216,8 +216,20 @@ func TestWaitEndsWithItsContextOrARefusal(t *testing.T) {
 		t.Errorf("Wait returned %v with status %+v, expected context.Canceled and an empty queue", err, m.GetStatus())
 	}
 	m.Submit(&Request{}, queueWindowFactor*restingWindowCost)
-	m.Tick(true)
+	m.Tick(Load{IsSaturated: true})
 	if _, err := m.Wait(t.Context(), 0, 1); !errors.Is(err, ErrRefused) {
 		t.Errorf("Wait returned %v behind a full queue, expected ErrRefused", err)
+	}
+}
+
+func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
+	m := newModel(0)
+	for range 50 {
+		m.Finish(fillWindow(m.Limiter, 0))
+		m.now += TickInterval
+		m.Tick(Load{InputDelay: MaxWait})
+	}
+	if status := m.GetStatus(); status.WindowCost > 2*minWindowCost || !status.IsSaturated {
+		t.Errorf("status is %+v, expected saturation and about the smallest window", status)
 	}
 }

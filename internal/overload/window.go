@@ -33,7 +33,8 @@ func (w *window) addSample(delay time.Duration) {
 }
 
 // update shrinks the window only while CPU time is scarce. With a slow disk or a distant replica, a smaller one would only lose throughput.
-func (w *window) update(now time.Duration, isSaturated, hasQueue bool) {
+func (w *window) update(now time.Duration, load Load, hasQueue bool) {
+	isSaturated := load.IsSaturated || load.InputDelay >= targetDelay
 	if isSaturated {
 		w.saturatedUntil = now + saturationMemory
 	}
@@ -41,7 +42,7 @@ func (w *window) update(now time.Duration, isSaturated, hasQueue bool) {
 	if hasSamples {
 		w.commitDelay, w.delaySum, w.sampleCount = w.delaySum/time.Duration(w.sampleCount), 0, 0
 	}
-	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay, 1)) + minWindowCost
+	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+min(load.InputDelay, MaxWait), 1)) + minWindowCost
 	switch {
 	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
 		return

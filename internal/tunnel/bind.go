@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -10,7 +11,6 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.zx2c4.com/wireguard/conn"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 const (
@@ -104,6 +104,7 @@ type datagramDecoder func(packets [][]byte, now time.Time, datagram []byte, segm
 
 // readDatagrams delivers the packets from socket until the port is closed.
 func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPackets datagramDecoder) {
+	var fullSince time.Time
 	var datagrams []ipv4.Message
 	var packets [][]byte
 	for count := 0; !p.isClosed(); {
@@ -116,17 +117,25 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 			count = 0
 		}
 		now := time.Now()
+		if count < len(datagrams) || len(datagrams) < maxReadCount {
+			fullSince = time.Time{}
+		} else if fullSince = cmp.Or(fullSince, now); int64(now.Sub(fullSince)) > p.backlogAge.Load() {
+			p.backlogAge.Store(int64(now.Sub(fullSince)))
+		}
 		for _, datagram := range datagrams[:count] {
 			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
 			segmentSize, local := decodeControl(datagram.OOB[:datagram.NN], bufferBytes)
 			packets = appendPackets(packets, now, datagram.Buffers[0][:datagram.N], segmentSize, udpPath{remote, local})
 		}
-		for _, run := range splitByAddress(packets, header.IPv4.SourceAddress) {
-			p.deliverPackets(run)
+		if len(packets) > 0 {
+			p.deliverPackets(packets)
 		}
 		packets = packets[:0]
 	}
 }
+
+// TakeBacklogAge returns the longest time, seen since the last call, for which a reader had not emptied its socket.
+func (p *port) TakeBacklogAge() time.Duration { return time.Duration(p.backlogAge.Swap(0)) }
 
 // writeArguments holds what a call through DatagramSocket would move to the heap.
 type writeArguments struct {

@@ -13,7 +13,6 @@ import (
 
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/ratelimiter"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -252,7 +251,7 @@ func (s *Server) loadPeer(key fleet.Key) *peer {
 // Send implements Device without a queue: it encrypts and writes on the caller's
 // goroutine, waits while the socket's buffer is full, and retains no packet.
 func (s *Server) Send(packets [][]byte) {
-	for address, run := range splitByAddress(packets, header.IPv4.DestinationAddress) {
+	for address, run := range splitByDestination(packets) {
 		if known := s.getPeer(address); known != nil {
 			known.writePackets(run)
 		} else {

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.zx2c4.com/wireguard/device"
-	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -200,13 +199,13 @@ func (s *wireGuard) handleHandshake(message []byte, source udpPath) {
 	}
 }
 
-// splitByAddress yields each run of packets with one address. A truncated packet has the zero address.
-func splitByAddress(packets [][]byte, getAddress func(header.IPv4) tcpip.Address) iter.Seq2[netip.Addr, [][]byte] {
+// splitByDestination yields each run of packets with one destination. A truncated packet has the zero address.
+func splitByDestination(packets [][]byte) iter.Seq2[netip.Addr, [][]byte] {
 	readAddress := func(packet []byte) netip.Addr {
 		if len(packet) < header.IPv4MinimumSize {
 			return netip.Addr{}
 		}
-		return netip.AddrFrom4(getAddress(packet).As4())
+		return netip.AddrFrom4(header.IPv4(packet).DestinationAddress().As4())
 	}
 	return func(yield func(netip.Addr, [][]byte) bool) {
 		for len(packets) > 0 {

@@ -21,3 +21,14 @@ func TestBusyTimeCountsCallbacksButNotIdleTime(t *testing.T) {
 		previous = target.GetBusyTime()
 	}
 }
+
+func TestRunOnCallerReturnsAfterItsCallbackWhileTheLoopIsBusy(t *testing.T) {
+	target, count := NewReal(), 0
+	go target.Run(t.Context())
+	_, _ = Call(t.Context(), target, func() Timer { return StartTicker(target, 0, func() {}) })
+	for expected := 1; expected <= 100; expected++ {
+		if target.RunOnCaller(func() { count++ }); count != expected {
+			t.Fatalf("%d callbacks have run, expected %d", count, expected)
+		}
+	}
+}
