@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"runtime"
 	"syscall"
 
 	"github.com/klauspost/compress/zstd"
@@ -22,14 +23,19 @@ import (
 // compressionWindowBytes bounds the memory that a payload needs to decompress.
 const compressionWindowBytes = 16 << 20
 
-const maxBestLevelBytes = 256 << 20
+const (
+	maxBestLevelBytes = 1 << 30
+	// Each encoder takes four windows of a file at a time (journal/blob-store.md).
+	fileWindowBytes = 4 << 20
+	maxEncoderCount = 8
+)
 
 // ErrCorrupt reports content that has the wrong length or digest.
 var ErrCorrupt = errors.New("the content does not match its SHA-256")
 
 // Compress passes write an encoder whose output goes to output.
-func Compress(output io.Writer, level zstd.EncoderLevel, write func(*zstd.Encoder) error) error {
-	encoder, err := zstd.NewWriter(output, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
+func Compress(output io.Writer, level zstd.EncoderLevel, write func(*zstd.Encoder) error, options ...zstd.EOption) error {
+	encoder, err := zstd.NewWriter(output, append(options, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))...)
 	if err != nil {
 		return err
 	}
@@ -44,9 +50,11 @@ func SelectLevel(byteCount int64) zstd.EncoderLevel {
 	return zstd.SpeedBestCompression
 }
 
-// CompressFile writes the body of a push that is no delta. Equal content gives equal bytes.
+// CompressFile writes the body of a push that is no delta, on several cores. Equal content gives equal bytes on every machine.
 func CompressFile(output io.Writer, content *io.SectionReader) error {
-	return Compress(output, SelectLevel(content.Size()), func(encoder *zstd.Encoder) error { return CopyFrom(content)(encoder) })
+	// With a concurrency of 1, the encoder would not divide the input.
+	return Compress(output, SelectLevel(content.Size()), func(encoder *zstd.Encoder) error { return CopyFrom(content)(encoder) },
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(min(max(runtime.GOMAXPROCS(0), 2), maxEncoderCount)), zstd.WithWindowSize(fileWindowBytes))
 }
 
 // Decompress passes read the decompressed input.
