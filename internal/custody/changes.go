@@ -42,12 +42,15 @@ func (t *transaction) setPriority(stream *Stream, priority fleet.Priority, reque
 	if slices.Contains(stream.PriorityRequests, requestID) {
 		return
 	}
-	if stream.State.IsOutcome() {
+	isReplyDue := stream.IsReleased && !stream.ID.IsFromSpace() && stream.In.IsReceiving()
+	if stream.State.IsOutcome() && (stream.State != StateDelivered || !isReplyDue) {
 		t.result.Failure = FailureConflict
 		return
 	}
 	t.changePriority(stream, priority)
-	stream.DemotedFrom = nil
+	if stream.DemotedFrom = nil; isReplyDue {
+		stream.ReplyPriority = newOptionalPriority(priority)
+	}
 	if earlier := stream.PriorityRequests; requestID != 0 {
 		stream.PriorityRequests = slices.Concat([]uint64{requestID}, earlier[:min(len(earlier), maxPriorityRequestCount-1)])
 	}

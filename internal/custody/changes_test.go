@@ -31,3 +31,25 @@ func TestLateRepeatOfAPriorityChangeHasNoEffect(t *testing.T) {
 		t.Errorf("the priority is %s, expected normal", priority)
 	}
 }
+
+func TestPriorityOfADeliveredRequestSchedulesItsReply(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.space.apply(number, Command{Operation: &Receive{}}, 100)
+	pair.space.apply(number, Command{Operation: &Attach{Connection: []byte("record"), IsEstablished: true}}, 0)
+	pair.space.apply(number, Command{Operation: &MarkDelivered{Offset: 100, IsComplete: true}}, 0)
+	pair.exchangeReports(number)
+	for _, priority := range []fleet.Priority{fleet.PriorityExpedited, fleet.PriorityBulk, fleet.PriorityNormal} {
+		result := pair.ground.apply(number, Command{Operation: &SetPriority{Priority: priority}}, 0)
+		if result.Failure != FailureNone || result.Stream.State != StateDelivered {
+			t.Fatalf("the change gave failure %d in state %s, expected none for a delivered stream", result.Failure, result.Stream.State)
+		}
+		pair.exchangeReports(number)
+		stream := pair.space.getStream(number)
+		if actual := pair.space.BuildLinkStream(stream, PeerBoot{}).Priority; actual != priority || stream.Spec.Priority != fleet.PriorityNormal {
+			t.Errorf("the reply is %s and the connection %s, expected %s and normal", actual, stream.Spec.Priority, priority)
+		}
+	}
+}

@@ -33,6 +33,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		},
 	}
 	if m.isOnBoard {
+		view.Priority = stream.ReplyPriority.getOrDefault(view.Priority)
 		view.Report.ShutdownProof = stream.ShutdownProof
 		// The ground may have lost the commit of its own stop, and would wait for the discarded bytes.
 		view.Report.IsCut = view.Report.IsCut || out.Stop == StopCut && out.Durable < out.Saved
@@ -40,7 +41,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
-		view.MayWithholdLastByte = stream.mayWithholdLastByte()
+		view.MayWithholdLastByte, view.Report.ReplyPriority = stream.mayWithholdLastByte(), stream.ReplyPriority
 		stream.addUplinkDeadlines(&view.Report)
 	}
 	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
@@ -174,7 +175,9 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 		return
 	}
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
-	stream.ConnectFallback = report.Fallback
+	if stream.ConnectFallback = report.Fallback; t.isOnBoard {
+		stream.ReplyPriority = report.ReplyPriority
+	}
 	if report.Stop == StopStateLost && !t.isOnBoard {
 		in.PeerSaved = max(in.PeerSaved, report.Saved) // The event counts the bytes that were lost on board.
 	}

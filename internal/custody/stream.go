@@ -57,6 +57,8 @@ type Stream struct {
 	OrderPosition uint64 `cbor:",omitempty"`
 	// OrderPriority is the priority at the first release, if that has changed since.
 	OrderPriority *fleet.Priority `cbor:",omitempty"`
+	// ReplyPriority is the priority that a user has set since the first release. On board it schedules the reply, while Spec.Priority orders the connection.
+	ReplyPriority OptionalPriority `cbor:",omitempty"`
 
 	dialState
 	Out Outbound

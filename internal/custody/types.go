@@ -49,6 +49,23 @@ const (
 	StopCount
 )
 
+// OptionalPriority is a fleet.Priority, or 0 for none.
+type OptionalPriority uint8
+
+// MaxOptionalPriority stands for fleet.PriorityExpedited.
+const MaxOptionalPriority = OptionalPriority(fleet.PriorityExpedited - fleet.PriorityBulk + 1)
+
+func newOptionalPriority(priority fleet.Priority) OptionalPriority {
+	return OptionalPriority(priority - fleet.PriorityBulk + 1)
+}
+
+func (p OptionalPriority) getOrDefault(defaultPriority fleet.Priority) fleet.Priority {
+	if p == 0 {
+		return defaultPriority
+	}
+	return fleet.Priority(p) - 1 + fleet.PriorityBulk
+}
+
 // Report is one side's committed view of a stream. The sides synchronize by
 // exchanging their latest reports; a report replaces all earlier ones.
 type Report struct {
@@ -85,6 +102,8 @@ type Report struct {
 	// Durable and Delivered describe what the reporter receives.
 	Durable   uint64 `cbor:",omitempty"`
 	Delivered uint64 `cbor:",omitempty"`
+	// ReplyPriority comes from the ground, and is that of its Stream.
+	ReplyPriority OptionalPriority `cbor:",omitempty"`
 	// IsPaused asks the peer to send no new bytes for now.
 	IsPaused bool `cbor:",omitempty"`
 	// Stop makes Delivered final. InDoubtBytes further bytes may have been delivered.

@@ -217,17 +217,16 @@ func (p *pull) findOrSendRequest(ctx context.Context) (err error) {
 	return err
 }
 
-// updatePriority gives the stream of an earlier call the priority of this one, if that is set and the request is still queued.
-// The reply has the priority that the request had at its release.
+// updatePriority gives the stream of an earlier call the priority of this one, if that is set.
 func (p *pull) updatePriority(ctx context.Context) error {
 	stream := &p.progress.Stream
-	if p.open.Priority == "" || p.open.Priority == stream.Priority || stream.State != api.StateQueued {
+	if p.open.Priority == "" || p.open.Priority == stream.Priority {
 		return nil
 	}
 	updated, err := p.api.SetPriority(ctx, stream.ID, p.open.Priority)
-	if err == nil && updated.State == api.StateQueued {
+	if err == nil {
 		stream.Priority = updated.Priority
-	} else if client.HasCode(err, api.CodeConflict) { // The request has just been delivered.
+	} else if client.HasCode(err, api.CodeConflict) { // All of the reply has arrived.
 		return nil
 	}
 	return err

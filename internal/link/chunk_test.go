@@ -37,6 +37,7 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 
 // addExtensionFields sets the fields that the golden frames lack, and that an older spacecraft skips.
 func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report {
+	report.ReplyPriority = custody.OptionalPriority(random.IntN(int(custody.MaxOptionalPriority) + 1))
 	report.ConnectDeadline, report.IsConnectOverdue = fleet.Time(time.Duration(random.Int64N(2e12))*time.Millisecond), random.IntN(2) == 0
 	report.StopDetail = custody.StopDetail{IsFINUnacked: random.IntN(2) == 0, IsAborted: random.IntN(2) == 0}
 	report.ExpiredEnd = random.Uint64N(maxOffset) >> random.IntN(100)
@@ -45,8 +46,8 @@ func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 25 || specCount != 8 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 25 and 8, apart from IsPartial and IsUnstaged", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 26 || specCount != 8 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 26 and 8, apart from IsPartial and IsUnstaged", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 500 {

@@ -76,6 +76,7 @@ type reportFields struct {
 	connectDeadlineMS                       uint64
 	// fallbackDistance is 0 or Number less Fallback.After.
 	fallbackDeadlineMS, fallbackDistance uint64
+	replyPriority                        uint64
 }
 
 // listNumbers starts with the seven that differ most often. New ones go last.
@@ -84,7 +85,7 @@ func (f *reportFields) listNumbers() []*uint64 {
 		&f.flags, &f.durable, &f.afterDistance, &f.device.low, &f.device.port, &f.engineer, &f.deadline,
 		&f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
 		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.shutdownProof,
-		&f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance,
+		&f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance, &f.replyPriority,
 	}
 }
 
@@ -99,7 +100,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 	*f = reportFields{
 		specFields: f.specFields, number: r.Number, flags: wire.PackFlags(listReportFlags(r, new(r.Spec != nil))...),
 		offset: r.Saved - uint64(dataBytes), end: uint64(r.End), durable: r.Durable, undelivered: r.Durable - r.Delivered, expiredEnd: r.ExpiredEnd,
-		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, shutdownProof: r.ShutdownProof,
+		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, shutdownProof: r.ShutdownProof, replyPriority: uint64(r.ReplyPriority),
 		lastDeadline: uint64(r.LastDeadline) / deadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / deadlineUnit,
 	}
 	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
@@ -116,7 +117,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid bool) {
 	r = custody.Report{
 		Number: f.number, Saved: f.offset + uint64(dataBytes), End: custody.End(f.end), Durable: f.durable, Delivered: f.durable - f.undelivered, ExpiredEnd: f.expiredEnd,
-		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ShutdownProof: f.shutdownProof,
+		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ShutdownProof: f.shutdownProof, ReplyPriority: custody.OptionalPriority(f.replyPriority),
 		LastDeadline: fleet.Time(f.lastDeadline * deadlineUnit), OldestMark: custody.DeadlineMark{End: f.oldestEnd, Deadline: fleet.Time(f.oldestDeadline * deadlineUnit)},
 	}
 	r.ConnectDeadline = fleet.Time(time.Duration(f.connectDeadlineMS) * time.Millisecond)
@@ -133,7 +134,7 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 	if hasSpec {
 		r.Spec = f.buildSpec()
 	}
-	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) &&
+	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) && f.replyPriority <= uint64(custody.MaxOptionalPriority) &&
 		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.oldestEnd, f.expiredEnd) <= maxOffset &&
 		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
 }

@@ -52,6 +52,7 @@ var addedFields = map[string]string{
 	"passLog.UTCOffset":         "zero until the first correction",
 	"Stream.ShutdownProof":      "convertStream",
 	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
+	"Stream.ReplyPriority":      "zero keeps the priority of the release",
 	"Record.Blobs":              "release 0.3 has no blob store",
 	"Record.BlobsExpireAt":      "release 0.3 has no blob store",
 	"Snapshot.Blobs":            "release 0.3 has no blob store",
