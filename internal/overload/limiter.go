@@ -1,7 +1,7 @@
 // Package overload bounds, in time, the customers' work that a gateway has accepted but not yet committed.
 //
 // A Limiter admits work while the cost in flight fits a window, which follows the commit delay (window.go).
-// Other work waits in its customer's queue. What has waited for MaxWait on saturated gateways is refused.
+// Other work waits in its customer's queue. What would take longer than MaxWait on saturated gateways is refused.
 // Customers share the window max-min, so only those who offer more than their share wait.
 //
 // The package has no goroutine, timer or I/O. See journal/overload.md.
@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// MaxWait is how long a request waits before it is refused.
+	// MaxWait is the longest time for which a request waits for a verdict.
 	MaxWait = time.Second
 	// TickInterval is the interval between the calls of Limiter.Tick.
 	TickInterval = 100 * time.Millisecond
@@ -63,9 +63,11 @@ type Limiter struct {
 	customers     []*customer
 	customersByID map[fleet.CustomerID]*customer
 	inFlightCost  int
-	maxRecentCost float64
-	epoch         int64
-	counters      Counters
+	// maxRecentCost and backloggedCount, the number of customers with a queue, are those of the last tick.
+	maxRecentCost   float64
+	backloggedCount int
+	epoch           int64
+	counters        Counters
 }
 
 type customer struct {
@@ -148,15 +150,15 @@ func (l *Limiter) admitQueued(c *customer, now time.Duration, maxCount int) (cou
 	return count
 }
 
-// decideOverdue refuses up to maxCount requests of c that have newly waited for MaxWait.
-// Unless a gateway is saturated, the commits are slow for another reason, so it admits them.
+// decideOverdue decides up to maxCount requests of c that have waited for too long. It refuses them only if c is above its share.
 func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (count int) {
+	maxWait := l.window.computeMaxWait()
 	for queue := &c.queues[waitingQueue]; queue.Len() > 0 && count < maxCount; count++ {
 		request := queue.Front().Value.(*Request)
 		switch {
-		case now-request.queuedAt < MaxWait:
+		case now-request.queuedAt < maxWait:
 			return count
-		case l.window.isSaturated(now):
+		case l.isAboveShare(c, now):
 			l.refuseRequest(request, now)
 		default:
 			l.admitRequest(request, now)
@@ -164,6 +166,12 @@ func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (c
 		request.Notify(request.verdict)
 	}
 	return count
+}
+
+// isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
+// It is false for a small backlog too, which waits only because a failover has shrunk the window.
+func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
+	return l.window.isSaturated(now) && (c.getInFlightCost()+c.queuedCost)*max(l.backloggedCount, 1) > restingWindowCost
 }
 
 // Load describes the time since the last Tick.
@@ -180,10 +188,13 @@ func (l *Limiter) Tick(load Load) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.expireCharges(now)
-	l.maxRecentCost = 0
+	l.maxRecentCost, l.backloggedCount = 0, 0
 	l.customers = slices.DeleteFunc(l.customers, func(c *customer) bool {
 		c.recentCost -= c.recentCost / recentCostTicks
 		l.maxRecentCost = max(l.maxRecentCost, c.recentCost)
+		if c.queuedCost > 0 {
+			l.backloggedCount++
+		}
 		if c.queues[pausedQueue].Len() > 0 {
 			c.reportedUntil = now + reportDuration
 		}
@@ -193,7 +204,7 @@ func (l *Limiter) Tick(load Load) {
 		}
 		return isIdle
 	})
-	l.window.update(now, load, l.countQueuedCost() > 0)
+	l.window.update(now, load, l.backloggedCount > 0)
 }
 
 func (l *Limiter) countQueuedCost() (cost int) {

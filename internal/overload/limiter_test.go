@@ -137,8 +137,8 @@ func TestBurstOfManyCustomersIsAnsweredInTime(t *testing.T) {
 func TestFailoverDuringAnOverloadRefusesNoLightCustomer(t *testing.T) {
 	m := newModel(10000, append([]float64{20000, 20000}, slices.Repeat([]float64{100}, 10)...)...)
 	m.runFor(5 * time.Second)
-	m.capacity = 0
-	results := m.runFor(1500 * time.Millisecond)
+	m.capacity = 200 // The takeover has the rest.
+	results := m.runFor(3 * time.Second)
 	m.capacity = 6000
 	if results = append(results[2:], m.runFor(5 * time.Second)[2:]...); sumResults(results).refusedCount > 0 {
 		t.Errorf("the light customers have %+v, expected no refusal", results)

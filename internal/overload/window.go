@@ -24,9 +24,16 @@ type window struct {
 	// delaySum and sampleCount cover the commits since the last update. commitDelay is the mean that this found.
 	delaySum, commitDelay time.Duration
 	sampleCount           int
+	// inputDelay is that of the last update.
+	inputDelay time.Duration
 }
 
 func (w *window) isSaturated(now time.Duration) bool { return now < w.saturatedUntil }
+
+// computeMaxWait deducts the delays before and after the queue, which the client sees too.
+func (w *window) computeMaxWait() time.Duration {
+	return max(MaxWait-w.inputDelay-w.commitDelay, MaxWait/2)
+}
 
 func (w *window) addSample(delay time.Duration) {
 	w.delaySum, w.sampleCount = w.delaySum+delay, w.sampleCount+1
@@ -38,11 +45,12 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	if isSaturated {
 		w.saturatedUntil = now + saturationMemory
 	}
+	w.inputDelay = min(load.InputDelay, MaxWait)
 	hasSamples := w.sampleCount > 0
 	if hasSamples {
 		w.commitDelay, w.delaySum, w.sampleCount = w.delaySum/time.Duration(w.sampleCount), 0, 0
 	}
-	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+min(load.InputDelay, MaxWait), 1)) + minWindowCost
+	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
 	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
 		return

@@ -245,7 +245,7 @@ func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
 	}
 	if staged := g.listStagedPayloads()[index]; staged.Segment == segment && staged != source {
 		source = staged
-		host.readLocation(source, writeCopy)
+		host.reads.addRead(source, writeCopy)
 	} else {
 		g.ReadPayload(index, writeCopy)
 	}

@@ -79,6 +79,7 @@ type Host struct {
 	id         uint64
 	log        *wal.Log
 	cache      payloadCache
+	reads      *readQueue
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
 	peers      map[uint64]*peer
@@ -129,6 +130,7 @@ func Open(config Config) (*Host, error) {
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
+	host.reads = host.newReadQueue()
 	host.progress.Store(&progressSummary{})
 	if err := host.loadFromDisk(); err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		g.repairPayload(index, nil, done)
 		return
 	}
-	host.readLocation(location, func(payload []byte, err error) {
+	host.reads.addRead(location, func(payload []byte, err error) {
 		switch {
 		case err == nil:
 			done(payload, nil)
@@ -81,10 +81,17 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 	})
 }
 
-func (h *Host) readLocation(location wal.Location, done func([]byte, error)) {
-	var payload []byte
-	var err error
-	h.config.Loop.RunInBackground(func() { payload, err = wal.ReadPayload(h.config.FS, location) }, func() { done(payload, err) })
+func (h *Host) newReadQueue() *readQueue {
+	return &readQueue{
+		loop: h.config.Loop, reads: map[wal.Location]*payloadRead{},
+		readPayload: func(location wal.Location) ([]byte, error) { return wal.ReadPayload(h.config.FS, location) },
+		// An entry holds the small writes of many streams, whose other readers follow.
+		onSharedRead: func(location wal.Location, payload []byte) {
+			if h.cache.payloads[location] == nil {
+				h.cache.addPayload(location, payload, false)
+			}
+		},
+	}
 }
 
 // ReadPayloads passes done the payloads of one or more entries, with nil for one that cannot be read.

@@ -127,7 +127,7 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
 	}
 	damaged.isReading = true
 	location := damaged.location
-	g.host.readLocation(location, func(payload []byte, err error) {
+	g.host.reads.addRead(location, func(payload []byte, err error) {
 		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
 			return
 		}

@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/wal"
+)
+
+// A new leader's merges, or a snapshot, can ask for tens of thousands of payloads at once. With a goroutine for each,
+// the main loop would wait behind them for longer than the liveness timeout. See journal/overload.md.
+const (
+	maxReadJobCount = 16
+	// A job reads up to maxJobReadCount payloads, and ends with the one that reaches maxJobReadBytes.
+	maxJobReadCount = 32
+	maxJobReadBytes = 128 << 10
+)
+
+// readQueue reads payloads in a bounded number of background jobs, and each only once for all of its concurrent readers.
+type readQueue struct {
+	loop        loop.Loop
+	readPayload func(wal.Location) ([]byte, error)
+	// onSharedRead gets each payload that had several readers.
+	onSharedRead func(wal.Location, []byte)
+
+	// reads has those that wait or are in progress.
+	reads    map[wal.Location]*payloadRead
+	waiting  []*payloadRead
+	jobCount int
+}
+
+type payloadRead struct {
+	location wal.Location
+	readers  []func([]byte, error)
+	payload  []byte
+	err      error
+}
+
+// addRead calls done later, on the loop. done must not modify the payload.
+func (q *readQueue) addRead(location wal.Location, done func([]byte, error)) {
+	read := q.reads[location]
+	if read == nil {
+		read = &payloadRead{location: location}
+		q.reads[location], q.waiting = read, append(q.waiting, read)
+	}
+	read.readers = append(read.readers, done)
+	q.startJobs()
+}
+
+func (q *readQueue) startJobs() {
+	for ; q.jobCount < maxReadJobCount && len(q.waiting) > 0; q.jobCount++ {
+		var batch []*payloadRead
+		for byteCount := uint64(0); len(q.waiting) > 0 && len(batch) < maxJobReadCount && byteCount < maxJobReadBytes; {
+			batch, byteCount = append(batch, q.waiting[0]), byteCount+uint64(q.waiting[0].location.Length)
+			q.waiting[0], q.waiting = nil, q.waiting[1:]
+		}
+		q.loop.RunInBackground(func() {
+			for _, read := range batch {
+				read.payload, read.err = q.readPayload(read.location)
+			}
+		}, func() { q.finishJob(batch) })
+	}
+}
+
+func (q *readQueue) finishJob(batch []*payloadRead) {
+	for _, read := range batch {
+		if delete(q.reads, read.location); read.err == nil && len(read.readers) > 1 {
+			q.onSharedRead(read.location, read.payload)
+		}
+		for _, done := range read.readers {
+			done(read.payload, read.err)
+		}
+	}
+	q.jobCount--
+	q.startJobs()
+}
