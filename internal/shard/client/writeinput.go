@@ -13,9 +13,11 @@ const maxKeptInputBytes = 256
 
 // writeInput has what a handle was given to write. The handle's mutex guards it.
 type writeInput struct {
-	// unsent ends at end.
-	unsent []byte
-	end    uint64
+	// The unsent bytes are blocks, and then tail, which ends at end. A single growing array would be copied three times.
+	blocks      [][]byte
+	tail        []byte
+	unsentBytes int
+	end         uint64
 	// lastTakenBytes predicts the size of the next append.
 	lastTakenBytes int
 	writerDevice   fleet.DeviceID
@@ -26,6 +28,33 @@ type writeInput struct {
 	isClosed                    bool
 }
 
+func (i *writeInput) appendBytes(data []byte) {
+	for i.unsentBytes += len(data); len(data) > 0; {
+		if len(i.tail) == protocol.MaxAppendBytes {
+			i.blocks, i.tail = append(i.blocks, i.tail), make([]byte, 0, protocol.MaxAppendBytes)
+		}
+		added := data[:min(len(data), protocol.MaxAppendBytes-len(i.tail))]
+		if len(added) > cap(i.tail)-len(i.tail) {
+			i.tail = append(make([]byte, 0, min(max(2*len(i.tail)+len(added), i.lastTakenBytes), protocol.MaxAppendBytes)), i.tail...)
+		}
+		i.tail, data = append(i.tail, added...), data[len(added):]
+	}
+}
+
+// takeBytes removes and returns at most maxBytes of the first array.
+func (i *writeInput) takeBytes(maxBytes int) []byte {
+	first := &i.tail
+	if len(i.blocks) > 0 {
+		first = &i.blocks[0]
+	}
+	taken := slices.Clip((*first)[:min(maxBytes, len(*first))])
+	if *first = (*first)[len(taken):]; len(*first) == 0 {
+		*first, i.blocks = nil, i.blocks[min(len(i.blocks), 1):]
+	}
+	i.unsentBytes, i.lastTakenBytes = i.unsentBytes-len(taken), len(taken)
+	return taken
+}
+
 // Write implements shard.Attachment.
 func (h *Handle) Write(offset uint64, data []byte) {
 	h.mutex.Lock()
@@ -34,10 +63,8 @@ func (h *Handle) Write(offset uint64, data []byte) {
 	if input.isClosed || end <= input.end {
 		return
 	}
-	if input.unsent == nil {
-		input.unsent = make([]byte, 0, max(len(data), input.lastTakenBytes))
-	}
-	input.unsent, input.end = append(input.unsent, data[max(input.end, offset)-offset:]...), end
+	input.appendBytes(data[max(input.end, offset)-offset:])
+	input.end = end
 	h.announceInput(h.mayHoldWrite())
 	input.readableAtWrite = h.status.Readable
 }
@@ -65,7 +92,7 @@ func (h *Handle) SetWriterDevice(device fleet.DeviceID) {
 // usually a command, nor does an answer to bytes from the far side. It requires the handle's mutex.
 func (h *Handle) mayHoldWrite() bool {
 	input := &h.input
-	return h.host.writeLoad.isBusy.Load() && len(input.unsent) < protocol.MinBulkPieceBytes && input.end > uint64(len(input.unsent)) &&
+	return h.host.writeLoad.isBusy.Load() && input.unsentBytes < protocol.MinBulkPieceBytes && input.end > uint64(input.unsentBytes) &&
 		input.readableAtWrite == h.status.Readable && h.info.Spec.Priority != fleet.PriorityExpedited
 }
 
@@ -81,33 +108,30 @@ func (h *Handle) announceInput(mayHold bool) {
 func (h *Handle) readInput() {
 	h.mutex.Lock()
 	if queue, input := &h.writes, &h.input; !input.isClosed {
-		queue.end, queue.queuedBytes, queue.writerDevice = input.end, len(input.unsent), input.writerDevice
+		queue.end, queue.queuedBytes, queue.writerDevice = input.end, input.unsentBytes, input.writerDevice
 		queue.isFINQueued, input.hasNewFIN, input.isPrompt, input.isHeld = queue.isFINQueued || input.hasNewFIN, false, false, false
 	}
 	h.mutex.Unlock()
 	h.flushWrites()
 }
 
-// takeInput removes and returns the first byteCount unsent bytes.
-func (h *Handle) takeInput(byteCount int) []byte {
+// takeInput removes and returns the first unsent bytes, at least one and at most maxBytes.
+func (h *Handle) takeInput(maxBytes int) []byte {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	input := &h.input
-	taken := slices.Clip(input.unsent[:byteCount])
-	if input.unsent, input.lastTakenBytes = input.unsent[byteCount:], byteCount; len(input.unsent) == 0 {
-		input.unsent = nil
-	}
-	return taken
+	return h.input.takeBytes(maxBytes)
 }
 
-// copyInput is takeInput that appends the bytes to buffer, and keeps a small array for the next write.
+// copyInput moves the first byteCount unsent bytes to the end of buffer, and keeps a small array for the next write.
 func (h *Handle) copyInput(buffer []byte, byteCount int) []byte {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	input := &h.input
-	buffer, input.lastTakenBytes = append(buffer, input.unsent[:byteCount]...), byteCount
-	if input.unsent = slices.Delete(input.unsent, 0, byteCount); len(input.unsent) == 0 && cap(input.unsent) > maxKeptInputBytes {
-		input.unsent = nil
+	input, tail := &h.input, h.input.tail
+	for end := len(buffer) + byteCount; len(buffer) < end; {
+		buffer = append(buffer, input.takeBytes(end-len(buffer))...)
+	}
+	if input.tail == nil && cap(tail) <= maxKeptInputBytes {
+		input.tail = tail[:0]
 	}
 	return buffer
 }
