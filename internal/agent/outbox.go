@@ -189,7 +189,7 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 	scan, skippedNames := &outboxScan{time: now, files: make(map[string]*outboxFile, len(previous.files))}, map[string]bool{}
 	o.walkOutbox(func(name string, info fs.FileInfo, err error) {
 		if err != nil {
-			if skippedNames[name] = true; !o.skippedNames[name] && o.priority == fleet.PriorityNormal {
+			if skippedNames[name] = true; !o.skippedNames[name] && o.findRule(name).priority == o.priority {
 				o.Logger.Warn("outbox entry is not sent", "path", name, "cause", err)
 			}
 			return
@@ -271,7 +271,10 @@ func (o *outbox) refreshFileInfo(file *outboxFile, latest fs.FileInfo) bool {
 
 // walkOutbox visits each file of the priority, and with an error each entry that cannot be sent.
 func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
-	directory := o.findScanDirectory(o.priority)
+	directory := getClassDirectory(o.priority)
+	if o.hasRuleFor(o.priority) {
+		directory = outboxDirectory
+	}
 	if info, err := o.root.Lstat(directory); directory != outboxDirectory && (err != nil || !info.IsDir()) {
 		return
 	}
@@ -280,12 +283,14 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 		switch {
 		case err != nil:
 		case entry.IsDir() && entry.Name() == removalDirectory:
-			if o.priority == fleet.PriorityNormal {
+			if findDirectoryPriority(name) == o.priority {
 				o.restoreFiles(name)
 			}
 			return fs.SkipDir
 		case strings.HasPrefix(name, outboxDirectory+"/."):
 			err = errors.New("a hidden name directly in the outbox marks unfinished output")
+		case entry.IsDir() && !o.hasRuleFor(o.priority) && findDirectoryPriority(name+"/") != o.priority:
+			return fs.SkipDir
 		case entry.IsDir():
 			return nil
 		case !entry.Type().IsRegular():

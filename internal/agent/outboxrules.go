@@ -49,14 +49,19 @@ func getClassDirectory(priority fleet.Priority) string {
 	return outboxDirectory + "/" + priority.String()
 }
 
-// findRule takes a name that starts with outboxDirectory.
-func (a *agent) findRule(name string) (found fileRule) {
-	relativeName := strings.TrimPrefix(name, outboxDirectory+"/")
+// findDirectoryPriority takes a name that starts with outboxDirectory.
+func findDirectoryPriority(name string) fleet.Priority {
 	for _, priority := range []fleet.Priority{fleet.PriorityExpedited, fleet.PriorityBulk} {
-		if strings.HasPrefix(relativeName, priority.String()+"/") {
-			found.priority = priority
+		if strings.HasPrefix(name, getClassDirectory(priority)+"/") {
+			return priority
 		}
 	}
+	return fleet.PriorityNormal
+}
+
+// findRule takes a name that starts with outboxDirectory.
+func (a *agent) findRule(name string) fileRule {
+	relativeName, found := strings.TrimPrefix(name, outboxDirectory+"/"), fileRule{priority: findDirectoryPriority(name)}
 	for _, rule := range a.OutboxRules {
 		matchedName := relativeName
 		if !strings.Contains(rule.Glob, "/") {
@@ -72,10 +77,7 @@ func (a *agent) findRule(name string) (found fileRule) {
 	return found
 }
 
-// findScanDirectory returns a directory that has all files of a priority.
-func (a *agent) findScanDirectory(priority fleet.Priority) string {
-	if slices.ContainsFunc(a.OutboxRules, func(rule OutboxRule) bool { return rule.Priority != nil && *rule.Priority == priority }) {
-		return outboxDirectory
-	}
-	return getClassDirectory(priority)
+// hasRuleFor reports whether files outside the directory of a priority can have it.
+func (a *agent) hasRuleFor(priority fleet.Priority) bool {
+	return slices.ContainsFunc(a.OutboxRules, func(rule OutboxRule) bool { return rule.Priority != nil && *rule.Priority == priority })
 }
