@@ -49,9 +49,10 @@ func (f *fixture) listSegmentFiles() (paths []string, sizeBytes int64) {
 }
 
 // startPassWithoutBackhaul plans a pass over gs-01, and cuts that site off before AOS.
-func (f *fixture) startPassWithoutBackhaul() {
-	marker := f.sendStream("sat-001:9000", []byte("marker"))
-	f.replacePlan(buildContact("gs-01", time.Now().Add(5*time.Second), time.Hour, fastBPS))
+func (f *fixture) startPassWithoutBackhaul(downlinkBPS uint64) {
+	marker, contact := f.sendStream("sat-001:9000", []byte("marker")), buildContact("gs-01", time.Now().Add(5*time.Second), time.Hour, fastBPS)
+	contact.DownlinkBPS = downlinkBPS
+	f.replacePlan(contact)
 	waitUntil(f.ctx, f.t, "gs-01 has its permit", func() bool {
 		stream, err := f.operator.GetStream(f.ctx, marker.ID)
 		return err == nil && (len(stream.Spools) > 0 || stream.DeliveredBytes > 0)
@@ -64,7 +65,7 @@ func (f *fixture) startPassWithoutBackhaul() {
 
 // recordScene returns once firstRecorder alone has carried a new file to the ground, and the pass is over.
 func (f *fixture) recordScene() (content []byte) {
-	f.startPassWithoutBackhaul()
+	f.startPassWithoutBackhaul(fastBPS)
 	content = generateContent(sceneBytes)
 	f.addOutboxFile("scene", content, 0)
 	waitUntil(f.ctx, f.t, "the recorder has written the file", func() bool {
@@ -162,7 +163,7 @@ func TestLostRecordingCostsOnlyTime(t *testing.T) {
 func TestFullRecorderBehavesAsNone(t *testing.T) {
 	const limitBytes = 2 << 20
 	f, content := startRecorderCluster(t, limitBytes), generateContent(sceneBytes)
-	f.startPassWithoutBackhaul()
+	f.startPassWithoutBackhaul(fastBPS)
 	f.addOutboxFile("scene", content, 0)
 	waitUntil(f.ctx, t, "the recorder is nearly full", func() bool {
 		_, sizeBytes := f.listSegmentFiles()

@@ -96,7 +96,9 @@ func (s *Service) forwardStream(ctx context.Context, buffered shard.BufferedStre
 	id := buffered.Info.ID.String()
 	f.update(func() { f.activeIDs[id] = true })
 	f.slots <- struct{}{}
-	err = f.storeStream(ctx, buffered)
+	if err = f.storeStream(ctx, buffered); err != nil && !errors.Is(err, inbox.ErrNotForwarded) {
+		err = f.storeStream(ctx, buffered) // The store's client cannot repeat a request whose body it has not buffered.
+	}
 	<-f.slots
 	buffered.Finish(err == nil)
 	f.update(func() {
@@ -122,13 +124,14 @@ func (f *forwarder) storeStream(ctx context.Context, buffered shard.BufferedStre
 	}
 	// A part that stays would double the file's size in the bucket, and one that the store cannot copy would triple its traffic.
 	var partStore inbox.PartStore
+	store := f.parts.Bucket.OmitBuffers()
 	if mayRemoveParts, err := f.canRemoveParts(ctx); err != nil {
 		return err
 	} else if mayRemoveParts && !f.parts.IsCopyRefused() {
-		partStore = f.parts
+		partStore = openPartStore(store, f.key.Scope)
 	}
 	source := &bufferedSource{recorder: f.newRecorder(f.key, inbox.LaneRoutine), BufferedStream: buffered}
-	collector := inbox.Collector{Source: source, Destination: f.parts.Bucket, Origins: f.parts.Bucket, Joiner: f.parts}
+	collector := inbox.Collector{Source: source, Destination: store, Origins: store, Joiner: f.parts}
 	part, err := collector.ForwardStream(ctx, convertStream(registry, buffered.Info), partStore)
 	if err != nil || part == nil {
 		return err
@@ -171,7 +174,10 @@ type bufferedSource struct {
 	recorder exportRecorder
 }
 
-func (s *bufferedSource) CopyStream(_ context.Context, _ inbox.Stream, output io.Writer) error {
+func (s *bufferedSource) CopyStream(ctx context.Context, _ inbox.Stream, output io.Writer) error {
+	if _, err := io.CopyN(output, shard.NewStreamReader(ctx, s.recorder.Shards.ReadReply, s.Info.ID, 0), int64(s.Offset)); err != nil {
+		return err
+	}
 	for _, chunk := range s.Chunks {
 		if _, err := output.Write(chunk); err != nil {
 			return err

@@ -27,10 +27,12 @@ type RecordStore interface {
 	ListLeaderWork(ctx context.Context) (LeaderWork, error)
 }
 
-// BufferedStream is a complete inbox stream that is only in its leader's memory.
+// BufferedStream is a complete inbox stream whose end is only in its leader's memory.
 type BufferedStream struct {
-	// Info.ReplySavedBytes is the length of Chunks, which are read-only.
-	Info   custody.StreamInfo
+	// Info.ReplySavedBytes is the stream's length.
+	Info custody.StreamInfo
+	// Chunks are read-only, and start at Offset. Service.ReadReply has the earlier bytes.
+	Offset uint64
 	Chunks [][]byte
 	// Finish must be called once, and does not block. If isExported, the spacecraft may free the stream. Otherwise the replicas get it.
 	Finish func(isExported bool)

@@ -54,7 +54,9 @@ type Bucket struct {
 	name, prefix string
 	// isSinglePart says that a file of any size is sent in one request, because the store's multipart uploads take no precondition.
 	isSinglePart  bool
-	isCopyRefused atomic.Bool
+	isCopyRefused *atomic.Bool
+	// isUnbuffered is set by OmitBuffers.
+	isUnbuffered bool
 }
 
 // New validates config, and makes no connection. checkAddress, unless nil, approves each address before it is dialled.
@@ -99,7 +101,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
 		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: roundTripper, MaxRetries: maxAttemptCount,
 	})
-	return &Bucket{client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle}, err
+	return &Bucket{client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle, isCopyRefused: new(atomic.Bool)}, err
 }
 
 // limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
@@ -127,6 +129,14 @@ func (c idleTimeoutConnection) Read(buffer []byte) (int, error) {
 func (c idleTimeoutConnection) Write(data []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(idleTimeout))
 	return c.Conn.Write(data)
+}
+
+// OmitBuffers returns the bucket for a caller that repeats a failed upload by itself, of files that fit one request. It streams each body,
+// and computes no MD5, which takes a third of a gateway's time. A store with Object Lock refuses such uploads.
+func (b *Bucket) OmitBuffers() *Bucket {
+	unbuffered := *b
+	unbuffered.isUnbuffered = true
+	return &unbuffered
 }
 
 // Close closes the idle connections.

@@ -70,7 +70,7 @@ func (p PartStore) addPiece(ctx context.Context, key, uploadID string, number in
 		}
 	}
 	err = piece.ReadContent(func(content io.Reader) error {
-		body, err := prepareBody(content, piece.Bytes)
+		body, err := b.prepareBody(content, piece.Bytes)
 		if err == nil {
 			part, err = b.uploadPart(ctx, key, uploadID, number, body, piece.Bytes)
 		}

@@ -7,6 +7,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/minio/minio-go/v7"
 )
 
@@ -48,7 +49,7 @@ func (p PartStore) ListParts(ctx context.Context) (map[string]int64, error) {
 
 // CreatePart implements inbox.PartStore.
 func (p PartStore) CreatePart(ctx context.Context, name string, byteCount int64, content io.Reader) error {
-	return p.wrapError(name, p.Bucket.uploadSinglePart(ctx, p.getKey(name), content, byteCount, minio.PutObjectOptions{}))
+	return p.wrapError(name, p.Bucket.uploadSinglePart(ctx, p.getKey(name), content, byteCount, protocol.Digest{}, minio.PutObjectOptions{}))
 }
 
 // CopyPart implements inbox.PartStore.

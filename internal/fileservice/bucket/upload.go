@@ -41,8 +41,8 @@ type requestBody struct {
 func (b requestBody) isBuffered() bool { return b.md5Base64 != "" }
 
 // prepareBody returns the next byteCount bytes of content. It never waits for the budget, which a slow store may hold.
-func prepareBody(content io.Reader, byteCount int64) (requestBody, error) {
-	if !bufferBudget.TryAcquire(byteCount) {
+func (b *Bucket) prepareBody(content io.Reader, byteCount int64) (requestBody, error) {
+	if b.isUnbuffered && byteCount > 0 || !bufferBudget.TryAcquire(byteCount) {
 		return requestBody{reader: io.LimitReader(content, byteCount), release: func() {}}, nil
 	}
 	buffer, release := make([]byte, byteCount), func() { bufferBudget.Release(byteCount) }
@@ -81,8 +81,8 @@ func (b *Bucket) CreateFileWithOrigin(ctx context.Context, name, origin string, 
 	if header.Bytes < 0 || header.Bytes > maxFileBytes {
 		return b.wrapError(name, fmt.Errorf("the file has %d bytes, expected 0 to %d; receive it into a directory", header.Bytes, int64(maxFileBytes)))
 	}
-	if header.Bytes <= minPartBytes || b.isSinglePart {
-		return b.wrapError(name, b.uploadSinglePart(ctx, b.getKey(name), content, header.Bytes, buildFileOptions(origin, header)))
+	if header.Bytes <= minPartBytes || b.isSinglePart || b.isUnbuffered && header.Bytes <= maxBufferedBytes {
+		return b.wrapError(name, b.uploadSinglePart(ctx, b.getKey(name), content, header.Bytes, header.Digest, buildFileOptions(origin, header)))
 	}
 	return b.wrapError(name, b.uploadMultipart(ctx, b.getKey(name), buildFileOptions(origin, header), func(key, uploadID string) ([]minio.CompletePart, error) {
 		return b.uploadParts(ctx, key, uploadID, content, header.Bytes)
@@ -97,15 +97,20 @@ func buildFileOptions(origin string, header protocol.Receipt) minio.PutObjectOpt
 
 func (b *Bucket) getKey(name string) string { return path.Join(b.prefix, name) }
 
-func (b *Bucket) uploadSinglePart(ctx context.Context, key string, content io.Reader, fileBytes int64, options minio.PutObjectOptions) error {
-	body, err := prepareBody(content, fileBytes)
+// uploadSinglePart takes the digest of content, or the zero digest.
+func (b *Bucket) uploadSinglePart(ctx context.Context, key string, content io.Reader, fileBytes int64, digest protocol.Digest, options minio.PutObjectOptions) error {
+	body, err := b.prepareBody(content, fileBytes)
 	if err != nil {
 		return err
 	}
 	defer body.release()
-	options.DisableContentSha256 = body.isBuffered() || b.isSinglePart
+	var sha256Hex string
+	if b.isUnbuffered && !b.isSinglePart && !digest.IsZero() {
+		sha256Hex = digest.String()
+	}
+	options.DisableContentSha256 = body.isBuffered() || b.isSinglePart || sha256Hex != ""
 	options.SetMatchETagExcept("*")
-	_, err = b.client.PutObject(ctx, b.name, key, body.reader, fileBytes, body.md5Base64, "", options)
+	_, err = b.client.PutObject(ctx, b.name, key, body.reader, fileBytes, body.md5Base64, sha256Hex, options)
 	return err
 }
 
@@ -137,7 +142,7 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 	for index := 0; index < len(parts) && err == nil; index++ {
 		byteCount := min(partBytes, fileBytes-int64(index)*partBytes)
 		var body requestBody
-		if body, err = prepareBody(content, byteCount); err != nil {
+		if body, err = b.prepareBody(content, byteCount); err != nil {
 			break
 		}
 		uploadPart := func() (err error) {

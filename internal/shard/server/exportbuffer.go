@@ -19,7 +19,7 @@ import (
 const (
 	// maxExportBytes exceeds the longest stream of the file agent.
 	maxExportBytes = 17 << 20
-	// A stream is stored if it has stalled for exportStallTimeout, or has not been confirmed exportTimeout after its first byte.
+	// A stream is stored if it has stalled for exportStallTimeout, or has not been confirmed exportTimeout after its first buffered byte.
 	exportStallTimeout = 3 * time.Second
 	exportTimeout      = 20 * time.Second
 )
@@ -39,14 +39,16 @@ type exportBuffers struct {
 	openings map[uint64]*custody.Spec
 }
 
-// exportBuffer has contiguous chunks from the start of a stream.
+// exportBuffer has the contiguous chunks from start to end. The earlier bytes are stored, such as a header that came down long before the rest.
 type exportBuffer struct {
 	customer            fleet.CustomerID
 	chunks              []receivedChunk
-	end                 uint64
+	start, end          uint64
 	timer               loop.Timer
 	isOffered, isStored bool
 }
+
+func (b *exportBuffer) countBytes() int64 { return int64(b.end - b.start) }
 
 func newExportBuffers(r *receiver) *exportBuffers {
 	return &exportBuffers{receiver: r, memory: credit.NewAccounts(r.host.budgets.exportMemory), streams: map[uint64]*exportBuffer{}, openings: map[uint64]*custody.Spec{}}
@@ -62,7 +64,7 @@ func (e *exportBuffers) observeOpening(report *custody.PeerReport) {
 // findExportedSpec returns nil unless the stream may wait for a bucket. An expedited stream is saved sooner by the replicas.
 func (e *exportBuffers) findExportedSpec(number uint64) *custody.Spec {
 	spec := e.openings[number]
-	if stream := e.queue.GetStream(number); stream != nil && stream.Device == fleet.InboxDevice && stream.In.Saved == 0 && stream.In.IsReceiving() {
+	if stream := e.queue.GetStream(number); stream != nil && stream.Device == fleet.InboxDevice && stream.In.Start == 0 && stream.In.IsReceiving() {
 		spec = &stream.Spec
 	}
 	if spec == nil || spec.Priority == fleet.PriorityExpedited || e.host.Node.exportHandler.Load() == nil {
@@ -77,9 +79,9 @@ func (e *exportBuffers) findExportedSpec(number uint64) *custody.Spec {
 // addChunk returns false if the caller must store the chunk. It has then stored the earlier ones.
 func (e *exportBuffers) addChunk(number uint64, chunk receivedChunk) bool {
 	buffer := e.streams[number]
-	if buffer == nil && chunk.offset == 0 {
+	if buffer == nil && chunk.getEnd() <= maxExportBytes {
 		if spec := e.findExportedSpec(number); spec != nil {
-			buffer = &exportBuffer{customer: spec.Customer, timer: e.loop.NewTimer(func() { e.storeBuffer(number) })}
+			buffer = &exportBuffer{customer: spec.Customer, start: chunk.offset, end: chunk.offset, timer: e.loop.NewTimer(func() { e.storeBuffer(number) })}
 			e.streams[number] = buffer
 		}
 	}
@@ -118,14 +120,14 @@ func (e *exportBuffers) offerIfComplete(number uint64, stream *custody.Stream) {
 	if buffer == nil || buffer.isOffered || stream == nil || stream.In.PeerEnd == custody.EndNone || buffer.end < stream.In.PeerSaved {
 		return
 	}
-	// Storing a small stream costs no more than committing its confirmation.
-	if buffer.end <= admission.SmallStreamBytes || buffer.end != stream.In.PeerSaved || stream.In.PeerEnd != custody.EndFIN {
+	// Storing a few bytes costs no more than committing their confirmation.
+	if buffer.countBytes() <= admission.SmallStreamBytes || buffer.end != stream.In.PeerSaved || stream.In.PeerEnd != custody.EndFIN {
 		e.storeBuffer(number)
 		return
 	}
 	buffer.isOffered = true
 	buffer.timer.Reset(buffer.chunks[0].receivedAt + exportTimeout - e.loop.Now())
-	offered := shard.BufferedStream{Info: stream.BuildInfo(), Finish: func(isExported bool) {
+	offered := shard.BufferedStream{Info: stream.BuildInfo(), Offset: buffer.start, Finish: func(isExported bool) {
 		e.host.config.Loop.Post(func() { e.finishExport(number, buffer, isExported) })
 	}}
 	for _, chunk := range buffer.chunks {
@@ -140,12 +142,12 @@ func (e *exportBuffers) finishExport(number uint64, buffer *exportBuffer, isExpo
 	if e.isStopped {
 		return
 	}
-	e.memory.ChargeBytes(buffer.customer, -int64(buffer.end))
+	e.memory.ChargeBytes(buffer.customer, -buffer.countBytes())
 	if stream := e.queue.GetStream(number); isExported && stream != nil {
 		e.proposeCommand(number, custody.Command{Operation: &custody.RaiseReadLimit{Limit: buffer.end}}, nil, nil)
 		e.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: buffer.end}}, nil, nil)
 		if !buffer.isStored {
-			e.host.Counters.PassedThroughBytes.Add(buffer.end)
+			e.host.Counters.PassedThroughBytes.Add(uint64(buffer.countBytes()))
 		}
 	} else if e.streams[number] == buffer {
 		e.storeBuffer(number)
@@ -166,7 +168,7 @@ func (e *exportBuffers) removeBuffer(number uint64) {
 	if buffer := e.streams[number]; buffer != nil {
 		delete(e.streams, number)
 		if buffer.timer.Stop(); !buffer.isOffered {
-			e.memory.ChargeBytes(buffer.customer, -int64(buffer.end))
+			e.memory.ChargeBytes(buffer.customer, -buffer.countBytes())
 		}
 	}
 }

@@ -64,14 +64,16 @@ func TestBufferedStreamIsDurableOnlyOnceItIsExportedOrStored(t *testing.T) {
 	}
 }
 
-func TestStreamThatStallsIsStored(t *testing.T) {
+func TestStreamThatStallsIsStoredUntilItContinues(t *testing.T) {
 	f := startExport(t, fleet.PriorityNormal)
 	f.RunFor(exportStallTimeout)
 	f.requireState(t, exportChunkBytes, exportChunkBytes)
 	f.receiveChunk(1)
-	if f.requireState(t, 2*exportChunkBytes, 2*exportChunkBytes); len(f.offered) > 0 {
-		t.Error("a stored stream was offered")
+	if f.requireState(t, exportChunkBytes, exportChunkBytes); f.offered[0].Offset != exportChunkBytes || len(f.offered[0].Chunks) != 1 {
+		t.Errorf("the offer has %d chunks from offset %d, expected only the second", len(f.offered[0].Chunks), f.offered[0].Offset)
 	}
+	f.offered[0].Finish(true)
+	f.requireState(t, 2*exportChunkBytes, 0)
 	f.requireFreeMemory(t)
 }
 
