@@ -161,14 +161,17 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 
 func (s *subscription) applyResult(now time.Duration, requestCount uint64, received Range, result Result) {
 	stream := s.streams[received.Stream]
+	if result == ResultInvalid && len(s.discards) < MaxRangeCount {
+		s.discards, s.isUrgent = append(s.discards, received), true
+	}
+	if stream == nil && result == ResultInvalid {
+		return // Its label may name a stream that does not exist.
+	}
 	if stream == nil {
 		stream = &fetchedStream{}
 		s.streams[received.Stream] = stream
 	}
 	s.markChanged(received.Stream)
-	if result == ResultInvalid && len(s.discards) < MaxRangeCount {
-		s.discards = append(s.discards, received)
-	}
 	if result == ResultDeferred {
 		stream.pausedUntil = now + deferralTime
 	}
