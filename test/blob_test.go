@@ -1,14 +1,20 @@
 package test
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 )
 
@@ -18,7 +24,7 @@ func (f *fixture) pushFromNewMachine(content []byte, arguments ...string) (job a
 	directory := f.t.TempDir()
 	command := f.buildCLICommand(f.manifest.EngineerProfile, append([]string{"push", "--json", writeFile(f.t, directory, "content", content)}, arguments...)...)
 	command.Env = append(command.Env, "PASSVPN_STATE_DIR="+directory)
-	requireSuccess(f.t, json.Unmarshal([]byte(startChild(f.t, command).requireExitCode(f.t, 0).stdout.String()), &job))
+	requireSuccess(f.t, json.Unmarshal(startChild(f.t, command).requireExitCode(f.t, 0).stdout.Bytes(), &job))
 	return job
 }
 
@@ -74,4 +80,85 @@ func TestPushesReachAFleetAfterEveryGatewayIsRebuilt(t *testing.T) {
 		requireEqualBytes(t, "the firmware", readFile(t, filepath.Join(spacecraft.PayloadDirectory, "firmware")), firmware)
 		requireEqualBytes(t, "the table", readFile(t, filepath.Join(spacecraft.PayloadDirectory, "table")), table)
 	}
+}
+
+// damagePayload inverts the first byte of each copy of content in the logs of gateways.
+func (d *deployment) damagePayload(content []byte, gateways ...string) {
+	for _, gateway := range gateways {
+		d.waitForLocalPayload(gateway, content)
+		paths, err := filepath.Glob(filepath.Join(d.root, "data", gateway, "*.log"))
+		requireSuccess(d.t, err)
+		for _, path := range paths {
+			if offset := bytes.Index(readFile(d.t, path), content); offset >= 0 {
+				file, err := os.OpenFile(path, os.O_WRONLY, 0)
+				requireSuccess(d.t, err)
+				_, err = file.WriteAt([]byte{^content[0]}, int64(offset))
+				requireSuccess(d.t, errors.Join(err, file.Close()))
+			}
+		}
+	}
+}
+
+func (d *deployment) createEngineerClient() *client.Client {
+	profile, err := api.LoadProfile(d.manifest.EngineerProfile)
+	requireSuccess(d.t, err)
+	return d.createClient(profile)
+}
+
+func (d *deployment) waitForJobState(id string, expected api.JobState) {
+	d.t.Helper()
+	engineer := d.createEngineerClient()
+	waitUntil(d.ctx, d.t, fmt.Sprint("job ", id, " is ", expected), func() bool {
+		job, err := engineer.GetJob(d.ctx, id)
+		return err == nil && job.Targets[0].State == expected
+	})
+}
+
+// pushRandomFile pushes content that zstd stores verbatim to sat-002, which has no contact.
+func (d *deployment) pushRandomFile(name string) (job api.Job, content []byte) {
+	content = make([]byte, 300_000)
+	_, _ = rand.Read(content)
+	d.runAsEngineer(&job, "push", writeFile(d.t, d.t.TempDir(), name, content), "sat-002:"+name)
+	return job, content
+}
+
+func TestDamagedBlobIsRepairedFromAPeerOrUploadedAgain(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 600)
+	repairedJob, repaired := d.pushRandomFile("repaired")
+	lostJob, lost := d.pushRandomFile("lost")
+	for _, name := range deployedGateways { // A restart empties the cache of recent payloads.
+		d.runAsOperator(0, "cluster", "safe-to-stop", name, "--wait")
+		d.stopNodes(syscall.SIGTERM, name)
+		d.startNodes("gateway", name)
+	}
+	d.waitForReplicas("gateway-3")
+	d.damagePayload(repaired[1000:1100], "gateway-1", "gateway-2")
+	d.damagePayload(repaired[290_000:290_100], "gateway-2", "gateway-3")
+	d.damagePayload(lost[290_000:290_100], deployedGateways...)
+	d.addContact("gs-01", "sat-002")
+	d.waitForJobState(repairedJob.ID, api.JobInstalled)
+	d.waitForJobState(lostJob.ID, api.JobInterrupted)
+	d.runAsEngineer(new(any), "job", "retry", lostJob.ID, "--wait")
+	requireEqualBytes(t, "the repaired file", readFile(t, filepath.Join(d.getPayloadDirectory("sat-002"), "repaired")), repaired)
+	requireEqualBytes(t, "the lost file", readFile(t, filepath.Join(d.getPayloadDirectory("sat-002"), "lost")), lost)
+}
+
+func TestRetryAfterAnOverrideNeedsNoUpload(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 0)
+	d.requireEcho()
+	job, content := d.pushRandomFile("firmware")
+	d.waitForLocalPayload("gateway-2", content[290_000:290_100])
+	d.waitForReplicas("gateway-2")
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.startNodes("gateway", "gateway-2")
+	d.waitForBlockedRecovery()
+	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
+	d.addContact("gs-01", "sat-002")
+	d.waitForJobState(job.ID, api.JobFailed)
+	_, err := d.createEngineerClient().RetryJob(d.ctx, job.ID, api.RetryJobRequest{})
+	requireSuccess(t, err)
+	d.waitForJobState(job.ID, api.JobInstalled)
+	requireEqualBytes(t, "the file", readFile(t, filepath.Join(d.getPayloadDirectory("sat-002"), "firmware")), content)
 }
