@@ -79,6 +79,7 @@ type Connection struct {
 	windowBlocks, sendWindowBlocks uint64
 	frameEnd, acknowledgedFrameEnd uint64
 	receivedFrameCount             uint64
+	isEnding                       bool
 	// bulkSpacingFactor is as in SetBulkSpacing. The bulk lane sends no block before nextBulkAt.
 	bulkSpacingFactor      int
 	nextBulkAt             time.Duration
@@ -141,6 +142,9 @@ func (c *Connection) SetBulkSpacing(factor int) {
 		c.nextBulkAt = 0
 	}
 }
+
+// SetEnding says that a repair would come too late. A direction that is repaired by parity then sends that unasked, because all that follows a loss would be useless.
+func (c *Connection) SetEnding(isEnding bool) { c.isEnding = isEnding }
 
 // SetPeerStandby has each acknowledgement say that the peer is not selected. Under heavy loss, a message would wait behind the repairs of its lane.
 func (c *Connection) SetPeerStandby(isStandby bool) { c.isPeerStandby = isStandby }

@@ -176,6 +176,14 @@ func (s *sender) countRepairRows(requested request, isReturnSlow bool) int {
 	return max(min(int(math.Round(deficit/(1-s.lossRate))), maxParityRows-sentRows), requested.deficit)
 }
 
+// protectLastSpan queues parity that nobody has requested, if the last block completes a span. It covers nearly all of the losses seen so far.
+func (s *sender) protectLastSpan(spanBlocks int) {
+	const deviationCount = 6
+	if deficit, end := s.lossRate*groupBlocks, s.getEnd(); deficit > 0 && end%uint64(spanBlocks) == 0 && len(s.blocks) >= spanBlocks {
+		s.queueParity(span{end - uint64(spanBlocks), spanBlocks}, int(math.Ceil(deficit+deviationCount*math.Sqrt(deficit))))
+	}
+}
+
 func (s *sender) resendBlocks(start, end, frameEnd uint64) {
 	for number := max(start, s.base); number < min(end, s.getEnd()); number++ {
 		if block := s.getBlock(number); block.frame < frameEnd {

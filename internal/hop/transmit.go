@@ -187,6 +187,9 @@ func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane,
 	if isRepeated {
 		s.scheduleRepeats(c.transmittedAt, c.rates.Send)
 	}
+	if spanBlocks := computeSpanBlocks(c.rates.Send, c.rates.Receive); c.isEnding && spanBlocks > 0 {
+		s.protectLastSpan(spanBlocks)
+	}
 	return append(plaintext, block.data...), block
 }
 

@@ -342,7 +342,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		if output, d.siteTag, d.holder = s.selected.Connection, state.RecorderTag, (held.Holder{RecorderTag: state.RecorderTag}); state.HasGateway {
 			next = path{rates: s.rates, isReliable: !state.IsEnding}
 		}
-		if state.HasGateway && output == s.output && now < d.bypassUntil {
+		if output.SetEnding(state.IsEnding); state.HasGateway && output == s.output && now < d.bypassUntil {
 			d.holder = held.Holder{}
 		}
 	}
