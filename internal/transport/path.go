@@ -30,6 +30,8 @@ type Path struct {
 	IsSaturated bool
 	// QueuedBytes is the size of the messages that Send has accepted and not yet transmitted, by class.
 	QueuedBytes [ClassCount]int
+	// InFlightBytes were transmitted, and are neither acknowledged nor lost. Only a UDP session counts them.
+	InFlightBytes int `cbor:",omitempty"`
 	// Inbound is the direction from the peer, as the peer reported it within about a second.
 	Inbound Direction
 	// Relay names the gateway that forwards the messages while there is no direct connection.

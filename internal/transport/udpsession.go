@@ -239,7 +239,7 @@ func (u *udpSession) measurePath(path *Path) {
 	status := u.session.GetStatus(rawio.ReadTime())
 	path.Kind, path.RoundTrip, path.MinRoundTrip, path.Loss, path.RateBytesPerSecond = PathUDP, status.RoundTrip, status.MinRoundTrip, status.Loss, status.Rate
 	if path.IsConnected {
-		path.IsSaturated = status.IsSaturated
+		path.IsSaturated, path.InFlightBytes = status.IsSaturated, status.InFlightBytes
 		for class := range path.QueuedBytes {
 			path.QueuedBytes[class] += u.session.CountUnsentBytes(class)
 		}

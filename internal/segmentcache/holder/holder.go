@@ -32,6 +32,8 @@ type Config struct {
 	GetDeadline func(fleet.SpacecraftID) fleet.Time
 	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe.
 	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string) bool
+	// HasSiteWindow bounds what is in flight to all gateways together. A station leaves it off, because its slower start would cost airtime.
+	HasSiteWindow bool
 	// CompleteOffer, unless nil, adds to each offer. Such a holder also sends empty offers.
 	CompleteOffer func(*segment.Offer)
 }

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	// A path's send queue holds this much of its time. That covers the interval until it is next filled, and bounds the wait of an urgent stream.
 	sendQueueTime                = 100 * time.Millisecond
 	minQueueBytes, maxQueueBytes = 16 << 10, 16 << 20
-	// Until a path is saturated, its rate is only a lower bound, and its queue holds at least startupQueueBytes.
+	// While a path is not saturated and keeps its queue short, its rate is only a lower bound, so it is given at least startupQueueBytes.
 	startupQueueBytes = 384 << 10
 	// A path whose queue is at maxQueueBytes is filled this often.
 	fastSendInterval = 8 * time.Millisecond
@@ -32,6 +33,7 @@ type sender struct {
 	// roomBytes is what each gateway's path may still take until the turn at refillAt.
 	roomBytes map[string]int
 	refillAt  time.Duration
+	window    siteWindow
 }
 
 // scheduleSending follows any change that may let a segment be sent.
@@ -57,7 +59,7 @@ func (h *Holder) measureRoom(gateway string) int {
 		return 0
 	case path.RateBytesPerSecond == 0: // It is not measured.
 		targetBytes = maxQueueBytes / 4
-	case !path.IsSaturated:
+	case !path.IsSaturated && float64(path.QueuedBytes[transport.ClassBulk]) <= targetBytes:
 		targetBytes = max(2*targetBytes, startupQueueBytes)
 	}
 	if targetBytes >= maxQueueBytes {
@@ -66,11 +68,29 @@ func (h *Holder) measureRoom(gateway string) int {
 	return int(min(max(targetBytes, minQueueBytes), maxQueueBytes)) - path.QueuedBytes[transport.ClassBulk]
 }
 
+func (h *Holder) updateSiteWindow(now time.Duration) {
+	if !h.config.HasSiteWindow {
+		h.sender.window.roomBytes = math.MaxInt
+		return
+	}
+	var gateways []string
+	var paths []transport.Path
+	for _, target := range h.spacecraft {
+		for _, current := range target.subscriptions {
+			if (current.pendingBytes > 0 || now-current.sentAt < transport.MaxRoundTrip) && !slices.Contains(gateways, current.gateway) {
+				gateways, paths = append(gateways, current.gateway), append(paths, h.config.Network.GetPath(current.gateway))
+			}
+		}
+	}
+	h.sender.window.updateRoom(now, paths, h.Counters.SentBytes)
+}
+
 // sendSegments sends until every subscription lacks segments, credit or room on its path, or waits for the disk.
 func (h *Holder) sendSegments() {
 	s, now := &h.sender, h.config.Loop.Now()
 	if s.startedAt, s.addedBytes = now, 0; now >= s.refillAt {
 		s.roomBytes, s.refillAt = map[string]int{}, now+sendInterval
+		h.updateSiteWindow(now)
 	}
 	var served, blocked []*subscription
 	var readingGateways []string
@@ -80,7 +100,7 @@ func (h *Holder) sendSegments() {
 			s.roomBytes[current.gateway] = h.measureRoom(current.gateway)
 		}
 		// A path waits for a read, so that cached segments cannot take the turn of a more urgent stream.
-		maySend := s.roomBytes[current.gateway] > 0 && !slices.Contains(readingGateways, current.gateway) &&
+		maySend := s.window.roomBytes > 0 && s.roomBytes[current.gateway] > 0 && !slices.Contains(readingGateways, current.gateway) &&
 			(h.config.GetDeadline == nil || h.config.GetDeadline(current.spacecraft.id) != 0)
 		if maySend && h.addNextSegment(current) {
 			if !slices.Contains(served, current) {
@@ -120,10 +140,11 @@ func (h *Holder) addNextSegment(current *subscription) bool {
 	}
 	current.delivery.Contact, current.delivery.Station = found.Carrier.Contact, found.Carrier.Station
 	current.delivery.Segments, current.deliveryBytes = append(current.delivery.Segments, found.Sealed), current.deliveryBytes+len(found.Sealed)
+	h.sender.window.roomBytes -= len(found.Sealed)
 	if h.sender.roomBytes[current.gateway] -= len(found.Sealed); current.deliveryBytes >= maxMessageBytes {
 		h.flushDelivery(current)
 	}
-	state.next, state.isRewound = found.End, false
+	state.next, state.isRewound, current.sentAt = found.End, false, h.config.Loop.Now()
 	current.cursors[held.Key.Number] = state
 	current.scheduler.Charge(rank, len(found.Sealed))
 	h.scheduler.Charge(rank, len(found.Sealed))

@@ -22,7 +22,8 @@ type subscription struct {
 	epoch, requestCount uint64
 	// limitBytes and sentBytes count from the start of the epoch.
 	limitBytes, sentBytes uint64
-	expiry, deliveredAt   time.Duration
+	// It last sent a delivery at deliveredAt, and a segment at sentAt.
+	expiry, deliveredAt, sentAt time.Duration
 	// cursors has the streams that were sent or requested, until they are finished. Those of a client's gateway are its streams.
 	cursors map[uint64]cursor
 

@@ -38,6 +38,8 @@ type Config struct {
 
 // Status is what a session has measured.
 type Status struct {
+	// InFlightBytes are neither acknowledged nor lost.
+	InFlightBytes int
 	// IsConfirmed says that packets have passed in both directions.
 	IsConfirmed bool
 	// Silence is the time since the last acknowledgement, without that in which this process was late to probe.
@@ -143,7 +145,7 @@ func (s *Session) GetStatus(now time.Duration) Status {
 		IsConfirmed: s.flight.isConfirmed, Silence: max(min(now, s.getProbeTime())-s.flight.ackedAt, 0),
 		RoundTrip: s.flight.roundTrip, MinRoundTrip: s.controller.GetMinRoundTrip(),
 		Loss: s.flight.loss.getFraction(), Rate: s.controller.GetDeliveryRate(),
-		IsSaturated: s.isSaturated(now), Capacity: s.controller.GetCapacity(now),
+		IsSaturated: s.isSaturated(now), Capacity: s.controller.GetCapacity(now), InFlightBytes: s.flight.byteCount,
 	}
 }
 
