@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
@@ -19,6 +18,8 @@ const (
 	runLifetimeDivisor = 100
 	// maxCoarseRunInterval replaces maxRunInterval in coarse merging, except for a buffer's first extent, whose deadline cuts the stream.
 	maxCoarseRunInterval = 15 * time.Minute
+	// A stream that was merged is likely to save as many extents again. Its array gets room for up to maxSpareExtentCount.
+	maxSpareExtentCount = 20
 	// MinRunExtentCount is the length of the shortest run that is merged.
 	MinRunExtentCount = 4
 )
@@ -106,6 +107,7 @@ func (b *Buffer) mergeExtents(merged Extent, result *Result) bool {
 	for _, extent := range b.Extents[first:end] {
 		merged.Deadline, result.FreedPayloads = max(merged.Deadline, extent.Deadline), append(result.FreedPayloads, extent.Index)
 	}
-	b.Extents = slices.Concat(b.Extents[:first], []Extent{merged}, b.Extents[end:])
+	extents := make([]Extent, 0, len(b.Extents)-(end-first)+1+min(end-first, maxSpareExtentCount))
+	b.Extents = append(append(append(extents, b.Extents[:first]...), merged), b.Extents[end:]...)
 	return true
 }

@@ -44,6 +44,8 @@ type CoreConfig struct {
 	LinkCertificate []byte
 	// StagingLead is as in linkdriver.GroundConfig.
 	StagingLead time.Duration
+	// Sleep is as in replication.Config.
+	Sleep func(time.Duration)
 	// StreamLimit, BusyWriterCount, OpenHistoryTable and MinHistoryBatchLength are as in server.Config.
 	StreamLimit           int
 	OpenHistoryTable      func(fleet.GroupID) history.Table
@@ -124,7 +126,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
 		MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
-		OnlyCopyMarker: config.OnlyCopyMarker,
+		OnlyCopyMarker: config.OnlyCopyMarker, Sleep: config.Sleep,
 	})
 	if err != nil {
 		return nil, err

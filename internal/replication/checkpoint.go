@@ -21,6 +21,8 @@ const (
 	// After any write, a checkpoint within this time returns the space that was freed.
 	checkpointDelay = 30 * time.Second
 	reclaimInterval = time.Second
+	// checkpointBytesPerSecond is about a tenth of what one core can encode.
+	checkpointBytesPerSecond = 16 << 20
 	// Payloads are copied out of a segment once it has been at most sparseShare full for minSparseDuration.
 	// lowSpaceSparseShare applies once the free space is under 1/lowSpaceDivisor of the log's size.
 	sparseShare         = 0.5
@@ -128,12 +130,14 @@ func (h *Host) startCheckpoint() {
 
 // captureGroups passes done the encoders of a checkpoint of the replicas as they are now. getSizeBytes is valid once those have run.
 func (h *Host) captureGroups(done func(encoders []func() []byte, getSizeBytes func() int64)) {
-	groups, sizeBytes := h.listGroups(), int64(0)
+	groups, sizeBytes, maySleep := h.listGroups(), int64(0), h.config.Sleep != nil && !h.isSpaceLow()
 	encoders, pendingCount := make([]func() []byte, len(groups)+1), len(groups)+1
 	addPart := func(index int, buildPart func() *checkpoint) {
 		encoders[index] = func() []byte {
 			part := wire.Encode(buildPart())
-			sizeBytes += int64(len(part))
+			if sizeBytes += int64(len(part)); maySleep {
+				h.config.Sleep(time.Duration(len(part)) * time.Second / checkpointBytesPerSecond)
+			}
 			return part
 		}
 		if pendingCount--; pendingCount == 0 {

@@ -28,8 +28,19 @@ const (
 	maxFlags = 1<<iota - 1
 )
 
+// typicalFieldsBytes is about the size of the varints of an envelope, or of a message.
+const typicalFieldsBytes = 40
+
 func encodeEnvelope(sent *envelope) []byte {
-	buffer := append(make([]byte, 0, 256), envelopeVersion)
+	sizeBytes := typicalFieldsBytes
+	for _, next := range sent.Messages {
+		if sizeBytes += typicalFieldsBytes; next.Raft != nil {
+			for _, entry := range next.Raft.Entries {
+				sizeBytes += typicalFieldsBytes/2 + len(entry.Data)
+			}
+		}
+	}
+	buffer := append(make([]byte, 0, sizeBytes), envelopeVersion)
 	buffer = wire.AppendVarints(buffer, sent.Incarnation, sent.SentBytes, sent.AckedBytes, sent.AckedIncarnation)
 	buffer = wire.AppendVarints(buffer, sent.Disk.FreeBytes, wire.PackFlags(&sent.Disk.IsStalled), uint64(len(sent.Messages)))
 	for _, next := range sent.Messages {

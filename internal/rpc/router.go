@@ -304,6 +304,11 @@ func (r *Router) GetPath(name string) transport.Path {
 	return r.config.Network.GetPath(name)
 }
 
+// GetLongestRoundTrip returns the minimum round trip to the farthest live gateway.
+func (r *Router) GetLongestRoundTrip() time.Duration {
+	return transport.GetBaseRoundTrip(r.config.Network, r.ListLiveGateways()...)
+}
+
 func (r *Router) markDead(remote *peer) {
 	if !remote.isLive {
 		return

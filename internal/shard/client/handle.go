@@ -164,8 +164,8 @@ func (h *Handle) acceptReply(reply protocol.StreamReply, err error) {
 	case h.Version.IsBefore(reply.Version): // A new leader asks for another watch, with the current credit.
 		h.Version = reply.Version
 	}
-	if status.OverdueAt != h.status.OverdueAt && status.OverdueAt != 0 {
-		h.host.config.Loop.NewTimer(func() { h.answerProgressRequest(status.OverdueAt) }).Reset(FinalACKTimeout)
+	if overdueAt := status.OverdueAt; overdueAt != h.status.OverdueAt && overdueAt != 0 {
+		h.host.config.Loop.NewTimer(func() { h.answerProgressRequest(overdueAt) }).Reset(FinalACKTimeout)
 	}
 	if h.publishStatus(status); err == nil && status.IsReadableFinal {
 		h.sendDueProgress() // The FIN waits for it.

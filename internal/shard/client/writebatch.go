@@ -7,8 +7,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// maxSharedCallCount limits the unanswered shared calls to one shard.
-const maxSharedCallCount = 4
+// These limit the unanswered shared calls to one shard, and the appends in them.
+const (
+	maxSharedCallCount   = 16
+	maxSharedAppendCount = 4 * protocol.MaxBatchLength
+)
 
 // writeScheduler turns the writes of a host's handles into calls.
 type writeScheduler struct {
@@ -30,10 +33,10 @@ type writeBatcher struct {
 	shard     fleet.GroupID
 	customers map[fleet.CustomerID]*customerWrites
 	// turns has, from nextTurn on, the customers with waiting handles.
-	turns                   []*customerWrites
-	nextTurn                int
-	waitingCount, callCount int
-	isDue                   bool
+	turns                                []*customerWrites
+	nextTurn                             int
+	waitingCount, callCount, appendCount int
+	isDue                                bool
 	// hasPromptAppend says that a waiting append was not held for the tick.
 	hasPromptAppend bool
 }
@@ -95,7 +98,7 @@ func (b *writeBatcher) scheduleCalls() {
 
 func (s *writeScheduler) sendSharedCalls() {
 	for _, b := range s.due {
-		for b.isDue = false; b.waitingCount > 0 && b.callCount < maxSharedCallCount; {
+		for b.isDue = false; b.waitingCount > 0 && b.callCount < maxSharedCallCount && b.appendCount < maxSharedAppendCount; {
 			b.sendSharedCall()
 		}
 		b.hasPromptAppend = b.hasPromptAppend && b.waitingCount > 0
@@ -146,10 +149,10 @@ func (b *writeBatcher) sendSharedCall() {
 	if b.scratch = payload; len(handles) == 0 {
 		return
 	}
-	b.callCount++
+	b.callCount, b.appendCount = b.callCount+1, b.appendCount+len(handles)
 	options := rpc.Options{Payload: append([]byte(nil), payload...)}
 	protocol.MethodAppend.Call(b.host.router, b.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
-		b.callCount--
+		b.callCount, b.appendCount = b.callCount-1, b.appendCount-len(handles)
 		b.scheduleCalls()
 		rest := options.Payload
 		for index, handle := range handles {

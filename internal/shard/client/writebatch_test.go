@@ -11,7 +11,7 @@ import (
 )
 
 func TestCustomerWithABacklogDelaysAnotherByOneCall(t *testing.T) {
-	const floodCount, quietNumber = 10 * maxSharedCallCount * protocol.MaxBatchLength, 1
+	const floodCount, quietNumber, fullCallCount = 10 * maxSharedAppendCount, 1, maxSharedAppendCount / protocol.MaxBatchLength
 	scheduler, registry := loop.NewScheduler(1), fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}})
 	config := Config{Name: "gateway", Loop: scheduler.NewLoop(), Random: scheduler.Random, GetRegistry: func() *fleet.Registry { return registry }}
 	config.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: config.Loop, Random: scheduler.Random})
@@ -30,12 +30,12 @@ func TestCustomerWithABacklogDelaysAnotherByOneCall(t *testing.T) {
 	}
 	scheduler.RunFor(0)
 	writeByte(2, quietNumber)
-	if scheduler.RunFor(0); len(calls) != maxSharedCallCount {
-		t.Fatalf("%d calls are unanswered, expected %d", len(calls), maxSharedCallCount)
+	if scheduler.RunFor(0); len(calls) != fullCallCount {
+		t.Fatalf("%d calls are unanswered, expected %d", len(calls), fullCallCount)
 	}
 	calls[0].Reply(make(protocol.AppendReplies, len(calls[0].Request.Appends)), nil)
 	scheduler.RunFor(0)
-	if number := calls[maxSharedCallCount].Request.Appends[1].Attachment.Stream.Number; number != quietNumber {
+	if number := calls[fullCallCount].Request.Appends[1].Attachment.Stream.Number; number != quietNumber {
 		t.Errorf("the next call has stream %d second, expected the quiet customer's", number)
 	}
 }

@@ -23,6 +23,8 @@ type writeInput struct {
 	writerDevice   fleet.DeviceID
 	// readableAtWrite is Status.Readable at the latest write.
 	readableAtWrite uint64
+	// wasPrompt says that the latest write could not be held.
+	wasPrompt bool
 	// These three are reset when the loop reads the input. The last two say which of the lists of inputList have the handle.
 	hasNewFIN, isPrompt, isHeld bool
 	isClosed                    bool
@@ -96,8 +98,23 @@ func (h *Handle) mayHoldWrite() bool {
 		input.readableAtWrite == h.status.Readable && h.info.Spec.Priority != fleet.PriorityExpedited
 }
 
+// holdForNextTick reports whether the bytes that have waited for a reply now wait for the tick.
+func (h *Handle) holdForNextTick() bool {
+	if queue := &h.writes; queue.queuedBytes == 0 || queue.pendingCount > 0 || queue.isFINQueued || len(queue.onFlushed) > 0 {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	mayHold := !h.input.wasPrompt && h.mayHoldWrite()
+	if mayHold {
+		h.announceInput(true)
+	}
+	return mayHold
+}
+
 // announceInput requires the handle's mutex.
 func (h *Handle) announceInput(mayHold bool) {
+	h.input.wasPrompt = !mayHold
 	if input := &h.input; !input.isPrompt && (!mayHold || !input.isHeld) {
 		input.isPrompt, input.isHeld = !mayHold, mayHold
 		h.host.writes.inputs.addHandle(h, mayHold)

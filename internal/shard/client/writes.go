@@ -58,7 +58,9 @@ func (h *Handle) finishAppend(appended *protocol.AppendReply, err error) {
 	if h.acceptReply(reply, reply.GetError(err)); !h.isClosed {
 		h.writes.pendingCount--
 		h.writes.stallTimer.stop()
-		h.flushWrites()
+		if !h.holdForNextTick() {
+			h.flushWrites()
+		}
 	}
 }
 

@@ -12,11 +12,12 @@ import (
 const (
 	maxWaitingBytes        = 1 << 20
 	commitDelaySampleCount = 64
+	maxSpareCount          = 32
 	// An entry costs each replica as much as 50 small writes. So a node earns credit for one prompt flush in each
 	// flushInterval, and saves it for up to flushBurstTime. Without credit, commands join until there is some.
 	flushInterval  = 5 * time.Millisecond
 	flushBurstTime = 100 * time.Millisecond
-	// tickJoinDelay is how long the first writes of a tick wait for those of the other gateways.
+	// The first writes of a tick wait for those of the other gateways: for their path's delay, and tickJoinDelay.
 	tickJoinDelay = 2 * time.Millisecond
 )
 
@@ -25,6 +26,8 @@ const (
 type Flusher struct {
 	// Counter is required for Options.IsCounted.
 	Counter *replication.Counter
+	// GetPathDelay, if not nil, returns the one-way delay from the farthest gateway.
+	GetPathDelay func() time.Duration
 
 	loop                   loop.Loop
 	clock                  fleet.Clock
@@ -33,13 +36,15 @@ type Flusher struct {
 	// logs lists those with unsent batches.
 	logs         []*Log
 	waitingBytes int
-	// isTickDue says that tickTimer fires within tickJoinDelay.
+	// isTickDue says that tickTimer is armed for the current tick.
 	isTickDue   bool
 	commitDelay time.Duration
 	// unappliedCount counts the proposed commands of all logs. The flush credit is spent up to spentUntil.
 	unappliedCount int
 	spentUntil     time.Duration
 
+	// spares has applied batches, whose arrays the next ones reuse.
+	spares  []*batch
 	scratch []byte
 	decoder decoder
 }
@@ -62,10 +67,18 @@ func (f *Flusher) scheduleFlush(log *Log, payloadBytes int, urgency Urgency) {
 		f.schedulePromptFlush()
 	case urgency == UrgencyOnTick && !f.isTickDue:
 		f.isTickDue = true
-		f.tickTimer.Reset(tickJoinDelay)
+		f.tickTimer.Reset(max(f.getJoinDelay()-time.Duration(f.clock.Now())%f.tick, tickJoinDelay))
 	case !f.tickTimer.IsArmed():
-		f.tickTimer.Reset(f.tick - (time.Duration(f.clock.Now())+f.tick-tickJoinDelay)%f.tick)
+		f.tickTimer.Reset(f.tick - (time.Duration(f.clock.Now())+f.tick-f.getJoinDelay())%f.tick)
 	}
+}
+
+// getJoinDelay returns how long after a multiple of the tick its flush is due. The writes of a very distant gateway get a flush of their own.
+func (f *Flusher) getJoinDelay() time.Duration {
+	if f.GetPathDelay == nil {
+		return tickJoinDelay
+	}
+	return min(f.GetPathDelay(), f.tick/2) + tickJoinDelay
 }
 
 // schedulePromptFlush aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.

@@ -47,8 +47,6 @@ type Log struct {
 	// waitingBytes counts the payloads of unsent, and isPrompt says that it has a command with UrgencyPrompt.
 	waitingBytes int
 	isPrompt     bool
-	// spare, unless nil, is an applied batch whose arrays the next one reuses.
-	spare *batch
 }
 
 // batch is an entry that this replica proposes.
@@ -113,13 +111,21 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, payloadBytes)
 	isMerge := custody.IsOperation[custody.Merge](command)
 	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].accepts(len(l.flusher.scratch), payloadBytes, isMerge) {
-		next := cmp.Or(l.spare, &batch{})
+		next := l.flusher.takeSpare()
 		*next = batch{encoded: append(next.encoded[:0], batchVersion), payload: next.payload[:0], observers: next.observers[:0], isExclusive: needsOwnEntry(command)}
-		l.unsent, l.spare = append(l.unsent, next), nil
+		l.unsent = append(l.unsent, next)
 	}
 	last := l.unsent[len(l.unsent)-1]
 	last.encoded, last.hasMerges = append(last.encoded, l.flusher.scratch...), last.hasMerges || isMerge
 	return last
+}
+
+func (f *Flusher) takeSpare() (spare *batch) {
+	if len(f.spares) == 0 {
+		return &batch{}
+	}
+	spare, f.spares = f.spares[len(f.spares)-1], f.spares[:len(f.spares)-1]
+	return spare
 }
 
 // accepts keeps merged bytes apart from new ones. Those are merged within seconds, and their entry can then be freed.
@@ -184,9 +190,9 @@ func (l *Log) Apply(entry replication.Entry) {
 		}
 		l.apply(next.reference, &next.command, next.payloadBytes, observer)
 	}
-	if committed != nil {
+	if committed != nil && len(l.flusher.spares) < maxSpareCount {
 		clear(committed.observers)
-		l.spare = committed
+		l.flusher.spares = append(l.flusher.spares, committed)
 	}
 }
 

@@ -139,6 +139,7 @@ func (h *Host) findReplica(id fleet.GroupID) client.LocalReplica {
 func (h *Host) start(caller *client.Host) {
 	h.Host, h.router, h.replicas = caller, h.config.Router, map[fleet.GroupID]*replica{}
 	h.usage, h.flusher = newUsageMeter(h), commandlog.NewFlusher(h.config.Loop, h.config.Clock, h.getDeferralInterval())
+	h.flusher.GetPathDelay = func() time.Duration { return h.router.GetLongestRoundTrip() / 2 }
 	h.index, h.streamLimit = newExtentIndex(h.config.Loop, h.totals), newStreamLimiter(h)
 	h.registerHandlers()
 	h.registerReportHandlers()

@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
-const usageUpdateInterval = 100 * time.Millisecond
+const usageUpdateInterval = 250 * time.Millisecond
 
 // nodeTotals has the sums over all hosts to which the node's limits apply.
 type nodeTotals struct {
