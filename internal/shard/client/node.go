@@ -39,6 +39,7 @@ type Node struct {
 	Counters Counters
 
 	budgets       *clientBudgets
+	ingest        ingestBatch
 	writeLoad     writeLoad
 	handleCount   atomic.Int64
 	noticeHandler atomic.Pointer[func(shard.Notice)]
