@@ -161,9 +161,6 @@ func (h *Handle) acceptReply(reply protocol.StreamReply, err error) {
 	case reply.Status != nil && h.Version.IsBefore(reply.Version):
 		status, h.Version = h.applyDirect(*reply.Status), reply.Version
 		status.Credit = max(status.Credit, h.status.Credit)
-		if UsesIngestLog {
-			status.Saved = max(status.Saved, h.status.Saved)
-		}
 	case h.Version.IsBefore(reply.Version): // A new leader asks for another watch, with the current credit.
 		h.Version = reply.Version
 	}

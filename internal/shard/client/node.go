@@ -39,7 +39,6 @@ type Node struct {
 	Counters Counters
 
 	budgets       *clientBudgets
-	ingest        ingestBatch
 	writeLoad     writeLoad
 	handleCount   atomic.Int64
 	noticeHandler atomic.Pointer[func(shard.Notice)]

@@ -22,8 +22,7 @@ type writeQueue struct {
 	pendingCount int
 	customer     *customerWrites
 	// lastTick is the latest tick in which the handle was counted as a writer.
-	ingestedEnd uint64
-	lastTick    int64
+	lastTick int64
 	// isWaiting says that the writeScheduler will send the queued bytes.
 	isWaiting  bool
 	onFlushed  []func()

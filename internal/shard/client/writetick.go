@@ -104,10 +104,7 @@ func (l *inputList) readInputs(list *[]*Handle) {
 	l.mutex.Unlock()
 	tick, writerCount := int64(l.host.config.Clock.Now())/int64(protocol.WriteTick), 0
 	for _, handle := range handles {
-		if !l.isReadingTick || !handle.ingestInput() {
-			handle.readInput()
-		}
-		if handle.writes.lastTick != tick {
+		if handle.readInput(); handle.writes.lastTick != tick {
 			handle.writes.lastTick, writerCount = tick, writerCount+1
 		}
 	}

@@ -241,6 +241,3 @@ type ChangeRequest struct {
 	Command custody.Command
 	Filter  shard.StreamFilter
 }
-
-// MethodIngest logs its payload, for the prototype of an ingest log.
-const MethodIngest rpc.Method[struct{}, struct{}] = "ingest"

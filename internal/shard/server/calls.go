@@ -27,9 +27,6 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, protocol.MethodCommand, (*replica).handleCommand)
 	handleMethod(h, protocol.MethodChangeStream, (*replica).handleChangeStream)
 	handleMethod(h, protocol.MethodAbandon, (*replica).handleAbandon)
-	handleMethod(h, protocol.MethodIngest, func(r *replica, call *rpc.Incoming[struct{}, struct{}]) {
-		r.proposeCommand(custody.Command{}, call.Payload, func(*custody.Result) { call.Reply(struct{}{}, nil) })
-	})
 	handleMethod(h, protocol.MethodAppend, (*replica).handleAppends)
 	handleMethod(h, protocol.MethodWatch, (*replica).handleWatch)
 	handleMethod(h, protocol.MethodReturnCredit, (*replica).handleReturnCredit)
