@@ -14,6 +14,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Uplink overhead](uplink-overhead.md) | Reports as differences, segments with parts, and a preload that any leader can use | Efficiency with 500-byte streams: 0.90 to 0.965 |
 | [Fast downlink](fast-downlink.md) | Request new losses while earlier repairs are in flight | Yield with hundreds of losses in a round trip: 0.68 to 0.99 |
 | [Receive-only passes](receive-only-passes.md) | Reed-Solomon parity where there is no uplink. It has since moved into [the hop](station-staging.md) | Yield at 1 % loss: 0.007 to 0.857 |
+| [Uplink assignment](uplink-assignment.md) | One order assigns the uplink, and stations store their standby windows | 0.98 of the uplink in an overlap without a backhaul, from about half |
 | [Link encryption](link-encryption.md) | Noise KK with AES-GCM. [Staging](station-staging.md) added permits | Sealing a frame takes 0.63 to 0.70 µs |
 | [Rekeying](rekeying.md) | Change keys by volume, without a pause | One key's limit lasted 84 s at 1.2 Gbit/s |
 | [Fair scheduling](fair-scheduling.md) | Priority, then equal bytes for each customer | One stream gets 0.500 beside another customer's 100 |

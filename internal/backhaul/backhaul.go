@@ -146,7 +146,7 @@ func (b *Backhaul) ListAllRoutes() []RouteStatus {
 	for _, spacecraft := range b.table.ListSpacecraft() {
 		routes := b.ListRoutes(spacecraft)
 		for index, listed := range routes {
-			_, reason := route.CompareRoutes(routes[0], listed)
+			_, reason := fleet.CompareUplinks(routes[0].GetUplink(), listed.GetUplink())
 			statuses = append(statuses, RouteStatus{Route: listed, IsSelected: index == 0, Reason: cmp.Or(reason, "preferred")})
 		}
 	}

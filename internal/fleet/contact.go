@@ -28,12 +28,6 @@ type RateSegment struct {
 	DownlinkBPS uint64 `json:"downlink_bps"`
 }
 
-// IsOneWayUplinkFaster reports whether a contact without a downlink transmits instead of an overlapping two-way one.
-func IsOneWayUplinkFaster(oneWayBPS, twoWayBPS uint64) bool {
-	const minOneWayEfficiency = 0.75 // Parity and framing leave a one-way hop about this share of its rate, or more.
-	return float64(oneWayBPS)*minOneWayEfficiency > float64(twoWayBPS)
-}
-
 // GetRate returns the segment in force at the given time, or the nearest one.
 func (c *Contact) GetRate(at Time) RateSegment {
 	current := c.Rates[0]

@@ -62,8 +62,6 @@ type Ground struct {
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
-	// fasterOneWay, unless nil, transmits the stream bytes instead of carrier.
-	fasterOneWay *stager
 
 	initiator       *session.Initiator
 	handshake       handshakeTimer
@@ -114,7 +112,6 @@ func (g *Ground) refreshStream(number uint64) {
 		g.uploadRuns.updateStream(g.config.Clock, number, view)
 	}
 	for _, s := range g.stagers {
-		s.countConfirmedBytes(number, view)
 		s.updateStream(number, view)
 	}
 }
@@ -276,7 +273,6 @@ func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.D
 	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now), g.advanceFetch(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
-	g.fasterOneWay = g.selectFasterOneWay(now)
 	for _, s := range g.stagers {
 		deadline = min(deadline, s.advance(now))
 	}
@@ -433,4 +429,14 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 		}
 	}
 	return min(deadline, g.channel.getDeadline())
+}
+
+// hasTwoWayRoute reports whether the spacecraft can answer.
+func (g *Ground) hasTwoWayRoute() bool {
+	return slices.ContainsFunc(g.routes, func(key routeKey) bool { return key.rates.IsTwoWay() })
+}
+
+// IsHopSilent reports whether a contact's station has said that the spacecraft does not answer it.
+func (g *Ground) IsHopSilent(contact fleet.ContactID) bool {
+	return slices.ContainsFunc(g.stagers, func(s *stager) bool { return s.contact.ID == contact && s.status.Hop.IsSilent })
 }

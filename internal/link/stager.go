@@ -53,8 +53,8 @@ type Contact struct {
 	IsUplinkOnly, HasStarted bool
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
-	// Listeners and RepeatWindows are as in spool.Update.
-	Listeners, RepeatWindows []segmentcache.Window
+	// Listeners and StandbyWindows are as in segmentcache.Update.
+	Listeners, StandbyWindows []segmentcache.Window
 	// IsLocked says that it has a route. Rates has the route's rates, or else the planned ones.
 	IsLocked bool
 	Rates    airtime.Rates
@@ -92,8 +92,6 @@ type stager struct {
 	nextEpochAt time.Duration
 	// isInterrupted stops live releases until the spacecraft answers, so that bytes which expire meanwhile are not in doubt.
 	isInterrupted bool
-	// isUnanswerable says that the contact has a route, and that no route can bring that answer.
-	isUnanswerable bool
 	// postponedPresumptions are sent at the first lock.
 	postponedPresumptions []segmentcache.Progress
 	// wasOneWay says that the contact's last route had no downlink.
@@ -101,7 +99,6 @@ type stager struct {
 	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
 	transmitted                map[uint64]uint64
 	lastSentAt, scheduledUntil time.Duration
-	stall                      stallDetector
 }
 
 // startEpoch forgets what the spool holds. The station's first statuses say it again.
@@ -272,8 +269,8 @@ func (s *stager) mayGoLive() bool {
 	// A modem can report lock while the spacecraft is off. Only the process that the permit names can answer.
 	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
 	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
-	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isRefused())
-	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isInterrupted || s.isUnanswerable) && !isAwaitingHandshake &&
+	isAwaitingHandshake := s.ground.needsHandshake() && (s.ground.hasTwoWayRoute() || s.ground.channel != nil || s.ground.isRefused())
+	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isInterrupted || !s.contact.Rates.IsTwoWay()) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
@@ -361,9 +358,7 @@ func (s *stager) sendUpdate(now time.Duration) {
 		s.pending.Confirmed = append(s.pending.Confirmed, segmentcache.Progress{Stream: number, Position: s.confirmed[number]})
 	}
 	clear(s.confirmed)
-	carrier, faster := s.ground.carrier, s.ground.fasterOneWay
-	s.pending.IsStandby = carrier != nil && carrier != s && carrier.status.Hop.IsSelected && faster != s
-	s.pending.IsYielding, s.pending.Listeners, s.pending.RepeatWindows = faster != nil && faster != s, s.contact.Listeners, s.contact.RepeatWindows
+	s.pending.Listeners, s.pending.StandbyWindows = s.contact.Listeners, s.contact.StandbyWindows
 	s.sendPreview()
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
 	s.pending = segmentcache.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}

@@ -137,25 +137,36 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 	return s.nextFeedbackAt
 }
 
-// buildRankKey returns what makes a station preferable to other, most important first.
-func (s *station) buildRankKey(now time.Duration, rates airtime.Rates, other *station, isLossIgnored bool) []uint64 {
+// getUplink discounts the station's rate for a loss that is much heavier than that of other.
+func (s *station) getUplink(other *station, isLossIgnored bool) fleet.Uplink {
 	rate := uint64(s.state.UplinkRate)
 	// Its best sample is compared with the other's worst, so that neither one fade nor noise causes a handover.
 	if ratio, otherRatio := 1-slices.Min(s.loss.samples[:]), 1-slices.Max(other.loss.samples[:]); !isLossIgnored && ratio < deliveryRatioThreshold*otherRatio {
 		rate = uint64(float64(rate) * ratio / otherRatio)
 	}
+	return fleet.Uplink{BPS: max(rate, 1), IsDraining: s.state.IsDraining}
+}
+
+// rankHop is higher for a hop that works better, by what only the spacecraft can observe.
+func (s *station) rankHop(now time.Duration, rates airtime.Rates) uint64 {
 	if s.state.UplinkRate > 0 {
 		rates.Receive = min(rates.Receive, s.state.UplinkRate) // The carrier has the rate of the fastest station.
 	}
-	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsUplinkOnly, !s.state.IsDraining
+	isHeard, isStaying, isListening := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsUplinkOnly
 	isResponsive, hasRecorder := !s.isUnresponsive, s.state.RecorderTag != 0 && !s.state.HasGateway
-	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &hasRecorder, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
+	return wire.PackFlags(&s.state.HasBacklog, &hasRecorder, &s.state.HasGateway, &isStaying, &isListening, &isResponsive, &isHeard)
+}
+
+// isPreferred ignores the loss of exempt, which may be nil.
+func (s *Space) isPreferred(now time.Duration, candidate, other, exempt *station) bool {
+	order, _ := fleet.CompareUplinks(candidate.getUplink(other, candidate == exempt), other.getUplink(candidate, other == exempt))
+	return cmp.Or(cmp.Compare(other.rankHop(now, s.rates), candidate.rankHop(now, s.rates)), order) < 0
 }
 
 // findBestStation prefers best among equals, and ignores the loss of exempt. Both may be nil.
 func (s *Space) findBestStation(now time.Duration, best, exempt *station) *station {
 	for _, candidate := range s.stations {
-		if candidate.hasState && candidate != best && (best == nil || slices.Compare(candidate.buildRankKey(now, s.rates, best, candidate == exempt), best.buildRankKey(now, s.rates, candidate, best == exempt)) > 0) {
+		if candidate.hasState && candidate != best && (best == nil || s.isPreferred(now, candidate, best, exempt)) {
 			best = candidate
 		}
 	}

@@ -3,7 +3,6 @@ package plan
 import (
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -30,89 +29,58 @@ const (
 	maxCommandBytes       = 4096
 )
 
-// interval is a time range with at least one contact and constant best uplink rates.
+// interval is an Assignment, and its volume.
 type interval struct {
-	start, end fleet.Time
-	// uplinkBPS is the highest rate of all contacts, and twoWayBPS of those with a downlink.
-	uplinkBPS, twoWayBPS uint64
-	// contactStart and contactEnd bound the contact with uplinkBPS, without its part before the start of the iteration.
-	contactStart, contactEnd fleet.Time
+	Assignment
+	// contactStart is the Start of its Contact, or the start of the iteration if that is later.
+	contactStart fleet.Time
 }
 
+func (i interval) isOneWay() bool { return i.Uplink.BPS > 0 && !i.Uplink.IsTwoWay }
+
 func (i interval) getByteRate() float64 {
-	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
-		return min(i.computeCodedByteRate(), float64(i.uplinkBPS)*oneWayUplinkEfficiency/8)
+	if i.isOneWay() {
+		return min(i.computeCodedByteRate(), float64(i.Uplink.BPS)*oneWayUplinkEfficiency/8)
 	}
-	return float64(i.twoWayBPS) * UplinkEfficiency / 8
+	return float64(i.Uplink.BPS) * UplinkEfficiency / 8
 }
 
 func (i interval) computeCodedByteRate() float64 {
-	radioRate := float64(i.uplinkBPS) / 8
+	radioRate := float64(i.Uplink.BPS) / 8
 	return max(radioRate*oneWayCodingEfficiency-oneWayOverheadBytesPerSecond, radioRate*minOneWayEfficiency)
 }
 
 // computeOneWayContactVolume returns the stream bytes from contactStart until the reserve before LOS.
 func (i interval) computeOneWayContactVolume() float64 {
-	radioRate := float64(i.uplinkBPS) / 8
+	radioRate := float64(i.Uplink.BPS) / 8
 	reserveBytes := (radioRate*oneWaySegmentTime.Seconds() + oneWayParityBytes) * oneWayCodingEfficiency
 	reserveBytes = min(reserveBytes, radioRate*maxOneWayReserveTime.Seconds(), maxOneWayReserveBytes)
-	return max(i.computeCodedByteRate()*i.contactEnd.Sub(i.contactStart).Seconds()-reserveBytes, maxCommandBytes)
+	return max(i.computeCodedByteRate()*i.Contact.End.Sub(i.contactStart).Seconds()-reserveBytes, maxCommandBytes)
 }
 
 func (i interval) getVolume() float64 {
-	volume := i.getByteRate() * i.end.Sub(i.start).Seconds()
-	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
-		return min(volume, max(i.computeOneWayContactVolume()-i.getByteRate()*i.start.Sub(i.contactStart).Seconds(), 0))
+	volume := i.getByteRate() * i.End.Sub(i.Start).Seconds()
+	if i.isOneWay() {
+		return min(volume, max(i.computeOneWayContactVolume()-i.getByteRate()*i.Start.Sub(i.contactStart).Seconds(), 0))
 	}
 	return volume
 }
 
-// getMaxVolume ignores parity.
+// getMaxVolume is that of the fastest contact, without parity.
 func (i interval) getMaxVolume() float64 {
-	i.twoWayBPS = i.uplinkBPS
+	i.Uplink = fleet.Uplink{BPS: i.MaxBPS, IsTwoWay: true}
 	return i.getVolume()
 }
 
-// iterateIntervals yields a spacecraft's intervals after from, in order. The
-// spacecraft has one receiver, so overlapping contacts give their highest rate.
+// iterateIntervals yields a spacecraft's intervals after from, in order. It presumes that no station is draining.
 func (p *Plan) iterateIntervals(spacecraft string, from fleet.Time) iter.Seq[interval] {
 	return func(yield func(interval) bool) {
-		upcoming := p.bySpacecraft[spacecraft].listCandidates(from)
-		active := make([]*fleet.Contact, 0, 4)
-		for now := from; now < MaxTime; {
-			for len(upcoming) > 0 && upcoming[0].Start <= now {
-				active, upcoming = append(active, upcoming[0]), upcoming[1:]
-			}
-			active = slices.DeleteFunc(active, func(contact *fleet.Contact) bool { return contact.End <= now })
-			current := interval{start: now, end: MaxTime}
-			if len(upcoming) > 0 {
-				current.end = upcoming[0].Start
-			}
-			for _, contact := range active {
-				current.end = min(current.end, findSegmentEnd(contact, now))
-				rate := contact.GetRate(now)
-				if rate.UplinkBPS > current.uplinkBPS {
-					current.uplinkBPS, current.contactStart, current.contactEnd = rate.UplinkBPS, max(contact.Start, from), contact.End
-				}
-				if rate.DownlinkBPS > 0 {
-					current.twoWayBPS = max(current.twoWayBPS, rate.UplinkBPS)
-				}
-			}
-			if len(active) > 0 && !yield(current) {
+		for assignment := range AssignUplink(p.bySpacecraft[spacecraft].listCandidates(from), from, nil) {
+			if !yield(interval{assignment, max(assignment.Contact.Start, from)}) {
 				return
 			}
-			now = current.end
 		}
 	}
-}
-
-func findSegmentEnd(contact *fleet.Contact, at fleet.Time) fleet.Time {
-	for _, segment := range contact.Rates {
-		if segment.Start > at {
-			return segment.Start
-		}
-	}
-	return contact.End
 }
 
 // GetUplinkVolume returns the stream bytes that the plan can carry to a
@@ -129,10 +97,10 @@ func (p *Plan) GetMaxUplinkVolume(spacecraft string, from, to fleet.Time) uint64
 func (p *Plan) sumVolume(spacecraft string, from, to fleet.Time, getVolume func(interval) float64) uint64 {
 	var volume float64
 	for current := range p.iterateIntervals(spacecraft, from) {
-		if current.start >= to {
+		if current.Start >= to {
 			break
 		}
-		current.end = min(current.end, to)
+		current.End = min(current.End, to)
 		volume += getVolume(current)
 	}
 	return uint64(min(volume, math.MaxInt64))
@@ -145,13 +113,13 @@ func (p *Plan) EstimateDelivery(spacecraft string, from fleet.Time, bytes uint64
 	var volume float64
 	for current := range p.iterateIntervals(spacecraft, from) {
 		switch {
-		case arrival != 0 && current.start > passEnd:
+		case arrival != 0 && current.Start > passEnd:
 			return arrival, passEnd
 		case arrival != 0:
-			passEnd = current.end
-		case current.uplinkBPS > 0 && volume+current.getVolume() >= float64(bytes):
+			passEnd = current.End
+		case current.Uplink.BPS > 0 && volume+current.getVolume() >= float64(bytes):
 			duration := time.Duration(math.Ceil((float64(bytes) - volume) / current.getByteRate() * float64(time.Second)))
-			arrival, passEnd = min(current.start.Add(duration), current.end), current.end
+			arrival, passEnd = min(current.Start.Add(duration), current.End), current.End
 		default:
 			volume += current.getVolume()
 		}

@@ -10,7 +10,6 @@
 package route
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -79,25 +78,9 @@ type Route struct {
 	rankedBPS uint64
 }
 
-// preferences lists the criteria of route selection in order. A negative result prefers a.
-var preferences = []struct {
-	reason  string
-	compare func(a, b Route) int
-}{
-	{"receive-only", func(a, b Route) int { return cmp.Compare(min(b.UplinkBPS, 1), min(a.UplinkBPS, 1)) }},
-	{"draining", func(a, b Route) int { return cmp.Compare(a.State, b.State) }},
-	{"lower uplink rate", func(a, b Route) int { return cmp.Compare(b.rankedBPS, a.rankedBPS) }},
-	{"later AOS", func(a, b Route) int { return cmp.Compare(a.Start, b.Start) }},
-	{"station name sorts later", func(a, b Route) int { return cmp.Compare(a.Station, b.Station) }},
-}
-
-// CompareRoutes orders two forwarding routes of one spacecraft. order is
-// negative if a is preferred, and reason describes the route that is not.
-func CompareRoutes(a, b Route) (order int, reason string) {
-	for _, preference := range preferences {
-		if order := preference.compare(a, b); order != 0 {
-			return order, preference.reason
-		}
+// GetUplink returns what fleet.CompareUplinks needs of a forwarding route.
+func (r Route) GetUplink() fleet.Uplink {
+	return fleet.Uplink{
+		BPS: max(r.rankedBPS, min(r.UplinkBPS, 1)), IsTwoWay: r.UplinkBPS > 0 && r.DownlinkBPS > 0, IsDraining: r.State == StateDraining, Start: r.Start, Station: r.Station,
 	}
-	return 0, ""
 }

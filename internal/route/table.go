@@ -201,7 +201,7 @@ func (t *Table) ListRoutes(now fleet.Time, spacecraft fleet.SpacecraftID, matchS
 		}
 	}
 	slices.SortFunc(routes, func(a, b Route) int {
-		order, _ := CompareRoutes(a, b)
+		order, _ := fleet.CompareUplinks(a.GetUplink(), b.GetUplink())
 		return order
 	})
 	return routes

@@ -96,14 +96,10 @@ type Update struct {
 	// IsPreview says that the update only repeats some Entries of the one with this Number, and may overtake earlier ones.
 	// A lost packet delays all later updates by a round trip, and a command must not wait for that.
 	IsPreview bool `cbor:",omitempty"`
-	// IsStandby says that the spacecraft has selected another station. One without a downlink cannot hear that.
-	IsStandby bool `cbor:",omitempty"`
-	// IsYielding says that a faster station without a downlink is transmitting, which the spacecraft cannot select.
-	IsYielding bool `cbor:",omitempty"`
 	// Listeners has the receive-only contacts that overlap this one.
 	Listeners []Window `cbor:",omitempty"`
-	// RepeatWindows has the times at which no other contact has an uplink, so that repeats take no airtime from one.
-	RepeatWindows []Window `cbor:",omitempty"`
+	// StandbyWindows has the times, in order, at which the plan assigns the uplink to another station. This one then transmits no Entries.
+	StandbyWindows []Window `cbor:",omitempty"`
 	// The station applies these in order.
 	Recalls   []uint64   `cbor:",omitempty"`
 	Confirmed []Progress `cbor:",omitempty"`

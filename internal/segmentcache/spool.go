@@ -356,13 +356,6 @@ func (s *Spool) Peek() *Stored {
 	if s.bypassBytes < maxBypassBytes {
 		item = cmp.Or(s.bypass.Peek(), item)
 	}
-	return s.selectEntry(item)
-}
-
-// PeekSmall is Peek for the small streams above bulk priority.
-func (s *Spool) PeekSmall() *Stored { return s.selectEntry(s.bypass.Peek()) }
-
-func (s *Spool) selectEntry(item *schedule.Item[*queue]) *Stored {
 	if item == nil {
 		return nil
 	}

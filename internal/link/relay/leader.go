@@ -33,8 +33,8 @@ type leaderState struct {
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
-	isStandby, isYielding, isPresumedOneWay bool
-	listeners, repeatWindows                []segmentcache.Window
+	isPresumedOneWay          bool
+	listeners, standbyWindows []segmentcache.Window
 }
 
 // GetFence returns that of the leader whose updates the spool follows.
@@ -64,8 +64,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 		return false
 	}
 	status.UpdateCount++
-	r.leader.isStatusDue, r.leader.isStandby = true, update.IsStandby
-	r.leader.isYielding, r.leader.listeners, r.leader.repeatWindows = update.IsYielding, update.Listeners, update.RepeatWindows
+	r.leader.isStatusDue, r.leader.listeners, r.leader.standbyWindows = true, update.Listeners, update.StandbyWindows
 	for _, stream := range update.Recalls {
 		r.recallStream(stream, update.Number)
 		r.leader.nextStatusAt = 0

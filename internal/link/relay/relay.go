@@ -8,6 +8,7 @@ package relay
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -29,8 +30,6 @@ const (
 	// A receive-only contact is announced from this long after its AOS until this long before its LOS.
 	listenerStartMargin = time.Second
 	listenerEndMargin   = 500 * time.Millisecond
-	// A station that yields to a faster one transmits commands for at most 1/yieldingShareDivisor of the time.
-	yieldingShareDivisor = 16
 	// A station that has lost its turn sends its remaining bulk blocks in at most 1/replacedShareDivisor of the time.
 	replacedShareDivisor = 32
 )
@@ -90,8 +89,8 @@ type Relay struct {
 	permits          []*segmentcache.Grant
 	lanePermits      [hop.LaneCount]map[int]bool
 	interactiveUntil time.Duration
-	// nextRepeatAt is the earliest start of a round of repeats, and nextCommandAt the earliest transmission while yielding.
-	nextRepeatAt, nextCommandAt time.Duration
+	// nextRepeatAt is the earliest start of a round of repeats.
+	nextRepeatAt time.Duration
 	// truncated is the latest repeat that a recall or a new message has preempted.
 	truncated truncatedRepeat
 }
@@ -299,11 +298,21 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 	}
 	r.advanceTakeover(now)
 	r.limitBulkLane(now)
-	isStandby := r.conditions.HasGateway && r.dialer.IsOneWay() && (r.leader.isYielding || r.leader.isStandby)
-	for r.isSelected && !isStandby && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
+	assignedBytes := min(remainingBytes, r.countBytesUntilStandby())
+	for r.isSelected && r.sendEntry(now, assignedBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
 	return r.dialer.AppendFrame(now, buffer)
+}
+
+// countBytesUntilStandby returns how much the radio can transmit before the uplink is assigned to another station.
+func (r *Relay) countBytesUntilStandby() int {
+	for _, window := range r.leader.standbyWindows {
+		if now := r.conditions.ClusterTime; now < window.End {
+			return r.conditions.Rates.Send.CountBytes(max(window.Start.Sub(now), 0))
+		}
+	}
+	return math.MaxInt
 }
 
 // limitBulkLane leaves the spacecraft's receiver to the station that has taken over, which repeats the same bytes after takeoverTimeout.
@@ -345,13 +354,6 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if entry == nil && r.dialer.IsOneWay() {
 		return r.sendRepeat(now, remainingBytes)
 	}
-	// The faster station cannot repair a lost command, so a yielding one transmits commands too.
-	isYielding := r.conditions.HasGateway && r.leader.isYielding
-	if isYielding {
-		if entry = r.spool.PeekSmall(); now < r.nextCommandAt {
-			return false
-		}
-	}
 	// The next one-way pass continues after these bytes, so their parity must precede LOS.
 	if entry == nil || remainingBytes <= 0 || r.dialer.IsOneWay() && !entry.IsSmall && remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes() {
 		return false
@@ -367,10 +369,7 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 		return false
 	}
 	r.sendSegments(lane, entry, remainingBytes)
-	if r.nextRepeatAt = now + repeatDelay; isYielding {
-		r.nextCommandAt = now + r.conditions.Rates.Send.ComputeTime(yieldingShareDivisor*(len(entry.Segment)+session.MaxHopOverheadBytes))
-	}
-	if !isYielding && entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
+	if r.nextRepeatAt = now + repeatDelay; entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
 		r.dialer.RepeatQueued(lane)
 	}
 	if entry.IsKeystroke() {

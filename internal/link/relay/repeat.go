@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -14,7 +13,7 @@ import (
 const (
 	// repeatDelay is the idle time before each round of repeats.
 	repeatDelay = 5 * time.Second
-	// A repeat and its parity leave this much of a repeat window, for a last command and for its own additional parity rows.
+	// A repeat and its parity leave this much airtime, for a last command and for its own additional parity rows.
 	repeatMarginBytes = 16 * fleet.MaxFrameBytes
 	// Up to maxPreemptionRate, new messages and recalls interrupt a repeat. Above it, a segment takes under a third of a second.
 	maxPreemptionRate = 200_000
@@ -34,7 +33,7 @@ func (r *Relay) sendRepeat(now time.Duration, remainingBytes int) bool {
 	if entry == nil || !r.dialer.NeedsMessage(hop.LaneBulk) || r.dialer.IsParityDue(now) {
 		return false
 	}
-	if !r.hasRepeatTime(2*len(entry.Segment) + r.dialer.CountParityBytes() + repeatMarginBytes) {
+	if remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes()+repeatMarginBytes {
 		return false
 	}
 	switch {
@@ -82,13 +81,5 @@ func (r *Relay) sendPreemptibleRepeat(entry *segmentcache.Stored, remainingBytes
 		for _, part := range parts[attempt.firstPartIndex:] {
 			r.sendSegments(hop.LaneBulk, &segmentcache.Stored{Entry: segmentcache.Entry{Segment: part.Segment, Pieces: entry.Pieces}, Grant: entry.Grant}, remainingBytes)
 		}
-	})
-}
-
-// hasRepeatTime reports whether byteCount bytes can be transmitted within the current repeat window.
-func (r *Relay) hasRepeatTime(byteCount int) bool {
-	start := r.conditions.ClusterTime
-	return slices.ContainsFunc(r.leader.repeatWindows, func(window segmentcache.Window) bool {
-		return start >= window.Start && start.Add(r.conditions.Rates.Send.ComputeTime(byteCount)) < window.End
 	})
 }

@@ -208,7 +208,7 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 			idleTime = min(idleTime, wait)
 			continue
 		}
-		contact := l.describeContact(now, planned)
+		contact := l.describeContact(now, planned, routes)
 		if index := findRoute(planned.ID); index < uint(len(routes)) {
 			// The radio's rate can differ from the plan's.
 			contact.IsLocked, contact.Rates = true, airtime.Rates{Send: airtime.Rate(routes[index].UplinkBPS), Receive: airtime.Rate(routes[index].DownlinkBPS)}
@@ -232,7 +232,7 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 // maxWaitingContacts limits the spools that are filled ahead. Each further one would get the same bytes again.
 const maxWaitingContacts = 2
 
-func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) link.Contact {
+func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact, routes []route.Route) link.Contact {
 	schedule, path := l.config.Control.GetPlan(), l.config.Backhaul.GetPath(planned.Station)
 	countVolume := func(from fleet.Time) int {
 		return int(min(schedule.GetMaxUplinkVolume(planned.Spacecraft, from, planned.End), 1<<30))
@@ -248,30 +248,20 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		contact.PassBytes, contact.VolumeBytes = max(countVolume(planned.Start), 1), countVolume(now)
 	}
 	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
-		contact.RepeatWindows = listRepeatWindows(planned, schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End))
 		contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
 	}
 	contact.HasStarted = now >= planned.Start
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
 	})
-	for _, other := range schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End) {
+	overlapping := schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End)
+	contact.StandbyWindows = l.listStandbyWindows(now, planned, overlapping, routes)
+	for _, other := range overlapping {
 		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
 			contact.Listeners = append(contact.Listeners, segmentcache.Window{Start: other.Start, End: other.End})
 		}
 	}
 	return contact
-}
-
-// listRepeatWindows returns the parts of planned without another contact that has an uplink. overlapping is sorted by Start.
-func listRepeatWindows(planned *fleet.Contact, overlapping []*fleet.Contact) (windows []segmentcache.Window) {
-	start := planned.Start
-	for _, other := range overlapping {
-		if other.ID != planned.ID && slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
-			windows, start = append(windows, segmentcache.Window{Start: start, End: other.Start}), max(start, other.End)
-		}
-	}
-	return slices.DeleteFunc(append(windows, segmentcache.Window{Start: start, End: planned.End}), func(window segmentcache.Window) bool { return window.Start >= window.End })
 }
 
 // sendInitiations gives each station with an uplink the initiation that is due, and the next station one to hold until AOS.

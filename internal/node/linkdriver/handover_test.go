@@ -44,7 +44,7 @@ func TestContactMovedFromACutOffStation(t *testing.T) {
 	f.assertRange("uplink utilization", uplink/uplinkBPS, 0.9, 1.05)
 }
 
-func TestUplinkOnlyStationYieldsToATwoWayOne(t *testing.T) {
+func TestUplinkOnlyStationTransmitsAfterATwoWayOne(t *testing.T) {
 	f := newFixture(t, 1, earlierPass, buildPass("gs-1", 10, 30), pass{"gs-2", 12, 45, uplinkBPS, 0, 57, 0})
 	f.addBacklog(f.groundStore, 1, 1e9)
 	overlap, _ := f.measureGoodput(13, 28)

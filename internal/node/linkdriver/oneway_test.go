@@ -61,28 +61,6 @@ func TestReceiveOnlyPassIsUsedBesideACutOffStation(t *testing.T) {
 	f.assertRange("downlink utilization with the backhaul", downlink/downlinkBPS, 0.9, 1)
 }
 
-func TestFasterUplinkOnlyStationTransmitsInAnOverlap(t *testing.T) {
-	for _, slowBPS := range []uint64{9600, 64_000, 256_000} {
-		f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 60, slowBPS, 1e6, 10, 0}, pass{"gs-2", 12, 42, uplinkBPS, 0, 10, defaultLoss})
-		f.runUntil(4)
-		f.addBacklog(f.groundStore, 1, 1e9)
-		overlap, _ := f.measureGoodput(12, 43)
-		after, _ := f.measureGoodput(46, 60)
-		f.assertRange("utilization in the overlap", overlap/uplinkBPS, 0.65, 1)
-		f.assertRange("utilization of the two-way station afterwards", after/float64(slowBPS), 0.4, 30)
-	}
-}
-
-func TestTwoWayStationResumesIfTheFasterOneIsNotHeard(t *testing.T) {
-	const slowBPS = 256_000
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 100, slowBPS, 1e6, 10, 0}, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
-	f.runUntil(4)
-	f.addFade("gs-2", 11, 101)
-	f.addBacklog(f.groundStore, 1, 1e9)
-	uplink, _ := f.measureGoodput(70, 99)
-	f.assertRange("utilization", uplink/slowBPS, 0.9, 1.05)
-}
-
 func TestNewLeaderContinuesAfterAnUplinkOnlyPass(t *testing.T) {
 	f := newFixture(t, 1, earlierPass, pass{"gs-1", 12, 22, uplinkBPS, 0, 10, defaultLoss}, pass{"gs-1", 42, 52, uplinkBPS, 0, 10, defaultLoss})
 	for _, gateway := range f.gateways {
@@ -94,43 +72,6 @@ func TestNewLeaderContinuesAfterAnUplinkOnlyPass(t *testing.T) {
 	f.changeLeader()
 	f.runUntil(53)
 	f.assertRange("bytes on board", float64(f.spaceStore.ReceivedBytes), 3.5e6, 3.5e6)
-}
-
-func TestLiveCommandPassesAfterTheFasterOneWayStationLosesLock(t *testing.T) {
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 100, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
-	outage := channel.Condition{Window: channel.Window{Station: "gs-2", Spacecraft: "sat-1", Start: toTime(15), End: toTime(18)}, DelayMS: 10, Loss: 1}
-	if err := f.radio.SetSchedule(channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true, Conditions: []channel.Condition{outage}}); err != nil {
-		t.Fatal(err)
-	}
-	f.runUntil(25)
-	command := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 200)
-	f.groundStore.UpdateStream(command, func(stream *linktest.Stream) { stream.StageableUntil = 0 })
-	f.assertRange("delay", f.measureArrival(f.spaceStore, command), 0, 1)
-	f.addBacklog(f.groundStore, 1, 1e9)
-	uplink, _ := f.measureGoodput(30, 50)
-	f.assertRange("utilization", uplink/uplinkBPS, 0.65, 1)
-}
-
-func TestCommandThatTheFasterOneWayStationLosesIsRepairedBesideAnUpload(t *testing.T) {
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
-	f.addFade("gs-2", 15, 18)
-	f.runUntil(16)
-	command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
-	f.runUntil(19)
-	f.openStream(f.groundStore, 2, fleet.PriorityBulk, 1e9)
-	if f.runUntil(60); f.countDurableBytes(command) != 200 {
-		t.Errorf("%g bytes of the command are on board after 44 s", f.countDurableBytes(command))
-	}
-}
-
-func TestOpeningThatTheFasterOneWayStationLosesIsRepaired(t *testing.T) {
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
-	f.addFade("gs-2", 15, 18)
-	f.runUntil(16)
-	connection := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 0)
-	if f.runUntil(60); f.spaceStore.Streams[connection] == nil {
-		t.Error("the stream without bytes is not on board after 44 s")
-	}
 }
 
 func TestLiveCommandPassesAfterAnUplinkOnlyPassIsInterrupted(t *testing.T) {
@@ -200,16 +141,6 @@ func (f *fixture) openLiveStream(customer fleet.CustomerID, byteCount uint64, de
 		stream.StageableUntil, stream.Report.Spec.ConnectDeadline = 0, toTime(deadline)
 	})
 	return number
-}
-
-func TestFasterOneWayStationContinuesAfterAFadeOfTheTwoWayOne(t *testing.T) {
-	const fastBPS = 8e6
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 80, 64_000, 1e6, 10, 0}, pass{"gs-2", 11, 80, fastBPS, 0, 10, 0})
-	f.addFade("gs-1", 14, 39)
-	f.runUntil(4)
-	f.addBacklog(f.groundStore, 1, 1e9)
-	uplink, _ := f.measureGoodput(45, 75)
-	f.assertRange("utilization", uplink/fastBPS, 0.75, 1)
 }
 
 func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
@@ -329,25 +260,4 @@ func TestCutOffStationRepeatsNothingBesideAnotherUplink(t *testing.T) {
 	f.addBacklog(f.groundStore, 1, 1e9)
 	uplink, _ := f.measureGoodput(33, 59)
 	f.assertRange("utilization", uplink/uplinkBPS, 0.95, 1)
-}
-
-func TestYieldingStationRepairsACommandThatTheFasterOneLoses(t *testing.T) {
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
-	f.addFade("gs-2", 15, 18)
-	f.runUntil(16)
-	f.assertRange("delay", f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)), 0, 1)
-	f.runUntil(19)
-	f.openStream(f.groundStore, 2, fleet.PriorityBulk, 1e9)
-	uplink, _ := f.measureGoodput(20, 80)
-	f.assertRange("utilization", uplink/uplinkBPS, 0.75, 1)
-}
-
-func TestCommandsOfAYieldingStationLeaveTheUplinkToTheFasterOne(t *testing.T) {
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 256_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
-	f.runUntil(4)
-	for range 2000 {
-		f.openStream(f.groundStore, 1, fleet.PriorityNormal, 4000)
-	}
-	uplink, _ := f.measureGoodput(15, 40)
-	f.assertRange("utilization", uplink/uplinkBPS, 0.7, 1)
 }
