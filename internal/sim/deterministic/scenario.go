@@ -82,7 +82,8 @@ type clusterSize struct {
 
 func formatName(role fleet.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
 
-func drawSmallScenario(random randomSource, losesCommits bool) *scenario {
+func drawSmallScenario(random randomSource, seed uint64) *scenario {
+	losesCommits, hasUplinkOnlyPasses := seed >= FirstOverrideSeed && seed < FirstClockSeed, seed >= FirstUplinkOnlySeed && seed < FirstOverrideSeed
 	size := clusterSize{
 		gatewayCount: drawElement(random, 3, 3, 3, 4, 5), shardCount: random.drawInt(1, 2),
 		stationCount: random.drawInt(1, 3), spacecraftCount: random.drawInt(1, 2),
@@ -107,7 +108,11 @@ func drawSmallScenario(random randomSource, losesCommits bool) *scenario {
 		for station := range size.stationCount {
 			for start := random.drawDuration(0, 20*time.Second); start < s.faultDuration-2*time.Second; {
 				end := min(start+random.drawDuration(2*time.Second, 25*time.Second), s.faultDuration)
-				s.addUnreliablePass(random, s.addContact(station, spacecraft, start, end), 0.2)
+				contact := s.addContact(station, spacecraft, start, end)
+				if hasUplinkOnlyPasses && random.drawBool(0.5) {
+					contact.Rates[0].DownlinkBPS = 0
+				}
+				s.addUnreliablePass(random, contact, 0.2)
 				start = end + random.drawDuration(3*time.Second, 30*time.Second)
 			}
 		}

@@ -64,6 +64,9 @@ type Options struct {
 	LosesCounters bool
 }
 
+// FirstUplinkOnlySeed starts the seeds, up to FirstOverrideSeed, in which half of the passes have no downlink.
+const FirstUplinkOnlySeed = 60_000_000_000
+
 // FirstOverrideSeed starts the seeds, up to FirstClockSeed, in which a recovery override continues from an old disk.
 const FirstOverrideSeed = 125_000_000_000
 
@@ -133,7 +136,7 @@ func Run(options Options) (result Result) {
 	if options.Fleet != nil {
 		s.scenario = buildFleetScenario(s.random, *options.Fleet)
 	} else {
-		s.scenario = drawSmallScenario(s.random, options.Seed >= FirstOverrideSeed && options.Seed < FirstClockSeed)
+		s.scenario = drawSmallScenario(s.random, options.Seed)
 	}
 	if options.Seed >= FirstRestartSeed {
 		s.targetsSpacecraft, s.offProbability = true, 0.7

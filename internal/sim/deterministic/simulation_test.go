@@ -87,6 +87,10 @@ func TestPromises(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWithUplinkOnlyPasses(t *testing.T) {
+	runSeeds(t, []uint64{FirstUplinkOnlySeed, FirstUplinkOnlySeed + 1, FirstUplinkOnlySeed + 2, FirstUplinkOnlySeed + 3})
+}
+
 func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
 	counts := runSeeds(t, []uint64{FirstClockSeed, FirstClockSeed + 1, FirstClockSeed + 2, FirstClockSeed + 3})
 	for _, name := range []string{"fault step of all clocks", "event expired", "event delivered"} {
