@@ -23,3 +23,49 @@ and the spacecraft sent a segment again as soon as a later one had a receipt. So
 | Receipts | The hop's acknowledgements, which cost nothing | A list of ranges from the station. It would be no more trustworthy |
 | Credit | For each subscription | For each stream: a round trip before every file, and no bound on thousands of small ones |
 | A gap at the holder | It sends across the gap until it is rewound | Waiting for the leader's position: a round trip whenever a stream changes between session and data segments |
+| Rollback detection | A data segment gives custody a *partial* report: opening, a lower bound of the length, the end | Its whole report: `mergeReport` takes an old one for a rollback. No length at all: a stream could not end without a pass |
+| A stream that the ground has paused | With a recorder it is sent, behind its customer's others | Leaving it on board: a pause from the last pass would idle a whole pass without a backhaul |
+| Usage | Each stream has its carrier | One source for the queue: two recorders hand over at once, hours after their passes |
+
+## What went wrong
+
+- **A stream on an old disk stayed on board for ever** (simulator seed 250000000000). The ground had archived it, dropped its segments as finished, and had no whole report to answer with a close. A claim on an ended stream now causes that close.
+- **A report can be older than a data segment** that was sealed after it, because they take different lanes. Custody then saw a lower length, which means a rollback. The leader completes such a report from what the same process's segments have said.
+- **A new subscription at each handshake** cost 2.5 s instead of 1.7 after a leader change on a backhaul of 540 ms. The key does not change then, so neither does the subscription.
+- **A client's gateway that could not hear the station** kept its streams for 3 s, until the offer lapsed. It now lists streams only within a second of a delivery.
+- **A recorder that swallows segments got every repeat,** which strands bytes at a site that has no other. The spacecraft bypasses it after the second loss.
+- **Broadcasting whenever no station answers** would have deleted the announcements of receive-only contacts. But if the listener starts 15 s after the fade, the stream's first bytes go to nobody, and the ground can use nothing: 0.00 of the pass instead of 0.85.
+  So the spacecraft only presumes a listener until the first station has answered.
+
+## Results
+
+On 8 cores, with the data on a tmpfs. One run each.
+
+| Workload | Uplink yield, mean and worst | Downlink yield | Gateway CPU |
+|---|---|---|---|
+| `field` without recorders, first 240 s, every downlink saturated | 0.982, 0.979 | 0.974, worst 0.909 | 12.6 s/GB |
+| `link-fast` without a recorder | 0.978 | 0.979 | 4.7 s/GB |
+
+## Repair on the hop
+
+In virtual time, with the production link, station and radio.
+
+| 30 % loss, 20 Mbit/s down, 9.6 kbit/s up, 60 s; median of 12 seeds | Idle uplink | Saturated uplink |
+|---|---|---|
+| Before | 0.30 | 0.27 |
+| Parity for the repairs that will be lost, and requests six times as often from an idle uplink | 0.94, worst 0.26 | 0.40 |
+| Also repeated welcomes, and quicker hellos from an idle uplink | 0.94, worst 0.79 | 0.50 |
+
+On three seeds, the additional parity alone raised the mean from 0.23 to 0.48. The quicker hellos were then removed, and the median of three seeds stayed at 0.93.
+A saturated uplink of 9.6 kbit/s stays far below the target of 0.9: its frames take 1.25 s, so a request waits for 2.5 s, and one lost frame doubles that.
+
+A lane delivers in order, so a loss that cannot be repaired before LOS wastes all that follows. That is 0.15 to 0.6 s of each pass.
+
+| Unrequested parity, passes of 10 s at 1 % loss in bursts of 3, mean of 6 to 10 seeds | 500 Mbit/s | 220 Mbit/s |
+|---|---|---|
+| None | 0.950 | 0.954 |
+| In the last 0.4 s | 0.960 | 0.963 |
+| In the last 0.7 s | 0.972 | 0.971 |
+| From the station's notice of LOS, 0.9 s before it (chosen, because it needs no timer) | 0.970 | 0.970 |
+
+It takes about 11 % of that time. In a pass of ten minutes, gain and cost are both below 0.1 %.
