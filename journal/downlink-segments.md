@@ -31,7 +31,7 @@ and the spacecraft sent a segment again as soon as a later one had a receipt. So
 
 - **A stream on an old disk stayed on board for ever** (simulator seed 250000000000). The ground had archived it, dropped its segments as finished, and had no whole report to answer with a close. A claim on an ended stream now causes that close.
 - **A report can be older than a data segment** that was sealed after it, because they take different lanes. Custody then saw a lower length, which means a rollback. The leader completes such a report from what the same process's segments have said.
-- **A new subscription at each handshake** cost 2.5 s instead of 1.7 after a leader change on a backhaul of 540 ms. The key does not change then, so neither does the subscription.
+- **A new subscription at each handshake** made a leader change take 2.5 s on a backhaul of 540 ms, where the test allows 1.7. The key does not change then, so neither does the subscription.
 - **A client's gateway that could not hear the station** kept its streams for 3 s, until the offer lapsed. It now lists streams only within a second of a delivery.
 - **A recorder that swallows segments got every repeat,** which strands bytes at a site that has no other. The spacecraft bypasses it after the second loss.
 - **Broadcasting whenever no station answers** would have deleted the announcements of receive-only contacts. But if the listener starts 15 s after the fade, the stream's first bytes go to nobody, and the ground can use nothing: 0.00 of the pass instead of 0.85.

@@ -214,7 +214,8 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	if answer.Secret != g.peer.Secret {
 		g.stagers, g.unconfirmed = nil, nil
 	}
-	if answer.Secret != g.peer.Secret || dataSalt == 0 {
+	// Whoever has stolen a revoked key may have the salt too.
+	if answer.Secret != g.peer.Secret || dataSalt == 0 || g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial() {
 		dataSalt, g.fetch, g.inbox = max(g.config.readRandomNumber(), 1), nil, nil
 	}
 	for _, s := range g.stagers {

@@ -19,6 +19,7 @@ func TestRevocationIsUnconfirmedUntilAHandshakeHasCarriedIt(t *testing.T) {
 		}
 	}
 	requireStatus("before any rotation", false)
+	oldKey := p.spaceLink.downlink.key
 	keys := &p.groundLink.config.Keys
 	keys.Private = fleet.Key{1: 7}
 	keys.Public = pki.DerivePublicKey(keys.Private)
@@ -27,6 +28,9 @@ func TestRevocationIsUnconfirmedUntilAHandshakeHasCarriedIt(t *testing.T) {
 	requireStatus("before the handshake", true)
 	p.scheduler.RunFor(2 * time.Second)
 	requireStatus("after the handshake", false)
+	if key := p.spaceLink.downlink.key; key == oldKey || key != p.ground.store.DataKey {
+		t.Errorf("the data key has ID %d on board and %d on the ground, expected one other than %d", key.ID, p.ground.store.DataKey.ID, oldKey.ID)
+	}
 	p.changeLeader(7)
 	requireStatus("under a later leader", false)
 }
