@@ -7,9 +7,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const (
@@ -69,7 +69,7 @@ type channel struct {
 	disk        diskReport
 	flight      flight
 	nextNumber  uint64
-	received    rangeSet
+	received    chunk.RangeSet
 	// receiptAt is Never while no receipt is owed.
 	receiptAt, lastReceiptAt, nextReceiptAt, nextProgressAt, nextReportsAt, nextSyncAt time.Duration
 	ages                                                                               segmentAges
@@ -132,18 +132,18 @@ func (c *channel) resendSegment(lost *sentSegment) {
 	}
 }
 
-func (c *channel) startSegment() *segmentBuilder {
-	return &segmentBuilder{plaintext: c.plaintext[:0], lastOrder: c.lastOrder}
+func (c *channel) startSegment() *chunk.Builder {
+	return &chunk.Builder{Plaintext: c.plaintext[:0], LastOrder: c.lastOrder}
 }
 
 // sealSegment tracks the segment unless record is nil.
-func (c *channel) sealSegment(now time.Duration, lane hop.Lane, builder *segmentBuilder, record *sentSegment) []byte {
-	if c.tallies != nil && builder.hasOrder {
+func (c *channel) sealSegment(now time.Duration, lane hop.Lane, builder *chunk.Builder, record *sentSegment) []byte {
+	if c.tallies != nil && builder.HasOrder {
 		c.tallies.fillSegment(builder, c.nextNumber)
 	}
-	segment, number := c.session.Seal(make([]byte, 0, len(builder.plaintext)+session.MaxOverheadBytes), builder.plaintext)
+	segment, number := c.session.Seal(make([]byte, 0, len(builder.Plaintext)+session.MaxOverheadBytes), builder.Plaintext)
 	c.config.Counters.SentSegments++
-	if c.plaintext, c.nextNumber = builder.plaintext, number+1; record != nil {
+	if c.plaintext, c.nextNumber = builder.Plaintext, number+1; record != nil {
 		record.number, record.sentAt = number, now
 		c.flight.addSegment(c.getFlightPath(), lane, *record)
 	}
@@ -205,17 +205,17 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	builder, record := c.startSegment(), &sentSegment{}
 	needsProbe := now >= min(c.nextSyncAt, c.getProbeDeadline(hop.LaneControl))
 	if needsProbe || c.outbox != nil && len(c.reporter.due) > 0 {
-		builder.addProbe(c.buildProbe(now, record))
+		builder.AddProbe(c.buildProbe(now, record))
 	}
 	if record.hasTime && c.dataSalt != 0 {
-		builder.addChunk(chunkDataSalt, wire.AppendVarints(nil, c.dataSalt))
+		builder.AddDataSalt(c.dataSalt)
 	}
 	if now >= c.nextProgressAt {
 		c.nextProgressAt = now + max(c.computeProgressInterval(), rate.ComputeTime(progressSpacingBytes*min(c.reporter.markProgressDue(), 128)))
 	}
 	if now >= c.nextReportsAt {
 		record.reports = c.reporter.fillSegment(builder, min(max(rate.CountBytes(reportSegmentTime), fleet.MaxFrameBytes/2), maxSegmentBytes))
-		spacingBytes := 2 * (len(builder.plaintext) + session.MaxOverheadBytes)
+		spacingBytes := 2 * (len(builder.Plaintext) + session.MaxOverheadBytes)
 		if c.outbox == nil && len(record.reports) > 0 && len(c.reporter.due) == 0 {
 			spacingBytes = max(spacingBytes, min(reportSpacingBytes, rate.CountBytes(receiptInterval)))
 		}
@@ -224,15 +224,15 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	c.events.fillSegment(now, c.path, builder)
 	if now >= c.receiptAt || len(c.received) <= maxEarlyReceiptRanges {
 		if c.receiptAt != airtime.Never && len(c.received) > 0 {
-			builder.addReceipt(c.received)
+			builder.AddReceipt(c.received)
 		}
 		if c.verdict != nil {
-			builder.addChunk(chunkVerdict, c.verdict.Encode(max(rate.CountBytes(verdictTime), fleet.MaxFrameBytes/2)/held.MaxClaimBytes))
+			builder.AddVerdict(c.verdict, max(rate.CountBytes(verdictTime), fleet.MaxFrameBytes/2)/held.MaxClaimBytes)
 			c.verdict = nil
 		}
 		c.receiptAt, c.lastReceiptAt, c.nextReceiptAt = airtime.Never, now, now+c.computeProgressInterval()
 	}
-	if len(builder.plaintext) == 0 {
+	if len(builder.Plaintext) == 0 {
 		return nil
 	}
 	if !needsProbe && !record.hasContent() {
@@ -242,14 +242,14 @@ func (c *channel) sealControl(now time.Duration) []byte {
 }
 
 // buildProbe gives the ground's time when that is due. A segment that a station held back can only give a time that is too early.
-func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
-	next := probe{floor: c.flight.getFloor(c.nextNumber), isUrgent: !c.isConfirmed}
+func (c *channel) buildProbe(now time.Duration, record *sentSegment) chunk.Probe {
+	next := chunk.Probe{Floor: c.flight.getFloor(c.nextNumber), IsUrgent: !c.isConfirmed}
 	if c.outbox != nil {
 		c.disk.fillProbe(&next)
 	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
-			next.time, record.hasTime = c.readTime(), true
+			next.Time, record.hasTime = c.readTime(), true
 		}
 	}
 	return next
@@ -261,34 +261,34 @@ func (c *channel) sealProbe(now time.Duration, lane hop.Lane) []byte {
 		return nil
 	}
 	builder := c.startSegment()
-	builder.addProbe(probe{floor: c.flight.getFloor(c.nextNumber)})
+	builder.AddProbe(chunk.Probe{Floor: c.flight.getFloor(c.nextNumber)})
 	return c.sealSegment(now, lane, builder, &sentSegment{})
 }
 
 // receiveSegment processes an opened segment.
-func (c *channel) receiveSegment(now time.Duration, number uint64, received *content, receiver *inbox) {
+func (c *channel) receiveSegment(now time.Duration, number uint64, received *chunk.Content, receiver *inbox) {
 	c.config.Counters.ReceivedSegments++
-	if len(received.receipt) > 0 {
-		c.receiveReceipt(number, received.receipt)
+	if len(received.Receipt) > 0 {
+		c.receiveReceipt(number, received.Receipt)
 	}
-	for _, datagram := range received.datagrams {
+	for _, datagram := range received.Datagrams {
 		c.config.Store.DeliverDatagram(datagram.Customer, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
 	if receiver.receiveContent(c.fence, received) {
-		c.received = c.received.addNumber(number)
+		c.received = c.received.AddNumber(number)
 	} else {
 		c.config.Counters.DeferredSegments++
 	}
-	if received.probe != nil || len(received.reports)+len(received.data) > 0 {
+	if received.Probe != nil || len(received.Reports)+len(received.Data) > 0 {
 		c.scheduleReceipt()
 		// A stream still waits for lost bytes, and only a receipt has them sent again.
 		if receiver.bufferedBytes > 0 && now >= c.lastReceiptAt+computeReceiptInterval(c.path.rates.Send) {
 			c.receiptAt = now
 		}
 	}
-	if received.probe != nil {
-		c.receiveProbe(now, number, received.probe)
+	if received.Probe != nil {
+		c.receiveProbe(now, number, received.Probe)
 	}
 }
 
@@ -302,8 +302,8 @@ func (c *channel) setVerdict(verdict *held.Verdict) {
 
 func (c *channel) scheduleReceipt() { c.receiptAt = min(c.receiptAt, c.nextReceiptAt) }
 
-func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
-	if c.session.MarkAcknowledged(receipt[0].end); c.tallies != nil {
+func (c *channel) receiveReceipt(number uint64, receipt chunk.RangeSet) {
+	if c.session.MarkAcknowledged(receipt[0].End); c.tallies != nil {
 		c.tallies.applyReceipt(receipt)
 	}
 	latest, latestPath := c.flight.settleSegments(receipt, func(lost *sentSegment) {
@@ -319,21 +319,21 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 	}
 }
 
-func (c *channel) receiveProbe(now time.Duration, number uint64, received *probe) {
-	c.received = slices.DeleteFunc(c.received, func(settled numberRange) bool { return settled.end <= received.floor })
+func (c *channel) receiveProbe(now time.Duration, number uint64, received *chunk.Probe) {
+	c.received = slices.DeleteFunc(c.received, func(settled chunk.NumberRange) bool { return settled.End <= received.Floor })
 	c.disk.receiveProbe(number, received)
-	if received.isUrgent {
+	if received.IsUrgent {
 		c.receiptAt = 0
 		if c.readTime != nil {
 			c.nextSyncAt = 0 // With the receipt, the age of this time is at most one round trip.
 		}
 	}
-	if received.time == 0 || c.setTime == nil {
+	if received.Time == 0 || c.setTime == nil {
 		return
 	}
 	builtAfter := c.ages.sessionAt
 	if number >= c.ages.firstNumber {
 		builtAfter = c.ages.receiptedAt
 	}
-	c.setTime(now, received.time, now-builtAfter)
+	c.setTime(now, received.Time, now-builtAfter)
 }

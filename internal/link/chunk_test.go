@@ -11,13 +11,14 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 func buildRandomReport(random *rand.Rand) custody.Report {
 	drawFlag := func() bool { return random.IntN(2) == 0 }
-	drawOffset := func() uint64 { return random.Uint64N(maxOffset) >> random.IntN(100) }
-	drawDeadline := func() fleet.Time { return fleet.Time(drawOffset() / deadlineUnit * deadlineUnit) }
+	drawOffset := func() uint64 { return random.Uint64N(chunk.MaxOffset) >> random.IntN(100) }
+	drawDeadline := func() fleet.Time { return fleet.Time(drawOffset() / chunk.DeadlineUnit * chunk.DeadlineUnit) }
 	report := custody.Report{
 		Number: random.Uint64() | 1, After: random.Uint64() >> random.IntN(100), Saved: drawOffset(), Durable: drawOffset(), Delivered: drawOffset(),
 		InDoubtBytes: drawOffset(), End: custody.End(random.IntN(3)), Stop: custody.Stop(random.IntN(int(custody.StopCount))),
@@ -40,7 +41,7 @@ func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report
 	report.ReplyPriority = custody.OptionalPriority(random.IntN(int(custody.MaxOptionalPriority) + 1))
 	report.ConnectDeadline, report.IsConnectOverdue = fleet.Time(time.Duration(random.Int64N(2e12))*time.Millisecond), random.IntN(2) == 0
 	report.StopDetail = custody.StopDetail{IsFINUnacked: random.IntN(2) == 0, IsAborted: random.IntN(2) == 0}
-	report.ExpiredEnd = random.Uint64N(maxOffset) >> random.IntN(100)
+	report.ExpiredEnd = random.Uint64N(chunk.MaxOffset) >> random.IntN(100)
 	report.Fallback = custody.OrderFallback{Deadline: fleet.Time(time.Duration(random.Int64N(2e12)) * time.Millisecond), After: random.Uint64() >> random.IntN(100)}
 	return report
 }
@@ -52,23 +53,23 @@ func TestReportRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 500 {
 		var expected []custody.Report
-		builder := segmentBuilder{lastOrder: new(uint64)}
+		builder := chunk.Builder{LastOrder: new(uint64)}
 		for range 8 {
 			expected = append(expected, addExtensionFields(buildRandomReport(random), random))
-			builder.addReport(expected[len(expected)-1])
+			builder.AddReport(expected[len(expected)-1])
 		}
-		if decoded, err := decodeSegment(builder.plaintext); err != nil || !reflect.DeepEqual(decoded.reports, expected) {
-			t.Fatalf("decoded %+v with error %v, expected %+v", decoded.reports, err, expected)
+		if decoded, err := chunk.DecodeSegment(builder.Plaintext); err != nil || !reflect.DeepEqual(decoded.Reports, expected) {
+			t.Fatalf("decoded %+v with error %v, expected %+v", decoded.Reports, err, expected)
 		}
-		if _, err := decodeSegment(builder.plaintext[:len(builder.plaintext)-1-random.IntN(8)]); !errors.Is(err, errMalformedChunk) {
-			t.Fatalf("a truncation of %x gave error %v", builder.plaintext, err)
+		if _, err := chunk.DecodeSegment(builder.Plaintext[:len(builder.Plaintext)-1-random.IntN(8)]); !errors.Is(err, chunk.ErrMalformed) {
+			t.Fatalf("a truncation of %x gave error %v", builder.Plaintext, err)
 		}
 	}
 }
 
 func TestSmallStreamsAndClosesTakeFewBytes(t *testing.T) {
 	const streamCount, streamBytes = 300, 200
-	random, openings, closes := rand.New(rand.NewPCG(1, 0)), segmentBuilder{lastOrder: new(uint64)}, segmentBuilder{lastOrder: new(uint64)}
+	random, openings, closes := rand.New(rand.NewPCG(1, 0)), chunk.Builder{LastOrder: new(uint64)}, chunk.Builder{LastOrder: new(uint64)}
 	var expectedOpenings, expectedCloses []custody.Report
 	for index := range uint64(streamCount) {
 		number, engineer := 1<<40+2*index, byte(random.IntN(20))
@@ -77,15 +78,15 @@ func TestSmallStreamsAndClosesTakeFewBytes(t *testing.T) {
 			PayloadAddress: netip.MustParseAddrPort("[fd00::1]:22"), Engineer: fleet.EngineerID(engineer), ConnectDeadline: fleet.Time(index * 1e7),
 		}}
 		expectedOpenings, expectedCloses = append(expectedOpenings, opening), append(expectedCloses, custody.Report{Number: number, IsClosed: true})
-		openings.addStream(number, &opening, 0, streamBytes, [][]byte{make([]byte, streamBytes)})
-		closes.addReport(expectedCloses[index])
+		openings.AddStream(number, &opening, 0, streamBytes, [][]byte{make([]byte, streamBytes)})
+		closes.AddReport(expectedCloses[index])
 	}
-	opened, _ := decodeSegment(openings.plaintext)
-	closed, _ := decodeSegment(closes.plaintext)
-	if !reflect.DeepEqual(opened.reports, expectedOpenings) || len(opened.data) != streamCount || !slices.Equal(closed.reports, expectedCloses) {
-		t.Errorf("decoded %d openings, %d pieces and %d closes, or one differs; expected %d of each", len(opened.reports), len(opened.data), len(closed.reports), streamCount)
+	opened, _ := chunk.DecodeSegment(openings.Plaintext)
+	closed, _ := chunk.DecodeSegment(closes.Plaintext)
+	if !reflect.DeepEqual(opened.Reports, expectedOpenings) || len(opened.Data) != streamCount || !slices.Equal(closed.Reports, expectedCloses) {
+		t.Errorf("decoded %d openings, %d pieces and %d closes, or one differs; expected %d of each", len(opened.Reports), len(opened.Data), len(closed.Reports), streamCount)
 	}
-	if overheadBytes := (len(openings.plaintext)+len(closes.plaintext))/streamCount - streamBytes; overheadBytes > 13 {
+	if overheadBytes := (len(openings.Plaintext)+len(closes.Plaintext))/streamCount - streamBytes; overheadBytes > 13 {
 		t.Errorf("a stream takes %d bytes to open and close, expected at most 13", overheadBytes)
 	}
 }
@@ -93,53 +94,53 @@ func TestSmallStreamsAndClosesTakeFewBytes(t *testing.T) {
 func TestReceiptListsExactlyTheReceivedSegments(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 200 {
-		var received rangeSet
-		expected := random.Perm(2 * maxReceiptRanges)[:1+random.IntN(2*maxReceiptRanges)]
+		var received chunk.RangeSet
+		expected := random.Perm(2 * chunk.MaxReceiptRanges)[:1+random.IntN(2*chunk.MaxReceiptRanges)]
 		for _, number := range expected {
-			received = received.addNumber(uint64(number))
+			received = received.AddNumber(uint64(number))
 		}
-		var builder segmentBuilder
-		builder.addReceipt(received)
-		decoded, err := decodeSegment(builder.plaintext)
-		for number := range 2*maxReceiptRanges + 1 {
-			if err != nil || rangeSet(decoded.receipt).containsNumber(uint64(number)) != slices.Contains(expected, number) {
-				t.Fatalf("the receipt is %v with error %v, expected %v", decoded.receipt, err, expected)
+		var builder chunk.Builder
+		builder.AddReceipt(received)
+		decoded, err := chunk.DecodeSegment(builder.Plaintext)
+		for number := range 2*chunk.MaxReceiptRanges + 1 {
+			if err != nil || chunk.RangeSet(decoded.Receipt).ContainsNumber(uint64(number)) != slices.Contains(expected, number) {
+				t.Fatalf("the receipt is %v with error %v, expected %v", decoded.Receipt, err, expected)
 			}
 		}
 	}
 }
 
 func buildSampleSegment() []byte {
-	builder := segmentBuilder{lastOrder: new(uint64(40))}
-	builder.addReceipt([]numberRange{{7, 9}, {1, 5}})
-	builder.addProbe(probe{floor: 3, isUrgent: true, time: fleet.Time(1_800_000_000 * time.Second)})
+	builder := chunk.Builder{LastOrder: new(uint64(40))}
+	builder.AddReceipt([]chunk.NumberRange{{Start: 7, End: 9}, {Start: 1, End: 5}})
+	builder.AddProbe(chunk.Probe{Floor: 3, IsUrgent: true, Time: fleet.Time(1_800_000_000 * time.Second)})
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 6 {
-		builder.addReport(buildRandomReport(random))
+		builder.AddReport(buildRandomReport(random))
 	}
-	builder.addReport(custody.Report{Number: 6, IsClosed: true})
-	builder.addChunk(chunkDatagram, []byte("datagram"))
-	builder.addData(2, 300, []byte("data"))
-	return builder.plaintext
+	builder.AddReport(custody.Report{Number: 6, IsClosed: true})
+	builder.AddChunk(chunk.KindDatagram, []byte("datagram"))
+	builder.AddData(2, 300, []byte("data"))
+	return builder.Plaintext
 }
 
 func TestUnknownChunksAndFieldsAreSkipped(t *testing.T) {
-	expected, _ := decodeSegment(buildSampleSegment())
-	var extended segmentBuilder
+	expected, _ := chunk.DecodeSegment(buildSampleSegment())
+	var extended chunk.Builder
 	for reader := wire.NewUnversionedReader(buildSampleSegment()); reader.CountUnreadBytes() > 0; {
 		kind, body := wire.ReadUnsigned[uint64](&reader), reader.ReadBytes()
 		switch fields := wire.NewUnversionedReader(body); kind {
-		case chunkDatagram, chunkData, chunkCloses:
-		case chunkReport:
+		case chunk.KindDatagram, chunk.KindData, chunk.KindCloses:
+		case chunk.KindReport:
 			body = wire.AppendVarints(nil, wire.ReadUnsigned[uint64](&fields), wire.ReadUnsigned[uint64](&fields)|3<<50)
 			body = slices.Concat(body, fields.ReadFixedBytes(fields.CountUnreadBytes()), []byte{9, 9})
 		default:
 			body = append(body, 9, 9)
 		}
-		extended.addChunk(kind, body)
-		extended.addChunk(1000, []byte("from a later version"))
+		extended.AddChunk(kind, body)
+		extended.AddChunk(1000, []byte("from a later version"))
 	}
-	if actual, err := decodeSegment(extended.plaintext); err != nil || len(actual.reports) != 7 || !reflect.DeepEqual(actual, expected) {
+	if actual, err := chunk.DecodeSegment(extended.Plaintext); err != nil || len(actual.Reports) != 7 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
@@ -155,7 +156,7 @@ func (discardingStore) DeliverDatagram(fleet.CustomerID, []byte)     {}
 
 // FuzzReceivePlaintext passes authentic segments with any content to an endpoint that has segments in flight.
 func FuzzReceivePlaintext(f *testing.F) {
-	f.Add(buildSampleSegment(), wire.AppendVarints(nil, chunkData, 3, 3, 9, 1))
+	f.Add(buildSampleSegment(), wire.AppendVarints(nil, chunk.KindData, 3, 3, 9, 1))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		p := newConnectedPair(t)
 		p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 50e3)
@@ -164,9 +165,9 @@ func FuzzReceivePlaintext(f *testing.F) {
 		receiver.config.Store = discardingStore{p.space.store}
 		receiver.inbox.store = receiver.config.Store
 		for index, plaintext := range [][]byte{first, second} {
-			decoded, err := decodeSegment(plaintext)
-			if err != nil && !errors.Is(err, errMalformedChunk) {
-				t.Fatalf("error is %v, expected %v", err, errMalformedChunk)
+			decoded, err := chunk.DecodeSegment(plaintext)
+			if err != nil && !errors.Is(err, chunk.ErrMalformed) {
+				t.Fatalf("error is %v, expected %v", err, chunk.ErrMalformed)
 			}
 			receiver.channel.receiveSegment(p.getTime(), uint64(100+2*index), &decoded, receiver.inbox)
 			p.runTick()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
@@ -34,11 +35,11 @@ func (s *Space) hasPermitEnded(permit *session.Permit) bool {
 }
 
 // refuseContent has the current leader seal the streams of a staged segment again.
-func (s *station) refuseContent(received *content) {
-	for index := range received.reports {
-		s.markChanged(&inboundStream{number: received.reports[index].Number, isRefused: true})
+func (s *station) refuseContent(received *chunk.Content) {
+	for index := range received.Reports {
+		s.markChanged(&inboundStream{number: received.Reports[index].Number, isRefused: true})
 	}
-	for _, data := range received.data {
-		s.markChanged(&inboundStream{number: data.number, isRefused: true})
+	for _, data := range received.Data {
+		s.markChanged(&inboundStream{number: data.Number, isRefused: true})
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const (
@@ -210,21 +209,16 @@ func (c *channel) advanceDatagrams(now time.Duration, competitors *outbox) time.
 // sealDatagrams returns a segment of taken datagrams for lane, or nil. The replay window drops any second copy of it.
 func (c *channel) sealDatagrams(now time.Duration, lane hop.Lane) []byte {
 	queue, builder, record := &c.datagrams, c.startSegment(), &sentSegment{}
-	var customer fleet.CustomerID
-	for len(queue.taken) > 0 && len(builder.plaintext) < maxSegmentBytes {
-		if queue.taken[0].customer != customer {
-			customer = queue.taken[0].customer
-			builder.addChunk(chunkCustomer, wire.AppendVarints(nil, uint64(customer)))
-		}
+	for len(queue.taken) > 0 && len(builder.Plaintext) < maxSegmentBytes {
 		packet := queue.taken[0].packet
-		builder.addChunk(chunkDatagram, packet)
+		builder.AddDatagram(queue.taken[0].customer, packet)
 		if whole := queue.taken[0].whole; whole != nil {
 			record.datagrams = append(record.datagrams, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer})
 			c.nextSyncAt = min(c.nextSyncAt, now+c.computeProgressInterval()) // Its probe asks for a receipt.
 		}
 		queue.taken[0], queue.taken, queue.takenBytes = takenFragment{}, queue.taken[1:], queue.takenBytes-len(packet)
 	}
-	if len(builder.plaintext) == 0 {
+	if len(builder.Plaintext) == 0 {
 		return nil
 	}
 	if !record.hasContent() {

@@ -2,8 +2,6 @@ package link
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file sends the deadlines of stream bytes in the same segment as the bytes. A report has only those of the oldest and the newest.
@@ -13,8 +11,6 @@ const (
 	maxUnmarkedBytes = 512
 	// deadlineMarkBytes is the memory of a custody.DeadlineMark.
 	deadlineMarkBytes = 16
-	// maxPieceDeadlineCount exceeds what custody lists for the bytes of one segment.
-	maxPieceDeadlineCount = 512
 )
 
 // listUnreportedDeadlines returns the marks of added, unless a report that went with the cursor's bytes has them.
@@ -26,35 +22,6 @@ func (o *outbox) listUnreportedDeadlines(c *cursor, added byteRange) []custody.D
 	marks := o.store.ListDeadlines(c.number, added.start, added.end)
 	if len(marks) == 1 && c.reportedSaved == report.Saved && marks[0] == (custody.DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}) {
 		return nil
-	}
-	return marks
-}
-
-// encodeDeadlines omits the marks that only other bytes than those of added need.
-func encodeDeadlines(added byteRange, marks []custody.DeadlineMark) (body []byte) {
-	previous := custody.DeadlineMark{End: added.start}
-	for _, mark := range marks[:min(len(marks), maxPieceDeadlineCount)] {
-		if mark.End > previous.End && previous.End < added.end {
-			body, previous = wire.AppendVarints(body, mark.End-previous.End, uint64(mark.Deadline-previous.Deadline)/deadlineUnit), mark
-		}
-	}
-	return body
-}
-
-// addDeadlines must follow the chunk with the bytes of added.
-func (b *segmentBuilder) addDeadlines(added byteRange, marks []custody.DeadlineMark) {
-	if body := encodeDeadlines(added, marks); len(body) > 0 {
-		b.addChunk(chunkDeadlines, body)
-	}
-}
-
-// readDeadlines returns the marks of the bytes from offset on.
-func (r *chunkReader) readDeadlines(offset uint64) (marks []custody.DeadlineMark) {
-	for mark := (custody.DeadlineMark{End: offset}); r.CountUnreadBytes() > 0 && !r.HasFailed(); {
-		mark.End += r.ReadVarint(maxOffset - min(mark.End, maxOffset))
-		mark.Deadline += fleet.Time(r.ReadVarint((2*maxOffset-uint64(mark.Deadline))/deadlineUnit) * deadlineUnit)
-		marks = append(marks, mark)
-		r.RejectIf(len(marks) > maxPieceDeadlineCount)
 	}
 	return marks
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
@@ -39,10 +40,10 @@ func TestEveryByteCrossesTheLinkWithItsDeadline(t *testing.T) {
 
 func TestPartOfASegmentHasTheDeadlinesOfItsBytes(t *testing.T) {
 	marks := []custody.DeadlineMark{{End: 10, Deadline: 1e9}, {End: 20, Deadline: 2e9}, {End: 30, Deadline: 3e9}, {End: 40, Deadline: 4e9}}
-	builder := &segmentBuilder{}
-	builder.addData(2, 10, make([]byte, 15))
-	builder.addDeadlines(byteRange{2, 10, 25}, marks)
-	if decoded, err := decodeSegment(builder.plaintext); err != nil || !slices.Equal(decoded.data[0].deadlines, marks[1:3]) {
-		t.Errorf("the segment has %+v and error %v, expected the marks %v", decoded.data, err, marks[1:3])
+	builder := &chunk.Builder{}
+	builder.AddData(2, 10, make([]byte, 15))
+	builder.AddDeadlines(10, 25, marks)
+	if decoded, err := chunk.DecodeSegment(builder.Plaintext); err != nil || !slices.Equal(decoded.Data[0].Deadlines, marks[1:3]) {
+		t.Errorf("the segment has %+v and error %v, expected the marks %v", decoded.Data, err, marks[1:3])
 	}
 }

@@ -1,5 +1,7 @@
 package link
 
+import "github.com/kovarra-orbital/passvpn/internal/link/chunk"
+
 // DiskStore is a Store that knows the state of its disk.
 type DiskStore interface {
 	// IsDiskFull reports whether a lack of disk space pauses the received streams of any customer.
@@ -15,14 +17,14 @@ type diskReport struct {
 	segmentNumber uint64
 }
 
-func (r *diskReport) fillProbe(sent *probe) {
+func (r *diskReport) fillProbe(sent *chunk.Probe) {
 	if r.store != nil {
-		sent.hasDiskState, sent.isDiskFull = true, r.store.IsDiskFull()
+		sent.HasDiskState, sent.IsDiskFull = true, r.store.IsDiskFull()
 	}
 }
 
-func (r *diskReport) receiveProbe(segmentNumber uint64, received *probe) {
-	if received.hasDiskState && segmentNumber >= r.segmentNumber {
-		r.isPeerFull, r.segmentNumber = received.isDiskFull, segmentNumber
+func (r *diskReport) receiveProbe(segmentNumber uint64, received *chunk.Probe) {
+	if received.HasDiskState && segmentNumber >= r.segmentNumber {
+		r.isPeerFull, r.segmentNumber = received.IsDiskFull, segmentNumber
 	}
 }

@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 )
 
 type memoryDiskStore struct{ isFull bool }
@@ -23,8 +25,8 @@ func TestGroundKnowsTheLastStateOfTheSpacecraftsDisk(t *testing.T) {
 		{"the disk has filled", func() { disk.isFull = true }},
 		{"a change of leader", func() { p.changeLeader(6) }},
 		{"LOS", func() { p.setCarrier(0, 0, 0) }},
-		{"a probe of another lane", func() { p.groundLink.channel.disk.receiveProbe(maxOffset, &probe{}) }},
-		{"an outdated probe", func() { p.groundLink.channel.disk.receiveProbe(0, &probe{hasDiskState: true}) }},
+		{"a probe of another lane", func() { p.groundLink.channel.disk.receiveProbe(chunk.MaxOffset, &chunk.Probe{}) }},
+		{"an outdated probe", func() { p.groundLink.channel.disk.receiveProbe(0, &chunk.Probe{HasDiskState: true}) }},
 		{"AOS", func() { p.setCarrier(2, testRateBPS, testRateBPS) }},
 		{"space was freed", func() { disk.isFull = false }},
 	} {

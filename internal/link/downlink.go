@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -123,20 +124,20 @@ func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
 	if added.end = added.start + uint64(length); c.isLoading && length == 0 {
 		return
 	}
-	content := DataSegment{Offset: added.start, facts: view.Report}
+	content := chunk.DataSegment{Offset: added.start, Facts: view.Report}
 	label := segment.Label{
 		KeyID: d.key.ID, Number: d.nextNumber, ProcessSalt: d.processSalt, Customer: view.Customer, Priority: view.Priority, IsAwaited: !view.IsForInbox,
-		Range: segment.Range{Stream: c.number, Start: 1 + added.start, End: getEndPosition(&view.Report, added.end)},
+		Range: segment.Range{Stream: c.number, Start: 1 + added.start, End: chunk.GetEndPosition(&view.Report, added.end)},
 	}
 	entry := held.Entry{Holder: d.holder, SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0}
 	entry.IsUrgent = label.IsAwaited || view.Priority == fleet.PriorityExpedited
 	earliest, latest := s.config.GetTimeBounds()
 	if added.start == 0 && view.Report.Spec != nil {
-		label.Start, content.sealedAt, c.isOpened = 0, earliest, true
+		label.Start, content.SealedAt, c.isOpened = 0, earliest, true
 	}
-	if content.deadlines = o.store.ListDeadlines(c.number, added.start, added.end); len(content.deadlines) > 0 {
-		label.Expiry = content.deadlines[len(content.deadlines)-1].Deadline
-		entry.Deadline = now + max(content.deadlines[0].Deadline.Sub(latest)/2, minResendDelay)
+	if content.Deadlines = o.store.ListDeadlines(c.number, added.start, added.end); len(content.Deadlines) > 0 {
+		label.Expiry = content.Deadlines[len(content.Deadlines)-1].Deadline
+		entry.Deadline = now + max(content.Deadlines[0].Deadline.Sub(latest)/2, minResendDelay)
 	}
 	if label.End > 1+added.end {
 		c.reportedEnd = view.Report.End
@@ -151,7 +152,7 @@ func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
 	if entry.Range = label.Range; label.Start == label.End {
 		return
 	}
-	sealed := content.sealDataSegment(d.cipher, &label, parts, length)
+	sealed := content.Seal(d.cipher, &label, parts, length)
 	o.ready.Charge(c.item.GetRank(), len(sealed))
 	kind := byte(relay.KindData)
 	if d.holder == (held.Holder{}) {

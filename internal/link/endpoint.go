@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -65,7 +66,7 @@ func (c *Counters) countError(err error) {
 	case err == nil:
 	case errors.Is(err, session.ErrReplayed):
 		c.DuplicateFrames++
-	case errors.Is(err, errMalformedChunk), errors.Is(err, hop.ErrMalformed), errors.Is(err, wire.ErrMalformed):
+	case errors.Is(err, chunk.ErrMalformed), errors.Is(err, hop.ErrMalformed), errors.Is(err, wire.ErrMalformed):
 		c.MalformedFrames++
 	default:
 		c.UnauthenticFrames++

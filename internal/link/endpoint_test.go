@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
@@ -262,7 +263,7 @@ func TestFullBufferDropsOnlyPausedStreams(t *testing.T) {
 	p.scheduler.RunFor(500 * time.Millisecond)
 	ground.HasFullBuffer = true
 	receiver := p.groundLink.inbox
-	buildChunk := func() streamData { return streamData{number: 3, offset: receiver.streams[3].contiguousEnd} }
+	buildChunk := func() chunk.StreamData { return chunk.StreamData{Number: 3, Offset: receiver.streams[3].contiguousEnd} }
 	if !receiver.receiveData(buildChunk()) {
 		t.Fatal("a chunk of a stream that is not paused was dropped")
 	}

@@ -1,14 +1,11 @@
 package link
 
 import (
-	"math"
-	"net/netip"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 )
 
 // This file carries a spacecraft's events to the ground. A batch is repeated until the ground confirms its commit.
@@ -61,66 +58,36 @@ func (e *eventExchange) getDeadline(current path) time.Duration {
 	}
 }
 
-func (e *eventExchange) fillSegment(now time.Duration, current path, builder *segmentBuilder) {
+func (e *eventExchange) fillSegment(now time.Duration, current path, builder *chunk.Builder) {
 	if now < e.getDeadline(current) {
 		return
 	}
 	if e.confirmation != nil {
-		builder.addChunk(chunkEventConfirmation, wire.AppendVarints(nil, e.confirmation.Incarnation, e.confirmation.Sequence))
+		builder.AddEventConfirmation(*e.confirmation)
 		e.confirmation = nil
 		return
 	}
-	batch, start := e.store.GetEventBatch(), len(builder.plaintext)
+	batch, start := e.store.GetEventBatch(), len(builder.Plaintext)
 	for index := range batch {
-		builder.addEvent(&batch[index])
+		builder.AddEvent(&batch[index])
 	}
 	if last := batch[len(batch)-1].GetID(); last != e.sent {
 		e.sent, e.repeatInterval = last, 0
 	}
 	e.repeatInterval = min(max(2*e.repeatInterval, eventInterval), maxEventInterval)
-	e.nextBatchAt = now + max(eventInterval, eventAirtimeDivisor*current.rates.Send.ComputeTime(len(builder.plaintext)-start))
+	e.nextBatchAt = now + max(eventInterval, eventAirtimeDivisor*current.rates.Send.ComputeTime(len(builder.Plaintext)-start))
 	e.repeatAt = e.nextBatchAt + e.repeatInterval
 }
 
-func (e *eventExchange) receiveContent(received *content, onWork func()) {
-	if e.store != nil && received.eventConfirmation != nil {
-		e.store.ConfirmEvents(*received.eventConfirmation)
+func (e *eventExchange) receiveContent(received *chunk.Content, onWork func()) {
+	if e.store != nil && received.EventConfirmation != nil {
+		e.store.ConfirmEvents(*received.EventConfirmation)
 	}
-	if e.store != nil && len(received.events) > 0 {
-		last := received.events[len(received.events)-1].GetID()
-		e.store.SaveEvents(received.events, func() {
+	if e.store != nil && len(received.Events) > 0 {
+		last := received.Events[len(received.Events)-1].GetID()
+		e.store.SaveEvents(received.Events, func() {
 			e.confirmation = &last
 			onWork()
 		})
 	}
-}
-
-func (b *segmentBuilder) addEvent(event *custody.LocalEvent) {
-	body := wire.AppendVarints(nil, event.Incarnation, event.Sequence, uint64(event.Customer), event.Stream.Number, event.Count, event.SavedBytes,
-		uint64(event.Time)/uint64(time.Millisecond), uint64(event.RetryAt)/uint64(time.Millisecond), wire.PackFlags(&event.IsDatagram))
-	body = wire.AppendBytes(wire.AppendBytes(body, string(event.Kind)), event.Reason)
-	for _, address := range [...]netip.AddrPort{event.DeviceAddress, event.PayloadAddress} {
-		body = wire.AppendVarints(wire.AppendBytes(body, address.Addr().AsSlice()), uint64(address.Port()))
-	}
-	b.addChunk(chunkEvent, body)
-}
-
-func (r *chunkReader) readEventID() custody.EventID {
-	return custody.EventID{Incarnation: r.ReadVarint(math.MaxUint64), Sequence: r.ReadVarint(math.MaxUint64)}
-}
-
-func (r *chunkReader) readEvent() (event custody.LocalEvent) {
-	const maxNameBytes = 64
-	id := r.readEventID()
-	event.Incarnation, event.Sequence, event.Customer = id.Incarnation, id.Sequence, fleet.CustomerID(r.ReadVarint(math.MaxUint32))
-	event.Stream.Number, event.Count, event.SavedBytes = r.ReadVarint(math.MaxUint64), r.ReadVarint(maxOffset), r.ReadVarint(maxOffset)
-	event.Time, event.RetryAt = fleet.Time(r.readMilliseconds()), fleet.Time(r.readMilliseconds())
-	r.ReadFlags(&event.IsDatagram)
-	event.Kind, event.Reason = custody.EventKind(r.ReadBytes()), string(r.ReadBytes())
-	r.RejectIf(len(event.Reason) > maxNameBytes || event.Incarnation == 0)
-	for _, address := range [...]*netip.AddrPort{&event.DeviceAddress, &event.PayloadAddress} {
-		host, _ := netip.AddrFromSlice(r.ReadBytes()) // An event without a device has the zero address.
-		*address = netip.AddrPortFrom(host, uint16(r.ReadVarint(math.MaxUint16)))
-	}
-	return event
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 )
 
 // memoryEventStore commits at once.
@@ -43,9 +44,9 @@ func TestEventBatchIsRepeatedUntilItIsConfirmed(t *testing.T) {
 	spaceStore, groundStore, twoWay := &memoryEventStore{batch: batch}, &memoryEventStore{}, path{rates: airtime.Rates{Send: 1e6, Receive: 1e6}}
 	space, ground := &eventExchange{store: spaceStore}, &eventExchange{store: groundStore}
 	sendSegment := func(now time.Duration, sender, receiver *eventExchange) {
-		var builder segmentBuilder
+		var builder chunk.Builder
 		sender.fillSegment(now, twoWay, &builder)
-		received, err := decodeSegment(builder.plaintext)
+		received, err := chunk.DecodeSegment(builder.Plaintext)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
@@ -16,6 +17,9 @@ import (
 
 // queryTimeout exceeds the round trip of the slowest backhaul.
 const queryTimeout = 2 * time.Second
+
+// maxOpeningAge is far below custody.Retention, for which the ground remembers that a stream has ended. An older opening is sent again.
+const maxOpeningAge = 7 * 24 * time.Hour
 
 // fetch implements segment.Consumer.
 type fetch struct {
@@ -61,7 +65,7 @@ func (g *Ground) ReceiveDelivery(now time.Duration, holder string, delivery *seg
 
 func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
 	g := f.ground
-	received, err := OpenDataSegment(f.cipher, label, sealed, labelBytes)
+	received, err := chunk.OpenDataSegment(f.cipher, label, sealed, labelBytes)
 	if g.config.Counters.countError(err); err != nil {
 		return segment.ResultInvalid
 	}
@@ -75,25 +79,25 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	case s != nil:
 	case g.config.Store.HasStreamEnded(label.Stream):
 		return segment.ResultAccepted
-	case g.config.Clock.Now().Sub(received.sealedAt) > maxOpeningAge:
+	case g.config.Clock.Now().Sub(received.SealedAt) > maxOpeningAge:
 		return segment.ResultInvalid
 	default:
-		s = g.inbox.openStream(&received.facts)
+		s = g.inbox.openStream(&received.Facts)
 		defer g.inbox.adoptOrphans(s)
 	}
 	if !s.isReceiving {
 		return segment.ResultAccepted
 	}
-	data := streamData{number: s.number, offset: received.Offset, data: received.Data, deadlines: received.deadlines}
-	end := data.offset + uint64(len(data.data))
-	if g.inbox.receiveFacts(s, &received.facts, end); end <= s.contiguousEnd {
+	data := chunk.StreamData{Number: s.number, Offset: received.Offset, Data: received.Data, Deadlines: received.Deadlines}
+	end := data.Offset + uint64(len(data.Data))
+	if g.inbox.receiveFacts(s, &received.Facts, end); end <= s.contiguousEnd {
 		return segment.ResultAccepted
 	}
 	if !g.inbox.hasSpace(s, data) || g.config.Store.IsBufferFull() {
 		g.config.Counters.DeferredSegments++
 		return segment.ResultDeferred
 	}
-	data.carrier = custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}
+	data.Carrier = custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}
 	g.inbox.appendContiguous(s, data)
 	g.inbox.drainReordered(s)
 	f.MarkChanged(s.number)

@@ -2,11 +2,11 @@ package link
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 )
 
 // This file finds the session's segments that were lost beyond the hop's repair. It has no
@@ -14,39 +14,9 @@ import (
 // its order, so a segment is lost once a later one of that lane has arrived.
 
 const (
-	maxReceiptRanges = 1024
 	// A segment of an earlier path is lost once one has arrived that was sent this much later.
 	pathSkew = 500 * time.Millisecond
 )
-
-// numberRange is the segment numbers from start up to, but not including, end.
-type numberRange struct{ start, end uint64 }
-
-// rangeSet holds the numbers of the received segments, highest first.
-type rangeSet []numberRange
-
-func (s rangeSet) containsNumber(number uint64) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].start <= number })
-	return index < len(s) && number < s[index].end
-}
-
-// addNumber takes a number that is not in the set. Forgetting the lowest range costs only a retransmission.
-func (s rangeSet) addNumber(number uint64) rangeSet {
-	index := 0
-	for index < len(s) && s[index].start > number {
-		index++
-	}
-	if index < len(s) && s[index].end == number {
-		s[index].end++
-	} else {
-		s = slices.Insert(s, index, numberRange{number, number + 1})
-	}
-	if index > 0 && s[index-1].start == number+1 {
-		s[index-1].start = s[index].start
-		s = slices.Delete(s, index, index+1)
-	}
-	return s[:min(len(s), maxReceiptRanges)]
-}
 
 type sentSegment struct {
 	number  uint64
@@ -95,11 +65,11 @@ func (f *flight) getFloor(limit uint64) uint64 {
 
 // settleSegments calls onLost for each segment with content that receipt shows lost. It returns the
 // latest segment that receipt newly shows received and its path, which is 0 if there is none.
-func (f *flight) settleSegments(receipt rangeSet, onLost func(*sentSegment)) (latest sentSegment, latestPath uint64) {
+func (f *flight) settleSegments(receipt chunk.RangeSet, onLost func(*sentSegment)) (latest sentSegment, latestPath uint64) {
 	overtakenCounts := make([]int, len(f.lanes))
 	for laneIndex, lane := range f.lanes {
-		for index := 0; index < len(lane.segments) && lane.segments[index].number < receipt[0].end; index++ {
-			if segment := &lane.segments[index]; receipt.containsNumber(segment.number) {
+		for index := 0; index < len(lane.segments) && lane.segments[index].number < receipt[0].End; index++ {
+			if segment := &lane.segments[index]; receipt.ContainsNumber(segment.number) {
 				if overtakenCounts[laneIndex] = index + 1; segment.number >= latest.number {
 					latest, latestPath = *segment, lane.path
 				}
@@ -113,7 +83,7 @@ func (f *flight) settleSegments(receipt rangeSet, onLost func(*sentSegment)) (la
 				break
 			}
 			if segment.hasContent() {
-				if lane.contentCount--; !receipt.containsNumber(segment.number) {
+				if lane.contentCount--; !receipt.ContainsNumber(segment.number) {
 					onLost(segment)
 				}
 			}

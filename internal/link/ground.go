@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
@@ -248,12 +249,12 @@ func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (isNew bool) {
 		return false
 	}
 	g.initiator, g.lastHeardAt, g.unreportedBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
-	received, err := decodeSegment(plaintext)
+	received, err := chunk.DecodeSegment(plaintext)
 	if g.config.Counters.countError(err); err != nil {
 		return false
 	}
-	if g.channel.receiveSegment(now, number, &received, g.inbox); received.claims != nil {
-		g.fetch.receiveClaims(now, received.claims)
+	if g.channel.receiveSegment(now, number, &received, g.inbox); received.Claims != nil {
+		g.fetch.receiveClaims(now, received.Claims)
 	}
 	return true
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
@@ -53,7 +54,7 @@ type inbox struct {
 	// nextSaveAt is shared by all busy streams, so that their saves share a commit.
 	nextSaveAt time.Duration
 	// orphans holds the bytes of streams whose first report has not arrived.
-	orphans     map[uint64][]streamData
+	orphans     map[uint64][]chunk.StreamData
 	orphanBytes int
 	// finished has the latest streams that custody has ended. No report would adopt their late bytes.
 	finished []uint64
@@ -74,7 +75,7 @@ type inboundStream struct {
 	contiguous      [][]byte
 	contiguousBytes int
 	contiguousEnd   uint64
-	reordered       []streamData
+	reordered       []chunk.StreamData
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
@@ -89,7 +90,7 @@ type inboundStream struct {
 }
 
 func newInbox(store Store, onProgress func(*inboundStream)) *inbox {
-	return &inbox{store: store, onProgress: onProgress, streams: map[uint64]*inboundStream{}, orphans: map[uint64][]streamData{}}
+	return &inbox{store: store, onProgress: onProgress, streams: map[uint64]*inboundStream{}, orphans: map[uint64][]chunk.StreamData{}}
 }
 
 func (s *inboundStream) getProgress() segmentcache.Progress {
@@ -144,15 +145,15 @@ func (i *inbox) updateStream(number uint64, view *custody.LinkStream) {
 }
 
 // receiveContent reports false if some bytes were not taken, so that the segment must be sent again.
-func (i *inbox) receiveContent(fence fleet.Fence, received *content) (isAccepted bool) {
-	if len(received.tallies) > 0 {
-		i.store.SaveTallies(received.tallies)
+func (i *inbox) receiveContent(fence fleet.Fence, received *chunk.Content) (isAccepted bool) {
+	if len(received.Tallies) > 0 {
+		i.store.SaveTallies(received.Tallies)
 	}
-	for index := range received.reports {
-		i.receiveReport(reportOrder{fence, received.order}, &received.reports[index])
+	for index := range received.Reports {
+		i.receiveReport(reportOrder{fence, received.Order}, &received.Reports[index])
 	}
 	isAccepted = true
-	for _, data := range received.data {
+	for _, data := range received.Data {
 		isAccepted = i.receiveData(data) && isAccepted
 	}
 	return isAccepted
@@ -192,16 +193,16 @@ func (i *inbox) getLimitBytes() int {
 // isFull reports whether custody is too far behind to take more bytes.
 func (i *inbox) isFull() bool { return i.store.CountPendingBytes() > i.getLimitBytes()+i.creditBytes }
 
-func (i *inbox) receiveData(received streamData) bool {
-	s := i.findStream(received.number)
+func (i *inbox) receiveData(received chunk.StreamData) bool {
+	s := i.findStream(received.Number)
 	switch {
 	case s == nil:
-		return len(received.data) == 0 || slices.Contains(i.finished, received.number) || i.bufferOrphan(received)
+		return len(received.Data) == 0 || slices.Contains(i.finished, received.Number) || i.bufferOrphan(received)
 	case !s.isReceiving:
 	case s.isPaused && (!i.rates.IsTwoWay() || i.store.IsBufferFull()), !i.hasSpace(s, received):
 		i.onProgress(s)
 		return false // the sender cannot hear the pause, or hears it too late
-	case received.offset <= s.contiguousEnd:
+	case received.Offset <= s.contiguousEnd:
 		if i.isFull() {
 			return false
 		}
@@ -210,40 +211,40 @@ func (i *inbox) receiveData(received streamData) bool {
 	case i.bufferedBytes > i.getLimitBytes() || i.bufferedBytes > minReceiveBufferBytes && !i.rates.IsTwoWay():
 		return false
 	default:
-		i.insertReordered(s, received.copyBytes())
+		i.insertReordered(s, copyBytes(received))
 	}
 	i.onProgress(s)
 	return true
 }
 
 // hasSpace reports whether custody can store the new bytes of received.
-func (i *inbox) hasSpace(s *inboundStream, received streamData) bool {
-	end := received.offset + uint64(len(received.data))
-	fillsGap := len(s.reordered) > 0 && received.offset <= s.reordered[len(s.reordered)-1].offset
+func (i *inbox) hasSpace(s *inboundStream, received chunk.StreamData) bool {
+	end := received.Offset + uint64(len(received.Data))
+	fillsGap := len(s.reordered) > 0 && received.Offset <= s.reordered[len(s.reordered)-1].Offset
 	if end <= s.contiguousEnd {
 		return true
 	}
 	class := i.store.GetStorageClass(s.customer, s.number, s.isOpenedForInbox)
 	isSmall := fillsGap || class == admission.StorageReserve || max(end, s.peerSaved) <= admission.SmallStreamBytes
-	precedingBytes := uint64(s.contiguousBytes) + max(received.offset, s.contiguousEnd) - s.contiguousEnd
+	precedingBytes := uint64(s.contiguousBytes) + max(received.Offset, s.contiguousEnd) - s.contiguousEnd
 	return (fillsGap || class != admission.StorageNone) && i.store.HasSpace(s.customer, precedingBytes, isSmall)
 }
 
 // copyBytes keeps a buffered piece from holding its whole message in memory.
-func (d streamData) copyBytes() streamData {
-	d.data = bytes.Clone(d.data)
+func copyBytes(d chunk.StreamData) chunk.StreamData {
+	d.Data = bytes.Clone(d.Data)
 	return d
 }
 
-func (d streamData) countMemoryBytes() int {
-	return len(d.data) + len(d.deadlines)*deadlineMarkBytes + pieceOverheadBytes
+func countMemoryBytes(d chunk.StreamData) int {
+	return len(d.Data) + len(d.Deadlines)*deadlineMarkBytes + pieceOverheadBytes
 }
 
-func (i *inbox) bufferOrphan(received streamData) bool {
+func (i *inbox) bufferOrphan(received chunk.StreamData) bool {
 	if i.orphanBytes > minReceiveBufferBytes {
 		return false
 	}
-	i.orphans[received.number], i.orphanBytes = append(i.orphans[received.number], received.copyBytes()), i.orphanBytes+received.countMemoryBytes()
+	i.orphans[received.Number], i.orphanBytes = append(i.orphans[received.Number], copyBytes(received)), i.orphanBytes+countMemoryBytes(received)
 	return true
 }
 
@@ -254,57 +255,57 @@ func (i *inbox) discardUnordered() {
 			s.reordered = nil
 		}
 	}
-	i.orphans, i.orphanBytes, i.bufferedBytes = map[uint64][]streamData{}, 0, 0
+	i.orphans, i.orphanBytes, i.bufferedBytes = map[uint64][]chunk.StreamData{}, 0, 0
 }
 
 // adoptOrphans follows the first knowledge of a stream.
 func (i *inbox) adoptOrphans(s *inboundStream) {
 	for _, orphan := range i.orphans[s.number] {
-		i.orphanBytes -= orphan.countMemoryBytes()
+		i.orphanBytes -= countMemoryBytes(orphan)
 		i.insertReordered(s, orphan)
 	}
 	delete(i.orphans, s.number)
 	i.drainReordered(s)
 }
 
-func (i *inbox) insertReordered(s *inboundStream, received streamData) {
-	index, isRepeat := slices.BinarySearchFunc(s.reordered, received.offset, func(other streamData, offset uint64) int {
-		return cmp.Compare(other.offset, offset)
+func (i *inbox) insertReordered(s *inboundStream, received chunk.StreamData) {
+	index, isRepeat := slices.BinarySearchFunc(s.reordered, received.Offset, func(other chunk.StreamData, offset uint64) int {
+		return cmp.Compare(other.Offset, offset)
 	})
-	if !isRepeat || len(s.reordered[index].data) < len(received.data) {
+	if !isRepeat || len(s.reordered[index].Data) < len(received.Data) {
 		s.reordered = slices.Insert(s.reordered, index, received)
-		i.bufferedBytes += received.countMemoryBytes()
+		i.bufferedBytes += countMemoryBytes(received)
 	}
 }
 
 func (i *inbox) drainReordered(s *inboundStream) {
-	for len(s.reordered) > 0 && (s.reordered[0].offset <= s.contiguousEnd || !s.isReceiving) {
-		if i.bufferedBytes -= s.reordered[0].countMemoryBytes(); s.isReceiving {
+	for len(s.reordered) > 0 && (s.reordered[0].Offset <= s.contiguousEnd || !s.isReceiving) {
+		if i.bufferedBytes -= countMemoryBytes(s.reordered[0]); s.isReceiving {
 			i.appendContiguous(s, s.reordered[0])
 		}
-		s.reordered[0], s.reordered = streamData{}, s.reordered[1:]
+		s.reordered[0], s.reordered = chunk.StreamData{}, s.reordered[1:]
 	}
 }
 
-func (i *inbox) appendContiguous(s *inboundStream, next streamData) {
-	data := next.data[min(s.contiguousEnd-next.offset, uint64(len(next.data))):]
+func (i *inbox) appendContiguous(s *inboundStream, next chunk.StreamData) {
+	data := next.Data[min(s.contiguousEnd-next.Offset, uint64(len(next.Data))):]
 	if len(data) == 0 {
 		return
 	}
-	if next.origin.permit != nil {
-		i.tallies.addBytes(next.origin, s.customer, len(data))
+	if next.Origin.Permit != nil {
+		i.tallies.addBytes(next.Origin, s.customer, len(data))
 	}
-	if next.carrier != s.carrier {
+	if next.Carrier != s.carrier {
 		if i.saveReports(); s.contiguousBytes > 0 {
 			i.saveContiguous(s)
 		}
-		i.store.SetCarrier(s.number, next.carrier)
-		s.carrier = next.carrier
+		i.store.SetCarrier(s.number, next.Carrier)
+		s.carrier = next.Carrier
 	}
 	if s.contiguousBytes == 0 {
 		i.unsaved = append(i.unsaved, s)
 	}
-	s.addDeadlines(next.deadlines)
+	s.addDeadlines(next.Deadlines)
 	s.contiguous, s.contiguousEnd = append(s.contiguous, data), s.contiguousEnd+uint64(len(data))
 	if s.contiguousBytes += len(data); s.contiguousBytes+len(data) > saveBytes {
 		i.saveContiguous(s)

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
@@ -28,7 +29,7 @@ func TestOpeningOlderThanAForgottenCloseIsStagedAgain(t *testing.T) {
 	p.scheduler.RunFor(time.Second)
 	for number := range uint64(maxTombstoneCount + 1) {
 		*p.groundLink.config.LastOrder++
-		closed := content{order: *p.groundLink.config.LastOrder, reports: []custody.Report{{Number: 4 + number, IsClosed: true}}}
+		closed := chunk.Content{Order: *p.groundLink.config.LastOrder, Reports: []custody.Report{{Number: 4 + number, IsClosed: true}}}
 		p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &closed)
 	}
 	p.setLocked(true)
@@ -132,8 +133,8 @@ func TestTinyUnorderedPiecesTakeBoundedMemory(t *testing.T) {
 		p.waitUntilDrained(time.Second)
 		receiver := p.groundLink.inbox
 		for index := range uint64(pieceCount) {
-			receiver.receiveData(streamData{number: 3, offset: 1000 + index, data: data})
-			receiver.receiveData(streamData{number: 5 + 2*index, data: data})
+			receiver.receiveData(chunk.StreamData{Number: 3, Offset: 1000 + index, Data: data})
+			receiver.receiveData(chunk.StreamData{Number: 5 + 2*index, Data: data})
 		}
 		if count := len(receiver.orphans) + len(receiver.streams[3].reordered); count > pieceCount/2 {
 			t.Errorf("%d pieces of %d bytes are buffered, expected at most %d", count, len(data), pieceCount/2)
@@ -144,7 +145,7 @@ func TestTinyUnorderedPiecesTakeBoundedMemory(t *testing.T) {
 func TestReplayedSegmentsQueueOneFeedbackForEachStream(t *testing.T) {
 	p := newConnectedPair(t)
 	replay := p.recordOpening()
-	p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &content{order: 1000, reports: []custody.Report{{Number: 2, IsClosed: true}}})
+	p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000, Reports: []custody.Report{{Number: 2, IsClosed: true}}})
 	from := p.spaceLink.selected
 	for range 1000 {
 		if err := p.spaceLink.receiveStagedSegment(from, from.permits[0], append([]byte(nil), replay.Entries[0].Segment...)); err != nil {
@@ -178,10 +179,10 @@ func TestLateBytesOfAFinishedStreamAreNotBuffered(t *testing.T) {
 	receiver := p.groundLink.inbox
 	delete(p.ground.store.Streams, 3)
 	receiver.updateStream(3, nil)
-	if !receiver.receiveData(streamData{number: 3, data: make([]byte, 1000)}) || receiver.orphanBytes != 0 {
+	if !receiver.receiveData(chunk.StreamData{Number: 3, Data: make([]byte, 1000)}) || receiver.orphanBytes != 0 {
 		t.Errorf("the late bytes were refused, or orphanBytes is %d, expected 0", receiver.orphanBytes)
 	}
-	if receiver.receiveData(streamData{number: 5, data: make([]byte, 1000)}); receiver.orphanBytes == 0 {
+	if receiver.receiveData(chunk.StreamData{Number: 5, Data: make([]byte, 1000)}); receiver.orphanBytes == 0 {
 		t.Error("the early bytes of another stream were not buffered")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
@@ -18,14 +19,14 @@ func TestStagedOpeningSkipsReleasedPredecessorsThatExpireBeforeLOS(t *testing.T)
 		stream := store.Streams[number]
 		stream.IsReleased, stream.SendLimit, stream.Report.After, stream.Report.Spec.ConnectDeadline = true, 1, number-2, contactEnd.Add(margin)
 	}
-	sender, builder := newOutbox(store, contactEnd, func(*custody.LinkStream) bool { return false }), &segmentBuilder{lastOrder: new(uint64)}
+	sender, builder := newOutbox(store, contactEnd, func(*custody.LinkStream) bool { return false }), &chunk.Builder{LastOrder: new(uint64)}
 	sender.updateStream(staged, readStream(store, staged))
 	sender.cursors[staged].requested = 1
 	sender.addPiece(builder, sender.cursors[staged], 1)
-	decoded, err := decodeSegment(builder.plaintext)
+	decoded, err := chunk.DecodeSegment(builder.Plaintext)
 	expected := custody.OrderFallback{Deadline: contactEnd.Add(-time.Second), After: lasting}
-	if err != nil || len(decoded.reports) != 1 || decoded.reports[0].Fallback != expected {
-		t.Errorf("the segment has the reports %+v and error %v, expected one with %+v", decoded.reports, err, expected)
+	if err != nil || len(decoded.Reports) != 1 || decoded.Reports[0].Fallback != expected {
+		t.Errorf("the segment has the reports %+v and error %v, expected one with %+v", decoded.Reports, err, expected)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
@@ -212,10 +213,10 @@ func (c *cursor) countRemainingBytes() int { return int(min(c.view.SendEnd-c.dep
 
 // fillSegment adds the next bytes of one stream, or all remaining bytes of several of one class.
 // The entry has no pieces if nothing is ready.
-func (o *outbox) fillSegment(builder *segmentBuilder) (entry segmentcache.Entry, ranges []byteRange) {
+func (o *outbox) fillSegment(builder *chunk.Builder) (entry segmentcache.Entry, ranges []byteRange) {
 	var rank schedule.Rank
-	for c := o.peekCursor(); c != nil && len(ranges) < maxSegmentReports; c = o.peekCursor() {
-		roomBytes := o.segmentBytes - len(builder.plaintext)
+	for c := o.peekCursor(); c != nil && len(ranges) < chunk.MaxSegmentReports; c = o.peekCursor() {
+		roomBytes := o.segmentBytes - len(builder.Plaintext)
 		isWhole := c.countRemainingBytes() <= roomBytes && len(c.lost) == 0
 		if len(ranges) == 0 {
 			rank = c.item.GetRank()
@@ -239,7 +240,7 @@ func (o *outbox) fillSegment(builder *segmentBuilder) (entry segmentcache.Entry,
 		}
 	}
 	if len(ranges) > 0 {
-		o.ready.Charge(rank, len(builder.plaintext))
+		o.ready.Charge(rank, len(builder.Plaintext))
 	}
 	return entry, ranges
 }
@@ -262,7 +263,7 @@ func (c *cursor) getNextRange() byteRange {
 }
 
 // addPiece adds a stream's first lost range, or else new bytes. The piece is zero while they are loaded from disk.
-func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (segmentcache.Piece, byteRange) {
+func (o *outbox) addPiece(builder *chunk.Builder, c *cursor, maxBytes int) (segmentcache.Piece, byteRange) {
 	added, report := c.getNextRange(), &c.view.Report
 	parts, length := o.readBytes(c, added.start, int(min(added.end-added.start, uint64(maxBytes))))
 	if added.end = added.start + uint64(length); c.isLoading && length == 0 {
@@ -280,8 +281,8 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (seg
 	if added.end == report.Saved && report.End != custody.EndNone {
 		piece.End++
 	}
-	builder.addStream(c.number, addedReport, added.start, length, parts)
-	builder.addDeadlines(added, o.listUnreportedDeadlines(c, added))
+	builder.AddStream(c.number, addedReport, added.start, length, parts)
+	builder.AddDeadlines(added.start, added.end, o.listUnreportedDeadlines(c, added))
 	o.advanceCursor(c, added)
 	return piece, added
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
@@ -23,7 +24,7 @@ func TestRangesLostInAnyOrderAreRetransmittedByOffset(t *testing.T) {
 		sender.markLost(byteRange{3, start, start + 1})
 	}
 	for expected := range uint64(rangeCount) {
-		if _, added := sender.addPiece(&segmentBuilder{lastOrder: new(uint64)}, sender.cursors[3], 1); added != (byteRange{3, expected, expected + 1}) {
+		if _, added := sender.addPiece(&chunk.Builder{LastOrder: new(uint64)}, sender.cursors[3], 1); added != (byteRange{3, expected, expected + 1}) {
 			t.Fatalf("the next range is %+v, expected offset %d", added, expected)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // streamPart is one stream's content in a segment.
 type streamPart struct {
-	streamData
+	chunk.StreamData
 	// report may be nil.
 	report *custody.Report
 	// end is the position from which the spacecraft does not need it.
@@ -39,26 +40,26 @@ func (s *stager) sealParts(entry *segmentcache.Entry, plaintext []byte) []segmen
 	if !s.needsParts(entry.Segment) {
 		return nil
 	}
-	whole, _ := decodeSegment(plaintext) // A segmentBuilder made it.
+	whole, _ := chunk.DecodeSegment(plaintext) // A segmentBuilder made it.
 	var streams []streamPart
 	for _, piece := range entry.Pieces {
-		added := streamPart{streamData: streamData{number: piece.Stream}, end: piece.End}
-		if len(whole.reports) > 0 && whole.reports[0].Number == piece.Stream {
-			added.report, whole.reports = &whole.reports[0], whole.reports[1:]
+		added := streamPart{StreamData: chunk.StreamData{Number: piece.Stream}, end: piece.End}
+		if len(whole.Reports) > 0 && whole.Reports[0].Number == piece.Stream {
+			added.report, whole.Reports = &whole.Reports[0], whole.Reports[1:]
 		}
-		if len(whole.data) > 0 && whole.data[0].number == piece.Stream {
-			added.streamData, whole.data = whole.data[0], whole.data[1:]
+		if len(whole.Data) > 0 && whole.Data[0].Number == piece.Stream {
+			added.StreamData, whole.Data = whole.Data[0], whole.Data[1:]
 		}
 		streams = append(streams, added)
 	}
-	return s.splitStreams(whole.order, streams)
+	return s.splitStreams(whole.Order, streams)
 }
 
 // splitStreams seals streams in up to partCount parts with equal numbers of stream bytes.
 func (s *stager) splitStreams(order uint64, streams []streamPart) (parts []segmentcache.Part) {
 	dataBytes := 0
 	for _, stream := range streams {
-		dataBytes += len(stream.data)
+		dataBytes += len(stream.Data)
 	}
 	for streams = slices.Clone(streams); len(streams) > 0 && dataBytes >= partCount; {
 		var taken []streamPart
@@ -74,27 +75,27 @@ func (s *stager) splitStreams(order uint64, streams []streamPart) (parts []segme
 
 // cutStreams splits streams, which it may modify, after maxBytes stream bytes.
 func cutStreams(streams []streamPart, maxBytes int) (taken, rest []streamPart) {
-	for len(streams) > 0 && len(streams[0].data) <= maxBytes {
-		taken, maxBytes, streams = append(taken, streams[0]), maxBytes-len(streams[0].data), streams[1:]
+	for len(streams) > 0 && len(streams[0].Data) <= maxBytes {
+		taken, maxBytes, streams = append(taken, streams[0]), maxBytes-len(streams[0].Data), streams[1:]
 	}
 	if len(streams) == 0 || maxBytes == 0 {
 		return taken, streams
 	}
 	head, tail := streams[0], &streams[0]
-	head.data, tail.data, tail.offset, tail.report = head.data[:maxBytes], head.data[maxBytes:], head.offset+uint64(maxBytes), nil
+	head.Data, tail.Data, tail.Offset, tail.report = head.Data[:maxBytes], head.Data[maxBytes:], head.Offset+uint64(maxBytes), nil
 	if head.report == nil {
-		head.end = 1 + tail.offset
+		head.end = 1 + tail.Offset
 	}
 	return append(taken, head), streams
 }
 
 // sealPart gives its reports the order that they have in the whole segment.
 func (s *stager) sealPart(order uint64, streams []streamPart) (part segmentcache.Part) {
-	builder := &segmentBuilder{lastOrder: new(order - 1)}
+	builder := &chunk.Builder{LastOrder: new(order - 1)}
 	for _, stream := range streams {
-		builder.addStream(stream.number, stream.report, stream.offset, len(stream.data), [][]byte{stream.data})
-		builder.addDeadlines(byteRange{stream.number, stream.offset, stream.offset + uint64(len(stream.data))}, stream.deadlines)
-		part.Ends = append(part.Ends, segmentcache.Progress{Stream: stream.number, Position: stream.end})
+		builder.AddStream(stream.Number, stream.report, stream.Offset, len(stream.Data), [][]byte{stream.Data})
+		builder.AddDeadlines(stream.Offset, stream.Offset+uint64(len(stream.Data)), stream.Deadlines)
+		part.Ends = append(part.Ends, segmentcache.Progress{Stream: stream.Number, Position: stream.end})
 	}
 	part.Segment = s.sealSegment(builder)
 	return part

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -253,7 +254,7 @@ func TestReportThatADataSegmentOvertookShowsNoRollback(t *testing.T) {
 	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 100)
 	p.waitUntilDrained(time.Second)
 	builder := p.spaceLink.channel.startSegment()
-	builder.addReport(p.space.store.Streams[3].Report)
+	builder.AddReport(p.space.store.Streams[3].Report)
 	delayed := p.spaceLink.channel.sealSegment(p.getTime(), 0, builder, nil)
 	p.holders[firstRecorder] = &modelHolder{isReachable: true}
 	p.recorder, p.lacksBackhaul = firstRecorder, true
@@ -341,12 +342,12 @@ func FuzzDataSegment(f *testing.F) {
 		if _, _, err := segment.ParseLabel(sealed); err != nil {
 			return
 		}
-		opened, err := OpenDataSegment(cipher, &label, bytes.Clone(sealed), len(encoded))
-		if extraCount := end - start - uint64(len(opened.Data)); err == nil && (extraCount > 2 || (opened.facts.Spec != nil) != (start == 0) || !opened.facts.IsPartial) {
+		opened, err := chunk.OpenDataSegment(cipher, &label, bytes.Clone(sealed), len(encoded))
+		if extraCount := end - start - uint64(len(opened.Data)); err == nil && (extraCount > 2 || (opened.Facts.Spec != nil) != (start == 0) || !opened.Facts.IsPartial) {
 			t.Fatalf("the label %+v opened %+v", label, opened)
 		}
 		sealed[len(encoded)-1] ^= 1
-		if _, err := OpenDataSegment(cipher, &label, sealed, len(encoded)); err == nil {
+		if _, err := chunk.OpenDataSegment(cipher, &label, sealed, len(encoded)); err == nil {
 			t.Fatal("an altered label was accepted")
 		}
 	})

@@ -1,6 +1,9 @@
 package link
 
-import "github.com/kovarra-orbital/passvpn/internal/custody"
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+)
 
 type reportState struct {
 	// view is nil once the stream is gone.
@@ -111,11 +114,11 @@ func (r *reporter) markProgressDue() (count int) {
 }
 
 // fillSegment adds due reports until the segment reaches maxBytes.
-func (r *reporter) fillSegment(builder *segmentBuilder, maxBytes int) (sent []sentReport) {
-	for len(r.due) > 0 && len(builder.plaintext) < maxBytes && len(sent) < maxSegmentReports {
+func (r *reporter) fillSegment(builder *chunk.Builder, maxBytes int) (sent []sentReport) {
+	for len(r.due) > 0 && len(builder.Plaintext) < maxBytes && len(sent) < chunk.MaxSegmentReports {
 		s := r.due[0]
 		if s.isDue, s.isProgressDue, r.due[0], r.due = false, false, nil, r.due[1:]; isReportable(s.view) {
-			builder.addReport(s.view.Report)
+			builder.AddReport(s.view.Report)
 			s.sent, s.hasBaseline, s.isSent, s.count = s.view.Report, true, true, s.count+1
 			sent = append(sent, sentReport{s, s.count})
 		}

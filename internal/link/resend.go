@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 )
@@ -45,7 +46,7 @@ func (s *Space) resendRange(lost segment.Range) {
 		c.reportedEnd = custody.EndNone
 	}
 	c.isOpened, c.repeatEnd = c.isOpened && lost.Start > 0, c.next
-	s.outbox.addLostBytes(c, byteRange{lost.Stream, min(getOffset(lost.Start), c.next), min(getOffset(lost.End), c.next)})
+	s.outbox.addLostBytes(c, byteRange{lost.Stream, min(chunk.GetOffset(lost.Start), c.next), min(chunk.GetOffset(lost.End), c.next)})
 }
 
 // resendHeld sends again the parts of target that were last sent by sentBy, and returns about how many bytes that takes.
@@ -68,7 +69,7 @@ func (s *Space) resendUnheld() {
 	table := s.downlink.table.ListRanges(func(*held.Entry) bool { return true })
 	for _, number := range slices.Sorted(maps.Keys(s.outbox.cursors)) {
 		c := s.outbox.cursors[number]
-		sent := segment.Range{Stream: number, Start: 1 + c.view.SendStart, End: getEndPosition(&c.view.Report, c.next)}
+		sent := segment.Range{Stream: number, Start: 1 + c.view.SendStart, End: chunk.GetEndPosition(&c.view.Report, c.next)}
 		if c.lost, c.reportedSaved = nil, 0; c.view.Report.Spec != nil {
 			sent.Start = 0
 		}
@@ -137,8 +138,8 @@ func (s *Space) sendClaims(now time.Duration) {
 	maxCount := min(max(d.rate.CountBytes(claimTime), fleet.MaxFrameBytes/2)/held.MaxClaimBytes, segment.MaxRangeCount)
 	if claims := d.table.BuildClaims(now, sentBy, d.holder, maxCount); len(claims.Claims) > 0 {
 		builder := s.channel.startSegment()
-		builder.addChunk(chunkClaims, claims.Encode())
-		d.nextClaimAt = now + max(claimDelay, d.rate.ComputeTime(claimSpacingFactor*len(builder.plaintext)))
+		builder.AddClaims(&claims)
+		d.nextClaimAt = now + max(claimDelay, d.rate.ComputeTime(claimSpacingFactor*len(builder.Plaintext)))
 		s.sendSegment(hop.LaneControl, s.channel.sealSegment(now, hop.LaneControl, builder, nil))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -197,15 +198,15 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 	if addressed != s.getSession() {
 		s.startSession(addressed)
 	}
-	received, err := decodeSegment(plaintext)
+	received, err := chunk.DecodeSegment(plaintext)
 	if err == nil {
 		s.tombstones.recordCloses(s.channel.fence, &received)
 		s.channel.receiveSegment(now, number, &received, s.inbox)
-		if received.dataSalt != 0 {
-			s.receiveSalt(received.dataSalt)
+		if received.DataSalt != 0 {
+			s.receiveSalt(received.DataSalt)
 		}
-		if received.verdict != nil {
-			s.receiveVerdict(now, received.verdict)
+		if received.Verdict != nil {
+			s.receiveVerdict(now, received.Verdict)
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
@@ -334,13 +335,13 @@ func (s *stager) sealEntries(roomBytes int) (byteCount int) {
 		if byteCount >= roomBytes && (!c.class.isSmall || c.view.Priority == fleet.PriorityBulk || byteCount >= roomBytes+maxUpdateBytes) {
 			break
 		}
-		builder := &segmentBuilder{plaintext: g.plaintext[:0], lastOrder: g.config.LastOrder}
+		builder := &chunk.Builder{Plaintext: g.plaintext[:0], LastOrder: g.config.LastOrder}
 		entry, _ := s.outbox.fillSegment(builder)
-		if g.plaintext = builder.plaintext; len(entry.Pieces) == 0 {
+		if g.plaintext = builder.Plaintext; len(entry.Pieces) == 0 {
 			break
 		}
 		entry.Segment = s.sealSegment(builder)
-		entry.Parts = s.sealParts(&entry, builder.plaintext)
+		entry.Parts = s.sealParts(&entry, builder.Plaintext)
 		s.pending.Entries, byteCount = append(s.pending.Entries, entry), byteCount+len(entry.Segment)
 		g.config.Counters.SentSegments++
 	}
@@ -348,8 +349,8 @@ func (s *stager) sealEntries(roomBytes int) (byteCount int) {
 	return byteCount
 }
 
-func (s *stager) sealSegment(builder *segmentBuilder) []byte {
-	segment, _ := s.permit.Channel.Seal(make([]byte, 0, len(builder.plaintext)+session.MaxOverheadBytes), builder.plaintext)
+func (s *stager) sealSegment(builder *chunk.Builder) []byte {
+	segment, _ := s.permit.Channel.Seal(make([]byte, 0, len(builder.Plaintext)+session.MaxOverheadBytes), builder.Plaintext)
 	return segment
 }
 

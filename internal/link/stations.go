@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -312,13 +313,13 @@ func (s *Space) receiveStagedSegment(from *station, permit *session.Permit, segm
 	if err != nil {
 		return err
 	}
-	received, err := decodeSegment(plaintext)
+	received, err := chunk.DecodeSegment(plaintext)
 	if err != nil {
 		return err
 	}
 	s.config.Counters.ReceivedSegments++
-	for index := range received.data {
-		received.data[index].origin = origin{permit, from.hasState && !from.state.HasGateway}
+	for index := range received.Data {
+		received.Data[index].Origin = chunk.Origin{Permit: permit, IsAutonomous: from.hasState && !from.state.HasGateway}
 	}
 	if s.hasEndedBeforeCorrection(permit) {
 		from.refuseContent(&received)

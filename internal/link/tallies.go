@@ -5,17 +5,9 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
-
-// maxTallyCount limits the tallies on board and in a segment. The bytes of a dropped one count toward the ground's preferred route.
-const maxTallyCount = 64
-
-// origin is how a staged segment arrived.
-type origin struct {
-	permit       *session.Permit
-	isAutonomous bool
-}
 
 type tally struct {
 	custody.Tally
@@ -29,18 +21,18 @@ type tally struct {
 // that has reports until the ground has it, so that no report of saved bytes overtakes their tally.
 type tallySet struct{ tallies []*tally }
 
-func (s *tallySet) addBytes(from origin, customer fleet.CustomerID, byteCount int) {
+func (s *tallySet) addBytes(from chunk.Origin, customer fleet.CustomerID, byteCount int) {
 	index := slices.IndexFunc(s.tallies, func(t *tally) bool {
-		return t.Customer == customer && t.permit.Contact == from.permit.Contact && t.StationTag == from.permit.StationTag && t.ContactStart == from.permit.Start
+		return t.Customer == customer && t.permit.Contact == from.Permit.Contact && t.StationTag == from.Permit.StationTag && t.ContactStart == from.Permit.Start
 	})
 	if index < 0 {
-		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.permit.Contact), Customer: customer, StationTag: from.permit.StationTag, ContactStart: from.permit.Start}}
-		s.tallies = append(s.tallies[max(len(s.tallies)+1-maxTallyCount, 0):], added)
+		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.Permit.Contact), Customer: customer, StationTag: from.Permit.StationTag, ContactStart: from.Permit.Start}}
+		s.tallies = append(s.tallies[max(len(s.tallies)+1-chunk.MaxTallyCount, 0):], added)
 		index = len(s.tallies) - 1
 	}
 	t := s.tallies[index]
-	t.Bytes, t.IsAutonomous = t.Bytes+uint64(byteCount), t.IsAutonomous || from.isAutonomous
-	t.permit, t.isSent, t.isReceived = from.permit, false, false
+	t.Bytes, t.IsAutonomous = t.Bytes+uint64(byteCount), t.IsAutonomous || from.IsAutonomous
+	t.permit, t.isSent, t.isReceived = from.Permit, false, false
 }
 
 // startSession drops the received tallies whose permit ended before now. The last leader may not have committed the others.
@@ -51,10 +43,10 @@ func (s *tallySet) startSession(now fleet.Time) {
 	}
 }
 
-func (s *tallySet) fillSegment(builder *segmentBuilder, segmentNumber uint64) {
+func (s *tallySet) fillSegment(builder *chunk.Builder, segmentNumber uint64) {
 	for _, t := range s.tallies {
 		if !t.isReceived {
-			builder.addTally(t.Tally)
+			builder.AddTally(t.Tally)
 		}
 		if !t.isSent {
 			t.isSent, t.segmentNumber = true, segmentNumber
@@ -62,10 +54,10 @@ func (s *tallySet) fillSegment(builder *segmentBuilder, segmentNumber uint64) {
 	}
 }
 
-func (s *tallySet) applyReceipt(receipt rangeSet) {
+func (s *tallySet) applyReceipt(receipt chunk.RangeSet) {
 	for _, t := range s.tallies {
-		if t.isSent && !t.isReceived && t.segmentNumber < receipt[0].end {
-			t.isReceived = receipt.containsNumber(t.segmentNumber)
+		if t.isSent && !t.isReceived && t.segmentNumber < receipt[0].End {
+			t.isReceived = receipt.ContainsNumber(t.segmentNumber)
 			t.isSent = t.isReceived
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 )
 
 const maxTombstoneCount = 1 << 16
@@ -23,10 +24,10 @@ type closeRecord struct {
 	order  reportOrder
 }
 
-func (t *tombstones) recordCloses(fence fleet.Fence, received *content) {
-	for index := range received.reports {
-		if report := &received.reports[index]; report.IsClosed && !t.isClosed[report.Number] {
-			t.isClosed[report.Number], t.closes = true, append(t.closes, closeRecord{report.Number, reportOrder{fence, received.order}})
+func (t *tombstones) recordCloses(fence fleet.Fence, received *chunk.Content) {
+	for index := range received.Reports {
+		if report := &received.Reports[index]; report.IsClosed && !t.isClosed[report.Number] {
+			t.isClosed[report.Number], t.closes = true, append(t.closes, closeRecord{report.Number, reportOrder{fence, received.Order}})
 		}
 	}
 	for ; len(t.closes) > maxTombstoneCount; t.closes = t.closes[1:] {
@@ -37,8 +38,8 @@ func (t *tombstones) recordCloses(fence fleet.Fence, received *content) {
 }
 
 // filterStaged removes from a staged segment what concerns closed streams, and the reports that are too old. It tells onRemoved of their streams.
-func (t *tombstones) filterStaged(fence fleet.Fence, received *content, onRemoved func(*inboundStream)) {
-	isTooOld := (reportOrder{fence, received.order}).isBefore(t.forgotten)
+func (t *tombstones) filterStaged(fence fleet.Fence, received *chunk.Content, onRemoved func(*inboundStream)) {
+	isTooOld := (reportOrder{fence, received.Order}).isBefore(t.forgotten)
 	isClosed := func(number uint64) bool {
 		if t.isClosed[number] {
 			onRemoved(&inboundStream{number: number})
@@ -46,7 +47,7 @@ func (t *tombstones) filterStaged(fence fleet.Fence, received *content, onRemove
 		return t.isClosed[number]
 	}
 	var reopened []custody.Report
-	received.reports = slices.DeleteFunc(received.reports, func(report custody.Report) bool {
+	received.Reports = slices.DeleteFunc(received.Reports, func(report custody.Report) bool {
 		if t.isClosed[report.Number] && report.Spec != nil && t.closes[0].order.fence.Epoch < fence.Epoch {
 			// After a recovery override, the ground may have lost the close. Custody answers that the stream is unknown.
 			reopened = append(reopened, custody.Report{Number: report.Number})
@@ -56,6 +57,6 @@ func (t *tombstones) filterStaged(fence fleet.Fence, received *content, onRemove
 		}
 		return isClosed(report.Number) || isTooOld
 	})
-	received.reports = append(received.reports, reopened...)
-	received.data = slices.DeleteFunc(received.data, func(data streamData) bool { return isClosed(data.number) })
+	received.Reports = append(received.Reports, reopened...)
+	received.Data = slices.DeleteFunc(received.Data, func(data chunk.StreamData) bool { return isClosed(data.Number) })
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -141,7 +141,7 @@ func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segme
 	if !slices.Contains(r.streams, label.Stream) {
 		return segment.ResultAccepted // The leader gets it again.
 	}
-	received, err := link.OpenDataSegment(r.cipher, label, sealed, labelBytes)
+	received, err := chunk.OpenDataSegment(r.cipher, label, sealed, labelBytes)
 	if err != nil {
 		r.host.Counters.DroppedDirectSegments.Add(1)
 		return segment.ResultInvalid

@@ -1,4 +1,4 @@
-package link
+package chunk
 
 import (
 	"encoding/binary"
@@ -18,7 +18,7 @@ const (
 	// mappedPrefix is the low half of ::ffff:10.128.0.0, with which the VPN's addresses share their first bits.
 	mappedPrefix      = 0xffff_0a80_0000
 	defaultLifetimeMS = uint64(fleet.DefaultStreamLifetime / time.Millisecond)
-	deadlineUnit      = uint64(custody.DeadlineResolution)
+	DeadlineUnit      = uint64(custody.DeadlineResolution)
 	// maxClosesBytes keeps the length of a chunk of closes in one byte.
 	maxClosesBytes = math.MaxInt8 - binary.MaxVarintLen64
 )
@@ -101,7 +101,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 		specFields: f.specFields, number: r.Number, flags: wire.PackFlags(listReportFlags(r, new(r.Spec != nil))...),
 		offset: r.Saved - uint64(dataBytes), end: uint64(r.End), durable: r.Durable, undelivered: r.Durable - r.Delivered, expiredEnd: r.ExpiredEnd,
 		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, shutdownProof: r.ShutdownProof, replyPriority: uint64(r.ReplyPriority),
-		lastDeadline: uint64(r.LastDeadline) / deadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / deadlineUnit,
+		lastDeadline: uint64(r.LastDeadline) / DeadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / DeadlineUnit,
 	}
 	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
 		f.afterDistance = r.Number - r.After
@@ -118,7 +118,7 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 	r = custody.Report{
 		Number: f.number, Saved: f.offset + uint64(dataBytes), End: custody.End(f.end), Durable: f.durable, Delivered: f.durable - f.undelivered, ExpiredEnd: f.expiredEnd,
 		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ShutdownProof: f.shutdownProof, ReplyPriority: custody.OptionalPriority(f.replyPriority),
-		LastDeadline: fleet.Time(f.lastDeadline * deadlineUnit), OldestMark: custody.DeadlineMark{End: f.oldestEnd, Deadline: fleet.Time(f.oldestDeadline * deadlineUnit)},
+		LastDeadline: fleet.Time(f.lastDeadline * DeadlineUnit), OldestMark: custody.DeadlineMark{End: f.oldestEnd, Deadline: fleet.Time(f.oldestDeadline * DeadlineUnit)},
 	}
 	r.ConnectDeadline = fleet.Time(time.Duration(f.connectDeadlineMS) * time.Millisecond)
 	hasSpec := false
@@ -135,8 +135,8 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 		r.Spec = f.buildSpec()
 	}
 	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) && f.replyPriority <= uint64(custody.MaxOptionalPriority) &&
-		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.oldestEnd, f.expiredEnd) <= maxOffset &&
-		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
+		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.oldestEnd, f.expiredEnd) <= MaxOffset &&
+		max(f.lastDeadline, f.oldestDeadline) <= 2*MaxOffset/DeadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
 }
 
 func appendDifference(buffer []byte, value, previous uint64) []byte {
@@ -148,12 +148,12 @@ func (r *chunkReader) readDifference() uint64 {
 	return zigzag>>1 ^ -(zigzag & 1)
 }
 
-// addReport adds a report, and the concatenation of lastBytes as the stream's bytes that end at report.Saved.
-func (b *segmentBuilder) addReport(report custody.Report, lastBytes ...[]byte) {
-	if !b.hasOrder {
-		*b.lastOrder++
-		b.hasOrder = true
-		b.addChunk(chunkOrder, wire.AppendVarints(nil, *b.lastOrder))
+// AddReport adds a report, and the concatenation of lastBytes as the stream's bytes that end at report.Saved.
+func (b *Builder) AddReport(report custody.Report, lastBytes ...[]byte) {
+	if !b.HasOrder {
+		*b.LastOrder++
+		b.HasOrder = true
+		b.AddChunk(kindOrder, wire.AppendVarints(nil, *b.LastOrder))
 	}
 	if report.IsClosed && !report.IsUnknown {
 		b.addClose(report.Number)
@@ -171,29 +171,29 @@ func (b *segmentBuilder) addReport(report custody.Report, lastBytes ...[]byte) {
 		}
 	}
 	header := append(wire.AppendVarints(appendDifference(make([]byte, 0, 64), report.Number, previous.number), mask), differences...)
-	b.addChunk(chunkReport, header, lastBytes...)
+	b.AddChunk(KindReport, header, lastBytes...)
 }
 
 // addClose extends the last chunk if that has closes.
-func (b *segmentBuilder) addClose(number uint64) {
+func (b *Builder) addClose(number uint64) {
 	start := b.closesStart
-	if start == 0 || start+int(b.plaintext[start-1]) != len(b.plaintext) || len(b.plaintext)-start > maxClosesBytes {
-		b.addChunk(chunkCloses, nil)
-		b.closesStart = len(b.plaintext)
+	if start == 0 || start+int(b.Plaintext[start-1]) != len(b.Plaintext) || len(b.Plaintext)-start > maxClosesBytes {
+		b.AddChunk(KindCloses, nil)
+		b.closesStart = len(b.Plaintext)
 	}
-	b.plaintext, b.latest.number = appendDifference(b.plaintext, number, b.latest.number), number
-	b.plaintext[b.closesStart-1] = byte(len(b.plaintext) - b.closesStart)
+	b.Plaintext, b.latest.number = appendDifference(b.Plaintext, number, b.latest.number), number
+	b.Plaintext[b.closesStart-1] = byte(len(b.Plaintext) - b.closesStart)
 }
 
-func (r *chunkReader) readCloses(latest *reportFields, decoded *content) {
+func (r *chunkReader) readCloses(latest *reportFields, decoded *Content) {
 	for r.CountUnreadBytes() > 0 {
 		latest.number += r.readDifference()
-		r.RejectIf(latest.number == 0 || len(decoded.reports) >= maxSegmentReports)
-		decoded.reports = append(decoded.reports, custody.Report{Number: latest.number, IsClosed: true})
+		r.RejectIf(latest.number == 0 || len(decoded.Reports) >= MaxSegmentReports)
+		decoded.Reports = append(decoded.Reports, custody.Report{Number: latest.number, IsClosed: true})
 	}
 }
 
-func (r *chunkReader) readReport(latest *reportFields, decoded *content) {
+func (r *chunkReader) readReport(latest *reportFields, decoded *Content) {
 	latest.number += r.readDifference()
 	numbers := latest.listNumbers()
 	for index, mask := 0, r.ReadVarint(math.MaxUint64); mask != 0; index, mask = index+1, mask>>1 {
@@ -206,8 +206,8 @@ func (r *chunkReader) readReport(latest *reportFields, decoded *content) {
 	}
 	data := r.ReadFixedBytes(r.CountUnreadBytes())
 	report, isValid := latest.buildReport(len(data))
-	r.RejectIf(!isValid || len(decoded.reports) >= maxSegmentReports)
-	if decoded.reports = append(decoded.reports, report); len(data) > 0 {
-		decoded.data = append(decoded.data, streamData{number: latest.number, offset: latest.offset, data: data})
+	r.RejectIf(!isValid || len(decoded.Reports) >= MaxSegmentReports)
+	if decoded.Reports = append(decoded.Reports, report); len(data) > 0 {
+		decoded.Data = append(decoded.Data, StreamData{Number: latest.number, Offset: latest.offset, Data: data})
 	}
 }

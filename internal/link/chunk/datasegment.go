@@ -1,8 +1,7 @@
-package link
+package chunk
 
 import (
 	"math"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -19,27 +18,27 @@ type DataSegment struct {
 	Offset uint64
 	Data   []byte
 
-	deadlines []custody.DeadlineMark
-	// facts has the fields that custody.Report.IsPartial names. Its Spec is set only at position 0.
-	facts custody.Report
-	// sealedAt is valid with that Spec.
-	sealedAt fleet.Time
+	Deadlines []custody.DeadlineMark
+	// Facts has the fields that custody.Report.IsPartial names. Its Spec is set only at position 0.
+	Facts custody.Report
+	// SealedAt is valid with that Spec.
+	SealedAt fleet.Time
 }
 
 func (f *specFields) listNumbers() []*uint64 {
 	return []*uint64{&f.device.high, &f.device.low, &f.device.port, &f.payload.high, &f.payload.low, &f.payload.port, &f.customer, &f.engineer, &f.priority, &f.lifetime, &f.deadline}
 }
 
-// getOffset returns the offset of the first byte at or after position.
-func getOffset(position uint64) uint64 { return max(position, 1) - 1 }
+// GetOffset returns the offset of the first byte at or after position.
+func GetOffset(position uint64) uint64 { return max(position, 1) - 1 }
 
-// sealDataSegment takes the bytes as parts, of length bytes in all, instead of d.Data.
-func (d *DataSegment) sealDataSegment(cipher *session.DataCipher, label *segment.Label, parts [][]byte, length int) []byte {
-	facts, added := &d.facts, byteRange{label.Stream, d.Offset, d.Offset + uint64(length)}
-	header := wire.AppendVarints(make([]byte, 0, 64), facts.Saved-added.end, uint64(facts.End))
-	header = wire.AppendBytes(header, encodeDeadlines(added, d.deadlines))
+// Seal takes the bytes as parts, of length bytes in all, instead of d.Data.
+func (d *DataSegment) Seal(cipher *session.DataCipher, label *segment.Label, parts [][]byte, length int) []byte {
+	facts, end := &d.Facts, d.Offset+uint64(length)
+	header := wire.AppendVarints(make([]byte, 0, 64), facts.Saved-end, uint64(facts.End))
+	header = wire.AppendBytes(header, encodeDeadlines(d.Offset, end, d.Deadlines))
 	if label.Start == 0 {
-		header = wire.AppendVarints(header, uint64(d.sealedAt)/deadlineUnit, wire.PackFlags(&facts.IsConnected, &facts.IsUnattended))
+		header = wire.AppendVarints(header, uint64(d.SealedAt)/DeadlineUnit, wire.PackFlags(&facts.IsConnected, &facts.IsUnattended))
 		for _, number := range new(buildSpecFields(facts.Spec)).listNumbers() {
 			header = wire.AppendVarints(header, *number)
 		}
@@ -66,33 +65,30 @@ func OpenDataSegment(cipher *session.DataCipher, label *segment.Label, sealed []
 func decodeDataSegment(label *segment.Label, plaintext []byte) (DataSegment, error) {
 	outer := wire.NewUnversionedReader(plaintext)
 	header := chunkReader{wire.NewUnversionedReader(outer.ReadBytes())}
-	d := DataSegment{Offset: getOffset(label.Start), Data: outer.ReadFixedBytes(outer.CountUnreadBytes())}
+	d := DataSegment{Offset: GetOffset(label.Start), Data: outer.ReadFixedBytes(outer.CountUnreadBytes())}
 	end := d.Offset + uint64(len(d.Data))
-	d.facts = custody.Report{Number: label.Stream, IsPartial: true, Saved: end + header.ReadVarint(maxOffset), End: custody.End(header.ReadVarint(uint64(custody.EndReset)))}
+	d.Facts = custody.Report{Number: label.Stream, IsPartial: true, Saved: end + header.ReadVarint(MaxOffset), End: custody.End(header.ReadVarint(uint64(custody.EndReset)))}
 	deadlines := chunkReader{wire.NewUnversionedReader(header.ReadBytes())}
-	if d.deadlines = deadlines.readDeadlines(d.Offset); label.Start == 0 {
-		d.sealedAt = fleet.Time(header.ReadVarint(2*maxOffset/deadlineUnit) * deadlineUnit)
-		header.ReadFlags(&d.facts.IsConnected, &d.facts.IsUnattended)
+	if d.Deadlines = deadlines.readDeadlines(d.Offset); label.Start == 0 {
+		d.SealedAt = fleet.Time(header.ReadVarint(2*MaxOffset/DeadlineUnit) * DeadlineUnit)
+		header.ReadFlags(&d.Facts.IsConnected, &d.Facts.IsUnattended)
 		var fields specFields
 		for _, number := range fields.listNumbers() {
 			*number = header.ReadVarint(math.MaxUint64)
 		}
 		header.RejectIf(!fields.isValid())
-		d.facts.Spec = fields.buildSpec()
+		d.Facts.Spec = fields.buildSpec()
 	}
-	if outer.HasFailed() || header.HasFailed() || deadlines.HasFailed() || label.End != getEndPosition(&d.facts, end) || d.facts.Saved > maxOffset {
-		return DataSegment{}, errMalformedChunk
+	if outer.HasFailed() || header.HasFailed() || deadlines.HasFailed() || label.End != GetEndPosition(&d.Facts, end) || d.Facts.Saved > MaxOffset {
+		return DataSegment{}, ErrMalformed
 	}
 	return d, nil
 }
 
-// getEndPosition returns the end of a segment whose bytes end at offset.
-func getEndPosition(report *custody.Report, offset uint64) uint64 {
+// GetEndPosition returns the end of a segment whose bytes end at offset.
+func GetEndPosition(report *custody.Report, offset uint64) uint64 {
 	if offset == report.Saved && report.End != custody.EndNone {
 		return offset + 2
 	}
 	return offset + 1
 }
-
-// maxOpeningAge is far below custody.Retention, for which the ground remembers that a stream has ended. An older opening is sent again.
-const maxOpeningAge = 7 * 24 * time.Hour
