@@ -15,7 +15,15 @@ func (c *Conn) PauseSender() {
 }
 
 // ResumeSender ends a pause. The window reopens with the next ACK or Commit.
-func (c *Conn) ResumeSender() { c.runStep(func(m *machine) { m.receiver.isPaused = false }) }
+// The held ACKs echo no timestamp, from which the peer would take the pause for a round trip.
+func (c *Conn) ResumeSender() {
+	c.runStep(func(m *machine) {
+		m.receiver.isPaused = false
+		for index := range m.receiver.heldACKs {
+			m.receiver.heldACKs[index].timestampEcho = 0
+		}
+	})
+}
 
 func (m *machine) sendZeroWindow() {
 	if m.phase == phaseOpen && !m.mayCompleteHandshake() {

@@ -1,6 +1,10 @@
 package tcp
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestPausedSenderGetsAZeroWindowUntilItsCommit(t *testing.T) {
 	s := newScript(t, Config{})
@@ -14,7 +18,26 @@ func TestPausedSenderGetsAZeroWindowUntilItsCommit(t *testing.T) {
 	expectEqual(t, "PeekReceivedEnd", conn.conn.PeekReceivedEnd(), 6)
 	s.stack.runLocked(conn.conn.ResumeSender)
 	expectRead(t, conn, 0, "abcdef", nil)
-	if conn.Commit(6, false, 4096); s.expectACK(6).window == 0 {
-		t.Error("the window is still closed after the commit")
+	conn.Commit(6, false, 4096)
+	if ack := s.expectACK(6); ack.window == 0 || ack.timestampEcho != 0 {
+		t.Errorf("the ACK has window %d and echo %d, expected an open window and no echo", ack.window, ack.timestampEcho)
 	}
+}
+
+func TestPauseOfThePeerIsNoRoundTripSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t, Config{})
+		conn, closed := s.openConn(Progress{Credit: 4096}), s.buildSegment(flagACK, 0, 0, "")
+		_, err := conn.Write(t.Context(), []byte("abcd"))
+		requireNoError(t, err)
+		closed.window = 0
+		s.sendSegments(closed)
+		time.Sleep(minRetransmissionTimeout / 2)
+		s.sendSegments(s.buildSegment(flagACK, 0, 4, ""))
+		s.stack.runLocked(func() {
+			if roundTrip := conn.conn.machine.sender.flight.controller.GetMinRoundTrip(); roundTrip > 0 {
+				t.Errorf("the path's round trip is taken to be %s", roundTrip)
+			}
+		})
+	})
 }

@@ -46,6 +46,8 @@ func (e *roundTripEstimator) addSample(sample time.Duration) {
 
 type recovery struct {
 	retransmissionDeadline, reorderDeadline time.Duration
+	// reopenedAt is when the peer's zero window last ended. The ACK of an earlier transmission measures that pause, not the path.
+	reopenedAt time.Duration
 	// timeoutCount and duplicateACKCount are counted since the ACK number last advanced.
 	timeoutCount, duplicateACKCount int
 	// deliveredSerial is the latest transmission that is known to be delivered, which took deliveryTime.
@@ -89,6 +91,9 @@ func (m *machine) handleACK(inbound *segment, ack int64) {
 		return
 	}
 	ranges := &f.scoreboard.ranges
+	if previousWindowEnd <= previousACK && inbound.window > 0 {
+		f.recovery.reopenedAt = m.now
+	}
 	if hasWindowOpened := previousWindowEnd <= ack && inbound.window > 0; ack > previousACK || hasWindowOpened {
 		f.recovery.timeoutCount, f.recovery.duplicateACKCount, f.recovery.retransmissionDeadline = 0, 0, noDeadline
 		f.buffer.discardBelow(ack)
@@ -145,6 +150,9 @@ func (m *machine) markDelivered(index, previousACK int64, echoAge time.Duration)
 		if r.deliveredSerial, r.deliveryTime, r.unprovenCount = sent.serial, age, 0; !sent.isRetransmitted || echoAge > 0 {
 			r.roundTripSample = age
 		}
+	}
+	if sent.packet.SentAt < r.reopenedAt {
+		r.roundTripSample = 0
 	}
 }
 
