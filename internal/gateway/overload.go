@@ -38,9 +38,9 @@ type loadMonitor struct {
 	// utilization is that of the busiest resource.
 	utilization           float64
 	remoteSaturationUntil time.Duration
-	// takeInputDelay is nil until the edge runs. inputDelay is its latest result.
-	takeInputDelay func() time.Duration
-	inputDelay     time.Duration
+	// getInputDelay is nil until the edge runs. inputDelay is its latest result.
+	getInputDelay func() time.Duration
+	inputDelay    time.Duration
 }
 
 // resourceLoad describes a loop, or all processors.
@@ -71,9 +71,9 @@ func (c *Core) startLoadMonitor() {
 }
 
 // watchEdge may be called from any goroutine.
-func (m *loadMonitor) watchEdge(edgeLoop loop.Loop, takeInputDelay func() time.Duration) {
+func (m *loadMonitor) watchEdge(edgeLoop loop.Loop, getInputDelay func() time.Duration) {
 	m.core.config.Loop.Post(func() {
-		m.resources, m.takeInputDelay = append(m.resources, resourceLoad{readBusyTime: edgeLoop.GetBusyTime}), takeInputDelay
+		m.resources, m.getInputDelay = append(m.resources, resourceLoad{readBusyTime: edgeLoop.GetBusyTime}), getInputDelay
 	})
 }
 
@@ -88,8 +88,8 @@ func (m *loadMonitor) runTick() {
 		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
 		m.utilization = max(m.utilization, load.utilization)
 	}
-	if m.sampledAt = now; m.takeInputDelay != nil {
-		m.inputDelay = m.takeInputDelay()
+	if m.sampledAt = now; m.getInputDelay != nil {
+		m.inputDelay = m.getInputDelay()
 	}
 	isSaturated := m.utilization >= saturatedUtilization
 	for _, name := range c.Router.ListLiveGateways() {

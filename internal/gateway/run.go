@@ -201,7 +201,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, err
 	}
-	c.load.watchEdge(customerEdge.Loop, server.TakeBacklogAge)
+	c.load.watchEdge(customerEdge.Loop, server.GetBacklogAge)
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)
 	if err != nil {

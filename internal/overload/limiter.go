@@ -28,11 +28,14 @@ const (
 	minCustomerCost = 2 * OpenCost
 	// A customer's recentCost forgets a part of 1/recentCostTicks in each tick.
 	recentCostTicks = 20
-	// A customer whose recentCost is below half of the largest sees a window that is lightWindowFactor times as large.
+	// A customer whose recentCost is below half of the largest, or below alwaysLightCost, sees a window that is lightWindowFactor times as large.
 	// Its requests then pass while a failover holds up the commits of the heavy ones.
 	lightWindowFactor = 3
+	alwaysLightCost   = 2 * minWindowCost
 	// A customer's queue takes no refusable request beyond queueWindowFactor windows, which outlast MaxWait at the target delay.
 	queueWindowFactor = 3
+	// A backlog is small if it fits an equal part of restingWindowCost, of which there are at least minShareCount.
+	minShareCount = 8
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
 	chargeEpoch = 1500 * time.Millisecond
 	// reportDuration is how long Status names a customer after a refusal.
@@ -134,8 +137,8 @@ func (c *customer) getNextRequest() *Request {
 // All backlogged customers therefore get the same share, and the others all that they offer.
 func (l *Limiter) hasRoom(c *customer) bool {
 	windowCost := int(l.window.cost)
-	if 2*c.recentCost < l.maxRecentCost {
-		windowCost *= lightWindowFactor
+	if c.recentCost < max(l.maxRecentCost/2, alwaysLightCost) {
+		windowCost = lightWindowFactor * max(windowCost, minWindowCost)
 	}
 	return c.getInFlightCost() < max(windowCost-l.inFlightCost, minCustomerCost)
 }
@@ -171,7 +174,7 @@ func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (c
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
 // It is false for a small backlog too, which waits only because a failover has shrunk the window.
 func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
-	return l.window.isSaturated(now) && (c.getInFlightCost()+c.queuedCost)*max(l.backloggedCount, 1) > restingWindowCost
+	return l.window.isSaturated(now) && (c.getInFlightCost()+c.queuedCost)*max(l.backloggedCount, minShareCount) > restingWindowCost
 }
 
 // Load describes the time since the last Tick.

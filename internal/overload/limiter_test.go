@@ -224,12 +224,18 @@ func TestWaitEndsWithItsContextOrARefusal(t *testing.T) {
 
 func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
 	m := newModel(0)
-	for range 50 {
-		m.Finish(fillWindow(m.Limiter, 0))
-		m.now += TickInterval
-		m.Tick(Load{InputDelay: MaxWait})
+	runTicks := func(count int, inputDelay time.Duration) Status {
+		for range count {
+			m.Finish(fillWindow(m.Limiter, 0))
+			m.now += TickInterval
+			m.Tick(Load{InputDelay: inputDelay})
+		}
+		return m.GetStatus()
 	}
-	if status := m.GetStatus(); status.WindowCost > 2*minWindowCost || !status.IsSaturated {
-		t.Errorf("status is %+v, expected saturation and about the smallest window", status)
+	if status := runTicks(50, MaxWait/2); status.WindowCost > 2*minWindowCost || !status.IsSaturated {
+		t.Errorf("status is %+v, expected saturation and a small window", status)
+	}
+	if closed, reopened := runTicks(1, MaxWait), runTicks(30, 0); closed.WindowCost > 0 || reopened.WindowCost < restingWindowCost*9/10 {
+		t.Errorf("the window is %d while every packet is overdue and %d afterwards, expected 0 and the resting one", closed.WindowCost, reopened.WindowCost)
 	}
 }

@@ -11,7 +11,7 @@ const (
 	windowGain = 0.25
 	// maxWindowGrowth is the factor of one tick.
 	maxWindowGrowth = 1.25
-	// minWindowCost is the window at an unlimited delay, and restingWindowCost the one to which an unused window returns.
+	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
 	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
 	saturationMemory = time.Second
@@ -52,6 +52,12 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	}
 	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
+	case w.inputDelay >= MaxWait: // Every packet is overdue when it is read. Only closed windows make fewer arrive.
+		w.cost = 0
+		return
+	case w.cost < minWindowCost:
+		w.cost = min(w.cost+windowGain*minWindowCost, minWindowCost)
+		return
 	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
 		return
 	case isSaturated && goal < w.cost:

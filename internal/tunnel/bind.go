@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -104,7 +103,7 @@ type datagramDecoder func(packets [][]byte, now time.Time, datagram []byte, segm
 
 // readDatagrams delivers the packets from socket until the port is closed.
 func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPackets datagramDecoder) {
-	var fullSince time.Time
+	var isBacklogged bool
 	var datagrams []ipv4.Message
 	var packets [][]byte
 	for count := 0; !p.isClosed(); {
@@ -117,10 +116,9 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 			count = 0
 		}
 		now := time.Now()
-		if count < len(datagrams) || len(datagrams) < maxReadCount {
-			fullSince = time.Time{}
-		} else if fullSince = cmp.Or(fullSince, now); int64(now.Sub(fullSince)) > p.backlogAge.Load() {
-			p.backlogAge.Store(int64(now.Sub(fullSince)))
+		if isFull := count == maxReadCount; isFull != isBacklogged {
+			isBacklogged = isFull
+			p.backlogs.setStart(socket, isFull, now)
 		}
 		for _, datagram := range datagrams[:count] {
 			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
@@ -134,8 +132,32 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 	}
 }
 
-// TakeBacklogAge returns the longest time, seen since the last call, for which a reader had not emptied its socket.
-func (p *port) TakeBacklogAge() time.Duration { return time.Duration(p.backlogAge.Swap(0)) }
+// backlogTable has, for each socket whose latest read filled a batch, the time of the first of those reads.
+type backlogTable struct {
+	mutex  sync.Mutex
+	starts map[DatagramSocket]time.Time
+}
+
+func (t *backlogTable) setStart(socket DatagramSocket, isBacklogged bool, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.starts == nil {
+		t.starts = map[DatagramSocket]time.Time{}
+	}
+	if t.starts[socket] = now; !isBacklogged {
+		delete(t.starts, socket)
+	}
+}
+
+// GetBacklogAge returns the longest time for which a reader has not emptied its socket.
+func (p *port) GetBacklogAge() (age time.Duration) {
+	p.backlogs.mutex.Lock()
+	defer p.backlogs.mutex.Unlock()
+	for _, start := range p.backlogs.starts {
+		age = max(age, time.Since(start))
+	}
+	return age
+}
 
 // writeArguments holds what a call through DatagramSocket would move to the heap.
 type writeArguments struct {

@@ -28,12 +28,12 @@ func (s backloggedSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error)
 func TestBacklogAgeGrowsUntilTheSocketIsEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, start := newPort(), time.Now()
-		socket := backloggedSocket{isFull: func() bool { return time.Since(start) < time.Second }}
+		socket := &backloggedSocket{isFull: func() bool { return time.Since(start) < 2*time.Second }}
 		go p.readDatagrams(socket, MTU, func(packets [][]byte, _ time.Time, _ []byte, _ int, _ udpPath) [][]byte { return packets })
-		time.Sleep(2 * time.Second)
-		first := p.TakeBacklogAge()
 		time.Sleep(time.Second)
-		if second := p.TakeBacklogAge(); first < 900*time.Millisecond || first > time.Second || second != 0 {
+		first := p.GetBacklogAge()
+		time.Sleep(2 * time.Second)
+		if second := p.GetBacklogAge(); first < 900*time.Millisecond || first > time.Second || second != 0 {
 			t.Errorf("the ages are %s and %s, expected about 1 s and 0", first, second)
 		}
 		p.closePort()

@@ -56,12 +56,11 @@ func ClonePackets(packets [][]byte) [][]byte {
 type port struct {
 	receiver  atomic.Pointer[func([][]byte)]
 	dropCount atomic.Uint64
-	// backlogAge is the result of TakeBacklogAge.
-	backlogAge atomic.Int64
-	ready      chan struct{}
-	closed     chan struct{}
-	closeOnce  sync.Once
-	answers    answerTimer
+	backlogs  backlogTable
+	ready     chan struct{}
+	closed    chan struct{}
+	closeOnce sync.Once
+	answers   answerTimer
 
 	queueMutex  sync.Mutex
 	queue       [][]byte
