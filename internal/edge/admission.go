@@ -65,6 +65,7 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 			p.loop.Post(func() {
 				release()
 				p.refuseDatagram(datagram, shard.ReasonOverloaded)
+				p.recordRefusedDatagram()
 			})
 			return
 		}

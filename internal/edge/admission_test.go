@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -68,4 +69,30 @@ func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing
 	f.limiter.Finish(backlog)
 	f.expectBytes(server, []byte("command continued"))
 	f.waitUntil("no work is in flight", func() bool { return f.limiter.GetStatus().InFlightCost == 0 })
+}
+
+func TestFloodIsRefusedInBulkAndCountedInEvents(t *testing.T) {
+	t.Parallel()
+	const batchLength, batchCount = 2 * maxAnsweredRefusals, 5
+	records := shardtest.NewRecords()
+	f := startSpaceSegment(t, records)
+	f.limiter = overload.NewLimiter(func() time.Duration { return 0 })
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
+	f.startEngineer()
+	f.waitUntil("the device is claimed", func() bool { return len(requireValue(f.Ground.ListDevices(f.ctx, shardtest.GatewayName))) == 1 })
+	f.limiter.Tick(overload.Load{IsSaturated: true})
+	for range 2 { // The first is in flight, and the second fills the queue.
+		f.limiter.Submit(&overload.Request{Customer: records.Customers[0].ID}, 1<<20)
+	}
+	packets := slices.Repeat([][]byte{buildPacket(deviceAddress, payloadService.Addr(), 100, 0)}, batchLength)
+	f.gateway.run(func() { f.gateway.edge.timing.FloodInterval = 5 * time.Second })
+	for range batchCount {
+		f.gateway.run(func() { f.gateway.getGateway().ReceivePackets(packets) })
+	}
+	if askedCount := f.limiter.GetStatus().RefusedRequests; askedCount != batchLength {
+		t.Errorf("%d datagrams were refused one by one, expected only the first batch of %d", askedCount, batchLength)
+	}
+	f.waitUntil("events count every datagram", func() bool {
+		return f.countEvents(custody.EventRefused, shard.ReasonOverloaded) == batchLength*batchCount
+	})
 }

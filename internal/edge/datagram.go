@@ -35,7 +35,7 @@ func (p *peer) forwardDatagram(packet header.IPv4) {
 		return
 	}
 	if !ipfragment.IsFragment(packet) {
-		if !p.answerTimeQuery(packet) {
+		if !p.answerTimeQuery(packet) && !p.refuseIfFlooding(packet) {
 			p.saveDatagram(bytes.Clone(packet))
 		}
 	} else if packet = p.fragments.AddFragment(packet, p.rejectIncompleteDatagram); packet != nil {

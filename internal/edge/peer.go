@@ -58,6 +58,7 @@ type peer struct {
 
 	// fragments are those from the peer, and outputFragments those for it.
 	fragments, outputFragments reassembly.Reassembler
+	flood                      floodState
 	output                     datagramOutput
 	// pendingFrames is the peer's part of Edge.pendingFrames.
 	pendingFrames int

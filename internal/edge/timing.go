@@ -14,6 +14,8 @@ type Timing struct {
 	RetryInterval time.Duration
 	// MaxSlotDuration frees the slot of a lookup or a rebuild, so that an unavailable shard does not delay the others.
 	MaxSlotDuration time.Duration
+	// FloodInterval is how long the datagrams of a flooding device are refused without asking the limiter.
+	FloodInterval time.Duration
 
 	// ClaimTimeout is how long a SYN waits for its device's owner epoch.
 	ClaimTimeout time.Duration
@@ -113,7 +115,7 @@ type Timing struct {
 func NewTiming() *Timing {
 	const ms, s, minute = time.Millisecond, time.Second, time.Minute
 	return &Timing{
-		RetryInterval: 100 * ms, MaxSlotDuration: 200 * ms,
+		RetryInterval: 100 * ms, MaxSlotDuration: 200 * ms, FloodInterval: 50 * ms,
 		ClaimTimeout: 2 * s, FlowReuseTimeout: 30 * s, HandshakeTimeout: 90 * s, ConfirmationOrderTimeout: 3 * s,
 
 		MaxHalfOpenDuration: 5 * s, MinAcceptTimeout: 10 * ms, MaxAcceptTimeout: 100 * ms, MaxCommittedDuration: 300 * ms,

@@ -171,6 +171,11 @@ func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (c
 	return count
 }
 
+// isQueueFull is true while packets wait in the socket too, because even queueing a request costs the reader time.
+func (l *Limiter) isQueueFull(c *customer) bool {
+	return c.queuedCost >= queueWindowFactor*int(l.window.cost) || l.window.inputDelay >= targetDelay
+}
+
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
 // It is false for a small backlog too, which waits only because a failover has shrunk the window.
 func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {

@@ -83,7 +83,7 @@ func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) V
 	switch {
 	case c.queuedCost == 0 && l.hasRoom(c):
 		l.admitRequest(request, now)
-	case request.Kind == KindRefusable && c.queuedCost >= queueWindowFactor*int(l.window.cost) && l.isAboveShare(c, now):
+	case request.Kind == KindRefusable && l.isQueueFull(c) && l.isAboveShare(c, now):
 		l.refuseRequest(request, now)
 	case request.Kind == KindRebuild:
 		l.queueRequest(request, rebuildQueue, now)

@@ -44,4 +44,6 @@ type Refusal struct {
 	DeviceAddress, PayloadAddress netip.AddrPort
 	Reason                        string
 	IsDatagram                    bool
+	// Count, if above 1, is the number of such refusals.
+	Count uint64
 }

@@ -88,7 +88,7 @@ func (s queryService) reportExpiredDatagram(packet header.IPv4, reason string) {
 // ReportRefusal implements Service.
 func (s queryService) ReportRefusal(refusal shard.Refusal) {
 	if spacecraft, event := s.buildDatagramEvent(refusal.DeviceAddress, refusal.PayloadAddress); spacecraft != 0 {
-		event.Kind, event.IsDatagram = custody.EventRefused, refusal.IsDatagram
+		event.Kind, event.IsDatagram, event.Count = custody.EventRefused, refusal.IsDatagram, refusal.Count
 		_ = s.LocalEvents.RefuseLocally(spacecraft, event, refusal.Reason)
 	}
 }

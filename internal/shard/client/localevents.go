@@ -58,7 +58,7 @@ func openLocalEvents(host *Host) *localEvents {
 func (l *localEvents) RefuseLocally(spacecraft fleet.SpacecraftID, event custody.Event, reason string) *shard.RefusalError {
 	event.Reason, event.RetryAt = reason, l.host.config.Clock.Now().Add(shard.LocalRetryDelay)
 	l.AddLocalEvent(spacecraft, event)
-	l.host.Counters.Refusals.Add(1)
+	l.host.Counters.Refusals.Add(max(event.Count, 1))
 	return &shard.RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
 }
 
@@ -95,7 +95,7 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.scheduleSave()
-	event.Stream.Spacecraft, event.Time, event.Count = spacecraft, l.host.config.Clock.Now(), 1
+	event.Stream.Spacecraft, event.Time, event.Count = spacecraft, l.host.config.Clock.Now(), max(event.Count, 1)
 	isFull := len(l.Events) >= maxLocalEventCount
 	if isFull {
 		event.RemovePort()
