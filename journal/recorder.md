@@ -23,3 +23,32 @@
 | How a station finds its recorder | The registry | Its configuration: adding a recorder would restart the station |
 | Who decides that a recorder is dishonest | The spacecraft, which has the station forward a repeat itself | The station, from the leader's progress: a recorder that works through older passes looks the same |
 | Permits in an outage | The leader sends those of the next 24 hours, only to stations with a recorder | Staging whole spools that early, which would leave every stream `active` for a day |
+
+## One window for a site
+
+A holder has a session with each gateway, and each session has its own congestion control. On one slow backhaul they started together, and lost 70% of their first packets and 39% when a second one joined.
+An expedited file then waited behind the repairs, whatever the scheduler had chosen. The holder now bounds the bytes in flight on all its paths.
+
+The table has the worst delay of an expedited file at a site of 3 Mbit/s and 600 ms, in a slice of the imaging workload. Each row is one run on a loaded machine, and includes the rows above it.
+
+| Change | Delay | Backhaul |
+|---|---|---|
+| None | 4.9 to 7.0 s | |
+| A window over all paths | 4.6 s | |
+| Paced over a round trip | 2.6 s | 9% fewer bytes: the rate stayed at 136 of 375 kB/s for a while |
+| A segment's excess counts against the next interval | 2.6 s | 0.984 used |
+| 64 KiB as the window's minimum, not as an addition | 2.1 s | 0.992 used |
+
+At sites of 40 to 50 Mbit/s, expedited files of 3.6 and 5.9 MB went from 18.4 and 13.4 s to 7.2 and 4.9 s.
+Not built: a transport class for expedited segments, since the send queues are already short, and one congestion controller for all sessions, which would tie the transport to the holder.
+
+## Speed
+
+| Part | Measured |
+|---|---|
+| The store, on a shared disk (`BenchmarkDisk`) | 4.4 Gbit/s written, and the same read |
+| Station, in a pass of 5 Gbit/s without a backhaul | 2.5 CPU-seconds for each GB, 1.1 of them on its loop |
+| Recorder, in the same pass | 1.4 CPU-seconds for each GB, and 280 MB of memory |
+| Handing that pass over | About 2.6 Gbit/s |
+
+That pass yielded only 0.48 to 0.53, because the spacecraft sent no faster.
