@@ -80,8 +80,8 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Delivery estimates](delivery-estimates.md) | Run the link's scheduler on the queue | The right pass for 97.3 % of streams, against a formula's 82.7 % |
 | [Downlink pass-through](downlink-pass-through.md) | Serve a client from memory, and store only late bytes | Written: 44 to 50 GB, then 12 to 15 |
 | [Recorder](recorder.md) | One store and one holder, in a station's memory or on a site's disk | |
-| [Downlink segments](downlink-segments.md) | Label downlink bytes by range, and leave them at a holder until a gateway asks | |
-| [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station; late clients are paused under congestion | 17.3 CPU s/GB, then 15.3 |
+| [Downlink segments](downlink-segments.md) | Label downlink bytes by range, and leave them at a holder until a gateway asks | Radio yield on `imaging`: 0.28 to 0.95 |
+| [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station. **Replaced** by [downlink segments](downlink-segments.md) | 17.3 CPU s/GB, then 15.3 |
 | [Stream limit](stream-limit.md) | A shared limit, then a guarantee for each payload | 131,072 streams for a gateway, where 9.8 million were possible |
 | [Unused streams](unused-streams.md) | An API stream exists from its first use | Empty connections after 10 late opens: 10 to 0 |
 | [Frozen migration](frozen-migration.md) | Replay old logs with a frozen copy, convert at a barrier, and refuse older peers | 79 revision branches can go |

@@ -1,5 +1,7 @@
 # Direct downlink
 
+Status: replaced by [data segments](downlink-segments.md), which a client's gateway fetches from their holder.
+
 ## Problem
 
 [Pass-through](downlink-pass-through.md) left one crossing: station, leader, the client's gateway. That is two bytes of three with three gateways, and 15 of 16

@@ -46,6 +46,21 @@ On 8 cores, with the data on a tmpfs. One run each.
 | `field` without recorders, first 240 s, every downlink saturated | 0.982, 0.979 | 0.974, worst 0.909 | 12.6 s/GB |
 | `link-fast` without a recorder | 0.978 | 0.979 | 4.7 s/GB |
 
+`BenchmarkGigabitDownlink` fell from 0.963 to 0.855, because a holder gave a path of unknown rate 4 MiB every 32 ms. With a refill every 8 ms it is 0.969.
+
+## Recording at a slow site, or waiting
+
+`imaging`, seed 1, without recorder faults, into the inbox. One run each.
+
+| Policy | Radio yield | File age p90 | Expedited delay p99 |
+|---|---|---|---|
+| Always record. A busy pass repeats only urgent ranges that wait at another site (chosen) | 0.953 | 120 s | 7.1 s |
+| Always record. Every pass first repeats all that waits at other sites | 0.907 | 129 s | 4.6 s |
+| Wait: send at the backhaul's rate, and record only without a gateway | 0.319 | 210 s | 111 s |
+
+Waiting is worse even for the age, because the backhauls then idle between passes. Repeating everything spends airtime on bytes that would have arrived anyway.
+This load keeps every radio busy. With idle airtime the first two are the same policy.
+
 ## Repair on the hop
 
 In virtual time, with the production link, station and radio.
@@ -56,6 +71,7 @@ In virtual time, with the production link, station and radio.
 | Parity for the repairs that will be lost, and requests six times as often from an idle uplink | 0.94, worst 0.26 | 0.40 |
 | Also repeated welcomes, and quicker hellos from an idle uplink | 0.94, worst 0.79 | 0.50 |
 
+On real processes with an idle uplink (`downlink-3`), the yield rose from 0.20 to 0.97.
 On three seeds, the additional parity alone raised the mean from 0.23 to 0.48. The quicker hellos were then removed, and the median of three seeds stayed at 0.93.
 A saturated uplink of 9.6 kbit/s stays far below the target of 0.9: its frames take 1.25 s, so a request waits for 2.5 s, and one lost frame doubles that.
 

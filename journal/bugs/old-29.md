@@ -1,6 +1,6 @@
 # old-29: one unrepaired fade ended receive-only passes for their streams
 
-Status: open. It is fixed when the passes have spare time. With a backlog that fills them, the spacecraft cannot know whether to repeat or to continue, and the ground keeps only 2 MiB beyond a hole. Storing bytes out of order would save those passes; it was not tried. A stream that is paused at LOS still waits.
+Status: open. It is fixed when the passes have spare time. With a backlog that fills them, the spacecraft cannot know whether to repeat or to continue, so the stream waits at the hole for a two-way pass. A recorder keeps the bytes after the hole, so that only the hole is sent again. A station without one drops them.
 
 Observed by the developers, and reproduced by a model tester.
 

@@ -1,9 +1,7 @@
 # old-40: a leader's failure just before LOS delays downlink bytes by a gap
 
-Status: open. No byte is lost. No design removes the case: bytes that arrive at LOS are in one gateway's memory until a commit, and after LOS neither the spacecraft nor, by P2, the station may send them again. Storing all bytes in a pass's last seconds would shorten the window from about 1 s to one commit; that was not tried.
+Status: fixed at a site with a recorder, which keeps the [data segments](../downlink-segments.md) until they are committed. Without one it is a limit of P2, which forbids a station to forward after LOS.
 
 Reasoned by the developers. It shows when the gateway that holds the bytes fails, which for a large download is the client's.
 
 **Cause.** Passed-through bytes wait in the leader's memory for the client's ACK.
-
-That change was judged from the code, and not built. It would pass the expected failure without removing the bug, and would send the last seconds of every direct download through the leader and three replicas.

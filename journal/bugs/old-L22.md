@@ -1,6 +1,6 @@
 # old-L22: a pass without a backhaul carries no downlink
 
-Status: open. It cannot be fixed within P2. The bytes could reach a gateway only after the backhaul returns, and a station may forward nothing later than 2 s after LOS. They stay on board. An overlapping station with a backhaul does carry them, even a receive-only one (link-14).
+Status: fixed at a site with a recorder; see [data segments](../downlink-segments.md). Without one it is a limit of P2: a station may forward nothing later than 2 s after LOS, so the bytes stay on board.
 
 A limit that the developers recorded; a model tester reproduced it.
 

@@ -1,6 +1,6 @@
 # streams-4: a faded two-way station kept the downlink from a receive-only one
 
-Status: the reported case is fixed. A station that is faded from its AOS, or whose receiver alone has failed, belongs to the remainder of link-14.
+Status: fixed. The remainder below was fixed with [link-14](link-14.md).
 
 **Found by** a model tester of streams.
 
@@ -14,4 +14,4 @@ Status: the reported case is fixed. A station that is faded from its AOS, or who
 
 **Cost.** Two additive fields, sent only beside such a contact. Both the station and the spacecraft must be upgraded.
 
-**The remainder** has two expected failures under `link-14`. Beside a station that is faded from its AOS, 0 of 1,048,576 bytes arrived, and beside one whose receiver has failed, 0 of 500,000. Without the fault, all did.
+**The remainder** had two expected failures under `link-14`. Beside a station that is faded from its AOS, 0 of 1,048,576 bytes arrived, and beside one whose receiver has failed, 0 of 500,000. Without the fault, all did.

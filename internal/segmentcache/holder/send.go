@@ -21,7 +21,7 @@ const (
 	minQueueBytes, maxQueueBytes = 16 << 10, 16 << 20
 	// While a path is not saturated and keeps its queue short, its rate is only a lower bound, so it is given at least startupQueueBytes.
 	startupQueueBytes = 384 << 10
-	// A path whose queue is at maxQueueBytes is filled this often.
+	// A path whose queue is at maxQueueBytes, or whose rate is not measured, is filled this often.
 	fastSendInterval = 8 * time.Millisecond
 )
 
@@ -62,7 +62,7 @@ func (h *Holder) measureRoom(gateway string) int {
 	case !path.IsSaturated && float64(path.QueuedBytes[transport.ClassBulk]) <= targetBytes:
 		targetBytes = max(2*targetBytes, startupQueueBytes)
 	}
-	if targetBytes >= maxQueueBytes {
+	if targetBytes >= maxQueueBytes || path.RateBytesPerSecond == 0 {
 		h.sender.refillAt = min(h.sender.refillAt, h.config.Loop.Now()+fastSendInterval)
 	}
 	return int(min(max(targetBytes, minQueueBytes), maxQueueBytes)) - path.QueuedBytes[transport.ClassBulk]
