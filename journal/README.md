@@ -15,6 +15,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Fast downlink](fast-downlink.md) | Request new losses while earlier repairs are in flight | Yield with hundreds of losses in a round trip: 0.68 to 0.99 |
 | [Receive-only passes](receive-only-passes.md) | Reed-Solomon parity where there is no uplink. It has since moved into [the hop](station-staging.md) | Yield at 1 % loss: 0.007 to 0.857 |
 | [Uplink assignment](uplink-assignment.md) | One order assigns the uplink, and stations store their standby windows | 0.98 of the uplink in an overlap without a backhaul, from about half |
+| [Bytes in flight](uplink-in-flight.md) | One table of what was transmitted, and a receiver that keeps what follows a hole | After two faded uplink-only passes and a two-way one: 19.1 MB, from 4.1 |
 | [Link encryption](link-encryption.md) | Noise KK with AES-GCM. [Staging](station-staging.md) added permits | Sealing a frame takes 0.63 to 0.70 µs |
 | [Rekeying](rekeying.md) | Change keys by volume, without a pause | One key's limit lasted 84 s at 1.2 Gbit/s |
 | [Fair scheduling](fair-scheduling.md) | Priority, then equal bytes for each customer | One stream gets 0.500 beside another customer's 100 |

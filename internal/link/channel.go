@@ -283,7 +283,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *chu
 	if received.Probe != nil || len(received.Reports)+len(received.Data) > 0 {
 		c.scheduleReceipt()
 		// A stream still waits for lost bytes, and only a receipt has them sent again.
-		if receiver.bufferedBytes > 0 && now >= c.lastReceiptAt+computeReceiptInterval(c.path.rates.Send) {
+		if !receiver.reordered.IsEmpty() && now >= c.lastReceiptAt+computeReceiptInterval(c.path.rates.Send) {
 			c.receiptAt = now
 		}
 	}

@@ -237,8 +237,8 @@ func FuzzExactlyOnce(f *testing.F) {
 		p.waitUntilDrained(time.Minute)
 		p.scheduler.RunFor(4 * time.Second)
 		for receiver, sender := range map[*inbox]*outbox{p.groundLink.inbox: p.spaceLink.channel.outbox, p.spaceLink.inbox: p.groundLink.carrier.outbox} {
-			if receiver.bufferedBytes != 0 || receiver.orphanBytes != 0 || len(sender.cursors) != 0 || sender.planner.unsealedBytes != 0 {
-				t.Errorf("%d buffered, %d orphan and %d unsealed bytes, and %d cursors remain", receiver.bufferedBytes, receiver.orphanBytes, sender.planner.unsealedBytes, len(sender.cursors))
+			if !receiver.reordered.IsEmpty() || len(sender.cursors) != 0 || sender.planner.unsealedBytes != 0 {
+				t.Errorf("reordered streams %v, %d unsealed bytes and %d cursors remain", receiver.reordered.ListStreams(), sender.planner.unsealedBytes, len(sender.cursors))
 			}
 		}
 	})

@@ -83,7 +83,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 		return segment.ResultInvalid
 	default:
 		s = g.inbox.openStream(&received.Facts)
-		defer g.inbox.adoptOrphans(s)
+		defer g.inbox.drainReordered(s)
 	}
 	if !s.isReceiving {
 		return segment.ResultAccepted

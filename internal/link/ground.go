@@ -20,7 +20,6 @@ const (
 	// A spacecraft's uptime is discounted by 1/uptimeDriftDivisor, for the drift of its clock.
 	uptimeDriftDivisor = 1000
 	maxUnheardBytes    = 512 << 20
-	maxSavedPositions  = 4096
 )
 
 // GroundConfig configures a Ground.
@@ -55,11 +54,7 @@ type Ground struct {
 	uploadRuns runTracker
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
 	unrefreshed StreamCursor
-	// unconfirmed is what the last pass transmitted too late for a report. Most of it has arrived.
-	unconfirmed         []segmentcache.Progress
-	isUnconfirmedOneWay bool
-	// unreportedBytes is what stations without a backhaul may have delivered since the spacecraft was last heard.
-	unreportedBytes int
+	inFlight    inFlightTable
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
@@ -81,9 +76,7 @@ type routeKey struct {
 // NewGround returns a link without contacts.
 func NewGround(config GroundConfig) *Ground {
 	g := &Ground{config: config, peer: config.Store.GetLastBoot()}
-	for _, saved := range config.Store.GetOneWayProgress() {
-		g.unconfirmed, g.isUnconfirmedOneWay = append(g.unconfirmed, segmentcache.Progress{Stream: saved.Stream, Position: saved.Position}), true
-	}
+	g.loadInFlight()
 	config.Store.Subscribe(func(number uint64) {
 		if g.inbox != nil || len(g.stagers) > 0 {
 			g.refreshStream(number)
@@ -213,7 +206,7 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	}
 	dataSalt := g.peer.DataSalt
 	if answer.Secret != g.peer.Secret {
-		g.stagers, g.unconfirmed = nil, nil
+		g.stagers, g.inFlight = nil, inFlightTable{}
 	}
 	// Whoever has stolen a revoked key may have the salt too.
 	if answer.Secret != g.peer.Secret || dataSalt == 0 || g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial() {
@@ -248,7 +241,7 @@ func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (isNew bool) {
 	if g.config.Counters.countError(err); err != nil {
 		return false
 	}
-	g.initiator, g.lastHeardAt, g.unreportedBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
+	g.initiator, g.lastHeardAt = nil, now // The session works, so a hint that started a handshake was false.
 	received, err := chunk.DecodeSegment(plaintext)
 	if g.config.Counters.countError(err); err != nil {
 		return false
@@ -318,44 +311,20 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 	}
 }
 
-// endStager allows for what a station may have delivered without the ground's knowledge.
+// endStager records what the station may have delivered without the ground's knowledge.
 func (g *Ground) endStager(ended *stager) {
-	if ended.contact.End > g.config.Clock.Now() {
+	isCutShort := ended.contact.End > g.config.Clock.Now()
+	if isCutShort {
 		g.startDiscard(ended.contact.ID, ended.contact.Station)
 	}
-	if !ended.contact.IsConnected && ended.contact.End <= g.config.Clock.Now() {
-		g.unreportedBytes = min(g.unreportedBytes+min(ended.contact.PassBytes, ended.countSpooledBytes()), maxUnheardBytes)
+	isExtended := slices.ContainsFunc(g.stagers, func(s *stager) bool {
+		return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
+	})
+	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
+	if ended.status.Hop.IsSelected || ended.isOneWay && (!isCutShort || isExtended) {
+		g.recordInFlight(ended, ended.listDeparted())
 	}
-	if ended.status.Hop.IsSelected || ended.wasOneWay {
-		g.unconfirmed, g.isUnconfirmedOneWay = ended.listUnconfirmed(), ended.wasOneWay
-		isExtended := slices.ContainsFunc(g.stagers, func(s *stager) bool {
-			return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
-		})
-		if ended.wasOneWay && ended.contact.End > g.config.Clock.Now() && !isExtended {
-			g.unconfirmed = ended.listTransmitted() // A removed contact loses what its hop and its radio had queued.
-		}
-		g.saveOneWayProgress()
-		for _, s := range g.stagers {
-			presumed := g.unconfirmed
-			if ended.wasOneWay && s.contact.IsOverlapping { // LOS can cut the last parity of a station that shares the receiver.
-				presumed = ended.listTransmitted()
-			}
-			s.setPresumptions(presumed)
-		}
-	}
-}
-
-// saveOneWayProgress lets a later leader continue after an uplink-only pass. The streams beyond maxSavedPositions are repeated.
-func (g *Ground) saveOneWayProgress() {
-	var positions []custody.StreamPosition
-	for _, progress := range g.unconfirmed[:min(len(g.unconfirmed), maxSavedPositions)] {
-		if g.isUnconfirmedOneWay {
-			positions = append(positions, custody.StreamPosition{Stream: progress.Stream, Position: progress.Position})
-		}
-	}
-	if !slices.Equal(positions, g.config.Store.GetOneWayProgress()) {
-		g.config.Store.SaveOneWayProgress(positions)
-	}
+	g.saveInFlight()
 }
 
 // ensureStager returns nil if the contact has no uplink, or if the spacecraft was never heard, since a permit names one of its boots.
@@ -373,7 +342,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}
-	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}, transmitted: map[uint64]uint64{}}
+	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}}
 }
 
 // getVersion ignores a version that an earlier release has saved, so that a spacecraft which still runs that release refuses the permit.

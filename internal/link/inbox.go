@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
@@ -21,9 +21,9 @@ const (
 	// Received bytes that are not yet committed may take this much memory, plus this much of the link's time.
 	minReceiveBufferBytes = 2 << 20
 	receiveBufferTime     = 2 * time.Second
-	// pieceOverheadBytes is roughly the memory of a buffered piece apart from its bytes.
-	pieceOverheadBytes = 256
-	maxFinishedCount   = 4096
+	// The bytes of a stream that stays unknown are kept for at least orphanRetention.
+	orphanRetention  = 12 * time.Hour
+	maxFinishedCount = 4096
 )
 
 // reportOrder orders the reports on one stream by when they were read from custody.
@@ -49,13 +49,18 @@ type inbox struct {
 	// creditBytes is what the holders of data segments may add to the pending bytes.
 	creditBytes int
 	// unsaved lists the streams that have contiguous bytes.
-	unsaved       []*inboundStream
-	bufferedBytes int
+	unsaved []*inboundStream
 	// nextSaveAt is shared by all busy streams, so that their saves share a commit.
 	nextSaveAt time.Duration
-	// orphans holds the bytes of streams whose first report has not arrived.
-	orphans     map[uint64][]chunk.StreamData
-	orphanBytes int
+	// reordered holds the bytes beyond a hole, and the orphans: those of streams whose first report has not arrived.
+	reordered reorder.Buffer[chunk.StreamData]
+	// unloaded lists the streams whose next bytes are on its disk, and wait for custody to have room.
+	unloaded []*inboundStream
+	// onLoad is called after such bytes have arrived. Without a disk it may be nil.
+	onLoad func()
+	// orphans had no stream at the last sweep.
+	orphans     []uint64
+	nextSweepAt time.Duration
 	// finished has the latest streams that custody has ended. No report would adopt their late bytes.
 	finished []uint64
 	tallies  tallySet
@@ -65,17 +70,18 @@ type inboundStream struct {
 	number                uint64
 	customer              fleet.CustomerID
 	isReceiving, isPaused bool
+	// isUnloaded says that inbox.unloaded has the stream.
+	isUnloaded bool
 	// isOpening says that custody has yet to commit the report that creates the stream.
 	isOpening bool
 	// isOpenedForInbox comes from that report.
 	isOpenedForInbox bool
 	// isRefused is as in spool.Progress.
 	isRefused bool
-	// contiguous holds the bytes not yet saved, which end at contiguousEnd. reordered is sorted, and lies beyond.
+	// contiguous holds the bytes not yet saved, which end at contiguousEnd.
 	contiguous      [][]byte
 	contiguousBytes int
 	contiguousEnd   uint64
-	reordered       []chunk.StreamData
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
@@ -90,7 +96,7 @@ type inboundStream struct {
 }
 
 func newInbox(store Store, onProgress func(*inboundStream)) *inbox {
-	return &inbox{store: store, onProgress: onProgress, streams: map[uint64]*inboundStream{}, orphans: map[uint64][]chunk.StreamData{}}
+	return &inbox{store: store, onProgress: onProgress, streams: map[uint64]*inboundStream{}}
 }
 
 func (s *inboundStream) getProgress() segmentcache.Progress {
@@ -139,7 +145,7 @@ func (i *inbox) updateStream(number uint64, view *custody.LinkStream) {
 	if durable := view.Report.Durable; durable > s.contiguousEnd || !s.isReceiving {
 		s.contiguous, s.contiguousBytes, s.contiguousEnd = nil, 0, durable
 	}
-	if i.adoptOrphans(s); s.getProgress() != before {
+	if i.drainReordered(s); s.getProgress() != before {
 		i.onProgress(s)
 	}
 }
@@ -182,7 +188,7 @@ func (i *inbox) receiveReport(order reportOrder, report *custody.Report) {
 	}
 	if i.reports = append(i.reports, *report); s != nil {
 		s.lastOrder, s.peerSaved, s.isOpening = order, report.Saved, s.isOpening && !report.IsClosed
-		i.adoptOrphans(s)
+		i.drainReordered(s)
 	}
 }
 
@@ -197,7 +203,7 @@ func (i *inbox) receiveData(received chunk.StreamData) bool {
 	s := i.findStream(received.Number)
 	switch {
 	case s == nil:
-		return len(received.Data) == 0 || slices.Contains(i.finished, received.Number) || i.bufferOrphan(received)
+		return len(received.Data) == 0 || slices.Contains(i.finished, received.Number) || i.bufferPiece(received)
 	case !s.isReceiving:
 	case s.isPaused && (!i.rates.IsTwoWay() || i.store.IsBufferFull()), !i.hasSpace(s, received):
 		i.onProgress(s)
@@ -208,10 +214,8 @@ func (i *inbox) receiveData(received chunk.StreamData) bool {
 		}
 		i.appendContiguous(s, received)
 		i.drainReordered(s)
-	case i.bufferedBytes > i.getLimitBytes() || i.bufferedBytes > minReceiveBufferBytes && !i.rates.IsTwoWay():
+	case !i.bufferPiece(received):
 		return false
-	default:
-		i.insertReordered(s, copyBytes(received))
 	}
 	i.onProgress(s)
 	return true
@@ -220,7 +224,7 @@ func (i *inbox) receiveData(received chunk.StreamData) bool {
 // hasSpace reports whether custody can store the new bytes of received.
 func (i *inbox) hasSpace(s *inboundStream, received chunk.StreamData) bool {
 	end := received.Offset + uint64(len(received.Data))
-	fillsGap := len(s.reordered) > 0 && received.Offset <= s.reordered[len(s.reordered)-1].Offset
+	fillsGap := i.reordered.HasPieceFrom(s.number, received.Offset)
 	if end <= s.contiguousEnd {
 		return true
 	}
@@ -230,61 +234,60 @@ func (i *inbox) hasSpace(s *inboundStream, received chunk.StreamData) bool {
 	return (fillsGap || class != admission.StorageNone) && i.store.HasSpace(s.customer, precedingBytes, isSmall)
 }
 
-// copyBytes keeps a buffered piece from holding its whole message in memory.
-func copyBytes(d chunk.StreamData) chunk.StreamData {
-	d.Data = bytes.Clone(d.Data)
-	return d
+// bufferPiece reports false if there is no room.
+func (i *inbox) bufferPiece(received chunk.StreamData) bool {
+	piece := reorder.Piece[chunk.StreamData]{Offset: received.Offset, Data: received.Data, Details: received, ExtraBytes: len(received.Deadlines) * deadlineMarkBytes}
+	piece.Details.Data = nil
+	return i.reordered.AddPiece(received.Number, piece, i.getLimitBytes())
 }
 
-func countMemoryBytes(d chunk.StreamData) int {
-	return len(d.Data) + len(d.Deadlines)*deadlineMarkBytes + pieceOverheadBytes
-}
-
-func (i *inbox) bufferOrphan(received chunk.StreamData) bool {
-	if i.orphanBytes > minReceiveBufferBytes {
-		return false
-	}
-	i.orphans[received.Number], i.orphanBytes = append(i.orphans[received.Number], copyBytes(received)), i.orphanBytes+countMemoryBytes(received)
-	return true
-}
-
-// discardUnordered frees the bytes that wait for earlier ones. It is for a receiver whose peer sends all of them again.
-func (i *inbox) discardUnordered() {
-	if i.bufferedBytes > 0 {
-		for _, s := range i.streams {
-			s.reordered = nil
-		}
-	}
-	i.orphans, i.orphanBytes, i.bufferedBytes = map[uint64][]chunk.StreamData{}, 0, 0
-}
-
-// adoptOrphans follows the first knowledge of a stream.
-func (i *inbox) adoptOrphans(s *inboundStream) {
-	for _, orphan := range i.orphans[s.number] {
-		i.orphanBytes -= countMemoryBytes(orphan)
-		i.insertReordered(s, orphan)
-	}
-	delete(i.orphans, s.number)
-	i.drainReordered(s)
-}
-
-func (i *inbox) insertReordered(s *inboundStream, received chunk.StreamData) {
-	index, isRepeat := slices.BinarySearchFunc(s.reordered, received.Offset, func(other chunk.StreamData, offset uint64) int {
-		return cmp.Compare(other.Offset, offset)
-	})
-	if !isRepeat || len(s.reordered[index].Data) < len(received.Data) {
-		s.reordered = slices.Insert(s.reordered, index, received)
-		i.bufferedBytes += countMemoryBytes(received)
-	}
-}
-
+// drainReordered takes the buffered bytes that follow the contiguous ones.
 func (i *inbox) drainReordered(s *inboundStream) {
-	for len(s.reordered) > 0 && (s.reordered[0].Offset <= s.contiguousEnd || !s.isReceiving) {
-		if i.bufferedBytes -= countMemoryBytes(s.reordered[0]); s.isReceiving {
-			i.appendContiguous(s, s.reordered[0])
-		}
-		s.reordered[0], s.reordered = chunk.StreamData{}, s.reordered[1:]
+	if !s.isReceiving {
+		i.reordered.RemoveStream(s.number)
 	}
+	piece, isOnDisk := i.reordered.TakePiece(s.number, s.contiguousEnd)
+	for ; piece != nil; piece, isOnDisk = i.reordered.TakePiece(s.number, s.contiguousEnd) {
+		piece.Details.Data = piece.Data
+		i.appendContiguous(s, piece.Details)
+	}
+	if isOnDisk && !s.isUnloaded {
+		s.isUnloaded, i.unloaded = true, append(i.unloaded, s)
+	}
+}
+
+// loadReordered reads one block at a time from the disk, and leaves most of the receive buffer to the radio.
+func (i *inbox) loadReordered() {
+	if len(i.unloaded) == 0 || i.reordered.IsLoading() || i.store.CountPendingBytes() > minReceiveBufferBytes/4 {
+		return
+	}
+	index := slices.IndexFunc(i.unloaded, func(s *inboundStream) bool {
+		return !s.isReceiving || !s.isPaused && i.store.HasSpace(s.customer, uint64(s.contiguousBytes+i.getLimitBytes()), false)
+	})
+	if index < 0 {
+		return
+	}
+	s := i.unloaded[index]
+	s.isUnloaded, i.unloaded = false, slices.Delete(i.unloaded, index, index+1)
+	i.reordered.LoadPiece(s.number, func() {
+		i.drainReordered(s)
+		i.onProgress(s)
+		i.onLoad()
+	})
+}
+
+// sweepOrphans drops the bytes of the streams that were unknown at the previous sweep too.
+func (i *inbox) sweepOrphans(now time.Duration) {
+	if now < i.nextSweepAt || now == airtime.Never {
+		return
+	}
+	orphans := slices.DeleteFunc(i.reordered.ListStreams(), func(number uint64) bool { return i.streams[number] != nil })
+	for _, number := range orphans {
+		if _, isOld := slices.BinarySearch(i.orphans, number); isOld {
+			i.reordered.RemoveStream(number)
+		}
+	}
+	i.orphans, i.nextSweepAt = orphans, now+orphanRetention
 }
 
 func (i *inbox) appendContiguous(s *inboundStream, next chunk.StreamData) {
@@ -338,6 +341,8 @@ func (s *inboundStream) getSaveDeadline() time.Duration {
 // flush saves what is due, and returns when to call it again.
 func (i *inbox) flush(now time.Duration) (deadline time.Duration) {
 	i.saveReports()
+	i.sweepOrphans(now)
+	i.loadReordered()
 	deadline = airtime.Never
 	i.unsaved = slices.DeleteFunc(i.unsaved, func(s *inboundStream) bool {
 		if s.contiguousBytes > 0 && now >= s.getSaveDeadline() {

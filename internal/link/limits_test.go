@@ -136,7 +136,11 @@ func TestTinyUnorderedPiecesTakeBoundedMemory(t *testing.T) {
 			receiver.receiveData(chunk.StreamData{Number: 3, Offset: 1000 + index, Data: data})
 			receiver.receiveData(chunk.StreamData{Number: 5 + 2*index, Data: data})
 		}
-		if count := len(receiver.orphans) + len(receiver.streams[3].reordered); count > pieceCount/2 {
+		count := len(receiver.reordered.ListStreams())
+		for piece, _ := receiver.reordered.TakePiece(3, 1<<40); piece != nil; piece, _ = receiver.reordered.TakePiece(3, 1<<40) {
+			count++
+		}
+		if count > pieceCount/2 {
 			t.Errorf("%d pieces of %d bytes are buffered, expected at most %d", count, len(data), pieceCount/2)
 		}
 	}
@@ -179,10 +183,15 @@ func TestLateBytesOfAFinishedStreamAreNotBuffered(t *testing.T) {
 	receiver := p.groundLink.inbox
 	delete(p.ground.store.Streams, 3)
 	receiver.updateStream(3, nil)
-	if !receiver.receiveData(chunk.StreamData{Number: 3, Data: make([]byte, 1000)}) || receiver.orphanBytes != 0 {
-		t.Errorf("the late bytes were refused, or orphanBytes is %d, expected 0", receiver.orphanBytes)
+	if !receiver.receiveData(chunk.StreamData{Number: 3, Data: make([]byte, 1000)}) || !receiver.reordered.IsEmpty() {
+		t.Error("the late bytes were refused or buffered")
 	}
-	if receiver.receiveData(chunk.StreamData{Number: 5, Data: make([]byte, 1000)}); receiver.orphanBytes == 0 {
+	if receiver.receiveData(chunk.StreamData{Number: 5, Data: make([]byte, 1000)}); receiver.reordered.IsEmpty() {
 		t.Error("the early bytes of another stream were not buffered")
+	}
+	for sweepCount := range time.Duration(2) {
+		if receiver.flush(p.getTime() + (1+sweepCount)*orphanRetention); receiver.reordered.IsEmpty() != (sweepCount == 1) {
+			t.Errorf("the orphans after sweep %d are %v, expected only the second to drop them", 1+sweepCount, receiver.reordered.ListStreams())
+		}
 	}
 }

@@ -156,12 +156,17 @@ func (c *cursor) isTailPaused() bool {
 	return true
 }
 
-func (o *outbox) rankCursor(c *cursor) {
+// getSpoolRank returns the stream's turn at the radio.
+func (c *cursor) getSpoolRank() schedule.Rank {
 	view := c.view
-	rank := schedule.Rank{
+	return schedule.Rank{
 		Customer: view.Customer, Priority: view.Priority, Sequence: view.Sequence,
 		IsSmall: view.SendEnd <= c.departed+custody.OpeningBytes, IsShort: view.SendEnd <= c.departed+schedule.MaxShortBytes,
 	}
+}
+
+func (o *outbox) rankCursor(c *cursor) {
+	view, rank := c.view, c.getSpoolRank()
 	o.planner.updateCursor(c, rank, o.getNextPriority(c), o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	// Released bytes that cannot be read would fill the horizon of their class. The stream stays ready, so its read is repeated.
 	isUnreadable := view.IsUnreadable && c.next < c.getSendEnd()
@@ -226,7 +231,7 @@ func (o *outbox) fillSegment(builder *chunk.Builder) (entry segmentcache.Entry, 
 			break
 		}
 		if o.spoolEnd != 0 && !isWhole {
-			roomBytes = o.countBytesToBoundary(c.next)
+			roomBytes = o.countBytesToBoundary(c.getNextRange().start)
 		}
 		if c.needsOpening() && !isWhole {
 			roomBytes = min(roomBytes, custody.OpeningBytes) // A later stream may have to wait for this segment.
@@ -275,7 +280,7 @@ func (o *outbox) addPiece(builder *chunk.Builder, c *cursor, maxBytes int) (segm
 	}
 	var addedReport *custody.Report
 	if c.needsReport(added.end) {
-		addedReport = o.buildReport(c)
+		addedReport, piece.HasReport = o.buildReport(c), true
 		c.isOpened, c.reportedSaved, c.reportedEnd = report.Spec != nil, report.Saved, report.End
 	}
 	if added.end == report.Saved && report.End != custody.EndNone {

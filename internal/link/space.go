@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
+	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
@@ -40,6 +41,8 @@ type SpaceConfig struct {
 	GetTimeBounds func() (earliest, latest fleet.Time)
 	// SaveKey, unless nil, stores each new key for ResumeKey.
 	SaveKey func(SavedKey)
+	// Disk, unless nil, takes the received bytes beyond a hole that exceed the memory.
+	Disk *reorder.Disk
 }
 
 // Space is a spacecraft's end of its link, for one boot. It transmits on carrier lock, and needs no plan.
@@ -106,6 +109,7 @@ func NewSpace(config SpaceConfig) *Space {
 			listener.markChanged(stream)
 		}
 	})
+	s.inbox.reordered.Disk, s.inbox.onLoad = config.Disk, config.OnWork
 	config.Store.Subscribe(func(number uint64) {
 		if s.channel != nil {
 			s.refreshStream(number)

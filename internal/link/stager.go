@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -50,8 +49,9 @@ type Contact struct {
 	ID         fleet.ContactID
 	Station    string
 	Start, End fleet.Time
-	// IsUplinkOnly says that no part of it has a planned downlink, and HasStarted that its planned AOS has passed.
-	IsUplinkOnly, HasStarted bool
+	// IsUplinkOnly says that no part of it has a planned downlink. OneWayBytes is then the planned volume that remains for it.
+	IsUplinkOnly bool
+	OneWayBytes  int
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and StandbyWindows are as in segmentcache.Update.
@@ -84,8 +84,8 @@ type stager struct {
 	statusCount uint64
 	// sessionStartCount, unless 0, is the UpdateCount at which the station will have the first segment of the session.
 	sessionStartCount uint64
-	// committedUnheardBytes is Store.CountUnheardBytes at that status, which includes the passes of earlier leaders.
-	committedUnheardBytes int
+	// unheardBytes is Store.CountUnheardBytes at that status.
+	unheardBytes int
 	// hasAllStreams says that this epoch has read custody's streams, and isSpoolListed that the station has listed its own.
 	hasAllStreams, isSpoolListed bool
 	// isOutOfSync says that the next update must start a new epoch, at nextEpochAt or later.
@@ -93,12 +93,13 @@ type stager struct {
 	nextEpochAt time.Duration
 	// isInterrupted stops live releases until the spacecraft answers, so that bytes which expire meanwhile are not in doubt.
 	isInterrupted bool
-	// postponedPresumptions are sent at the first lock.
-	postponedPresumptions []segmentcache.Progress
-	// wasOneWay says that the contact's last route had no downlink.
-	wasOneWay bool
-	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
-	transmitted                map[uint64]uint64
+	// isOneWay says that the contact's last route, or else its plan, has no downlink.
+	isOneWay bool
+	// unreportedBytes is what Contact.OneWayBytes left for the spool at the last status.
+	unreportedBytes int
+	// skipped has the bytes in flight that peekCursor has passed, and repeatedBytes counts those to which it has returned.
+	skipped                    []byteRange
+	repeatedBytes              int
 	lastSentAt, scheduledUntil time.Duration
 }
 
@@ -111,8 +112,7 @@ func (s *stager) startEpoch(now time.Duration) {
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
 		IsOverlapping: s.contact.IsOverlapping,
 	}}
-	s.pending.Recalls, s.pending.Transmitted = slices.Sorted(maps.Keys(s.recalls)), s.listTransmitted()
-	s.setPresumptions(g.unconfirmed)
+	s.pending.Recalls, s.pending.InFlight = slices.Sorted(maps.Keys(s.recalls)), g.inFlight.buildMessage()
 	for number := range s.recalls {
 		s.recalls[number] = 0
 	}
@@ -135,7 +135,9 @@ func (s *stager) computeSegmentBytes() int {
 
 func (s *stager) setContact(contact Contact) {
 	if contact.IsLocked {
-		s.wasOneWay = contact.Rates.Receive == 0
+		s.isOneWay = contact.Rates.Receive == 0
+	} else if s.outbox == nil {
+		s.isOneWay = contact.IsUplinkOnly
 	}
 	s.isInterrupted = s.isInterrupted || s.contact.IsLocked && !contact.IsLocked
 	// A lost connection has probably lost an update, which the station would need a round trip to report.
@@ -183,7 +185,6 @@ func (s *stager) isCut(number uint64) bool {
 // recallStream has the station drop a stream, and forgets its cursor.
 func (s *stager) recallStream(number uint64) {
 	s.pending.Recalls, s.recalls[number] = append(s.pending.Recalls, number), s.pending.Number
-	delete(s.transmitted, number)
 	s.outbox.updateStream(number, nil)
 }
 
@@ -194,9 +195,12 @@ func (s *stager) receiveStatus(status *segmentcache.Status) {
 	if s.isOutOfSync = status.IsOutOfSync || status.Number != s.statusCount; s.isOutOfSync {
 		return
 	}
-	s.status, s.statusCount, s.committedUnheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
+	s.status, s.statusCount, s.unheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
 	s.status.Streams, s.isSpoolListed = nil, s.isSpoolListed || !status.HasMore
 	s.isInterrupted = status.Hop.IsSilent || s.isInterrupted && (!status.Hop.IsAnswered || !s.contact.IsLocked)
+	if s.unreportedBytes = s.contact.OneWayBytes - max(status.QueuedBytes, 0); status.InFlight != nil && status.InFlight.IsProtected {
+		s.ground.recordInFlight(s, status.InFlight)
+	}
 	if status.UpdateCount >= s.sessionStartCount {
 		s.sessionStartCount = 0
 	}
@@ -235,7 +239,6 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 	if !view.IsReleased {
 		return
 	}
-	s.recordTransmitted(status)
 	c.skipBytes(max(status.Departed, 1)-1, min(status.End-1, c.adoptableEnd))
 	c.isRequested, c.isOpened, c.hasDeparted = true, view.Report.Spec != nil, c.hasDeparted || status.Departed > 0
 	s.outbox.rankCursor(c)
@@ -247,22 +250,6 @@ func (s *stager) countSpooledBytes() (byteCount int) {
 		byteCount += listed.queuedBytes
 	}
 	return max(byteCount-s.outbox.planner.unsealedBytes, 0)
-}
-
-// listUnconfirmed leaves out expedited streams, for which a round trip costs more than a repeat.
-func (s *stager) listUnconfirmed() (unconfirmed []segmentcache.Progress) {
-	unreportedBytes := uint64(s.contact.Rates.Send.CountBytes(segmentcache.StatusInterval + s.contact.RoundTrip/2)) // They followed the last status.
-	for number, c := range s.outbox.cursors {
-		switch {
-		case c.departed <= c.view.SendStart || c.view.Priority == fleet.PriorityExpedited:
-		case !s.wasOneWay:
-			unconfirmed = append(unconfirmed, segmentcache.Progress{Stream: number, Position: 2 + min(c.departed+unreportedBytes, c.next)})
-		case c.view.SendEnd > custody.OpeningBytes: // No feedback may correct a guess, so commands are always repeated.
-			unconfirmed = append(unconfirmed, segmentcache.Progress{Stream: number, Position: 1 + c.departed})
-		}
-	}
-	slices.SortFunc(unconfirmed, func(a, b segmentcache.Progress) int { return cmp.Compare(a.Stream, b.Stream) })
-	return unconfirmed
 }
 
 // mayGoLive reports whether traffic that is sent now is expected to arrive.
@@ -291,7 +278,7 @@ func (s *stager) computeHorizon() (limits horizon) {
 	if s.isSpoolListed {
 		// Unheard bytes have a share of their own, because the spacecraft has probably received them.
 		newBytes := min(s.contact.VolumeBytes+s.contact.VolumeBytes/32, s.status.LimitBytes)
-		limits.stagedBytes = max(newBytes+min(max(s.ground.unreportedBytes, s.committedUnheardBytes), s.status.LimitBytes), limits.liveBytes)
+		limits.stagedBytes = max(newBytes+min(s.unheardBytes, s.status.LimitBytes), limits.liveBytes)
 	}
 	limits.rate, limits.unsealedBytes = rate, max(liveBytes, min(stagingRateFactor*liveBytes, 2*maxQuantumBytes))
 	return limits
@@ -303,7 +290,6 @@ func (s *stager) advance(now time.Duration) time.Duration {
 		return now + lockedUpdateInterval
 	}
 	s.outbox.segmentBytes = s.computeSegmentBytes()
-	s.sendPostponedPresumptions()
 	deadline := s.outbox.releaseBytes(now, s.computeHorizon())
 	rate := max(stagingRateFactor*s.contact.Rates.Send, minStagingRate)
 	if s.contact.IsLocked {
@@ -319,7 +305,7 @@ func (s *stager) advance(now time.Duration) time.Duration {
 	if s.contact.IsLocked {
 		interval = lockedUpdateInterval
 	}
-	if !s.isOutOfSync && (s.pending.Grant != nil || len(s.pending.Recalls)+len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
+	if !s.isOutOfSync && (s.pending.Grant != nil || s.pending.InFlight != nil || len(s.pending.Recalls)+len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
 		s.sendUpdate(now)
 	}
 	if s.outbox.peekCursor() != nil {
@@ -331,7 +317,7 @@ func (s *stager) advance(now time.Duration) time.Duration {
 // sealEntries adds entries to the pending update until they reach roomBytes, and returns their size. Commands may exceed it.
 func (s *stager) sealEntries(roomBytes int) (byteCount int) {
 	g := s.ground
-	for c := s.outbox.peekCursor(); c != nil && byteCount < maxUpdateBytes && !s.isOutOfSync; c = s.outbox.peekCursor() {
+	for c := s.peekCursor(); c != nil && byteCount < maxUpdateBytes && !s.isOutOfSync; c = s.peekCursor() {
 		if byteCount >= roomBytes && (!c.class.isSmall || c.view.Priority == fleet.PriorityBulk || byteCount >= roomBytes+maxUpdateBytes) {
 			break
 		}

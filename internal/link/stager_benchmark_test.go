@@ -7,15 +7,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 )
 
-// BenchmarkListUnconfirmed has a pass that transmitted every stream of a full gateway, and heard no acknowledgement.
-func BenchmarkListUnconfirmed(b *testing.B) {
+// BenchmarkListDeparted has a pass that transmitted every stream of a full gateway, and heard no acknowledgement.
+func BenchmarkListDeparted(b *testing.B) {
 	s := &stager{outbox: &outbox{cursors: map[uint64]*cursor{}}}
 	for number := range uint64(admission.DefaultGatewayStreamLimit) {
 		s.outbox.cursors[number] = &cursor{view: &custody.LinkStream{}, departed: 1, next: 1}
 	}
 	for b.Loop() {
-		if count := len(s.listUnconfirmed()); count == 0 {
-			b.Fatal("listUnconfirmed returned no stream")
+		if count := len(s.listDeparted().Positions); count == 0 {
+			b.Fatal("listDeparted returned no stream")
 		}
 	}
 }

@@ -328,8 +328,9 @@ func (s *Space) receiveStagedSegment(from *station, permit *session.Permit, segm
 	s.tombstones.filterStaged(permit.Fence, &received, from.markChanged)
 	if _, latest := s.config.GetTimeBounds(); !s.hasTime || latest > permit.End || !s.inbox.receiveContent(permit.Fence, &received) {
 		s.config.Counters.DeferredSegments++
-		s.inbox.discardUnordered()
-		from.hasDropped = true
+		if from.hasDropped = true; !from.state.IsUplinkOnly { // It sends everything again.
+			s.inbox.reordered.FreeMemory()
+		}
 	}
 	return nil
 }

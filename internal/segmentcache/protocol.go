@@ -19,6 +19,8 @@ type Piece struct {
 	SavedBytes uint64
 	// After is the stream that must connect before this one, or 0.
 	After uint64 `cbor:",omitempty"`
+	// HasReport says that the segment also has the stream's report.
+	HasReport bool `cbor:",omitempty"`
 }
 
 // Entry is a sealed segment, and what a station needs to schedule it.
@@ -107,13 +109,9 @@ type Update struct {
 	Orders []Order `cbor:",omitempty"`
 	// Awaited has the streams for whose opening a later stream waits on board.
 	Awaited []uint64 `cbor:",omitempty"`
-	// Presumed is what an earlier station transmitted just before its LOS. It is skipped until the spacecraft has answered.
-	Presumed []Progress `cbor:",omitempty"`
-	// IsPresumedOneWay says that a station without a downlink transmitted it, with parity. Another such station repeats it only after all else.
-	IsPresumedOneWay bool `cbor:",omitempty"`
-	// Transmitted is what this station has transmitted in this contact, without a downlink and with parity. It applies only after a restart.
-	Transmitted []Progress `cbor:",omitempty"`
-	Entries     []Entry    `cbor:",omitempty"`
+	// InFlight is the leader's table, at the start of an epoch and when another station has changed it.
+	InFlight *InFlight `cbor:",omitempty"`
+	Entries  []Entry   `cbor:",omitempty"`
 	// Segments belong to the session. They are transmitted at once, or never.
 	Segments [][]byte `cbor:",omitempty"`
 }
@@ -150,8 +148,10 @@ type Status struct {
 	Hop         HopStatus
 	// IsStarved says that Update.Segments have occupied the hop since the previous status.
 	IsStarved bool `cbor:",omitempty"`
-	// UnprotectedBytes have departed to a one-way hop that has yet to send their parity.
-	UnprotectedBytes uint64 `cbor:",omitempty"`
+	// InFlight is what this station's one-way hops have transmitted, if that has changed.
+	InFlight *InFlight `cbor:",omitempty"`
+	// QueuedBytes have departed, or are their parity, and wait in a one-way hop.
+	QueuedBytes int `cbor:",omitempty"`
 	// LimitBytes is how much the spool may hold.
 	LimitBytes int
 	// Streams has those that changed. The first statuses of an epoch have all, up to the first without HasMore.

@@ -35,9 +35,8 @@ type Stored struct {
 	// IsSmall is set by Peek.
 	IsSmall bool
 
-	isSent, isRemoved bool
-	// sentNumber is the spool's sentCount after the entry's latest transmission.
-	sentNumber uint64
+	// isRepeatQueued says that Spool.repeats has it.
+	isSent, isRemoved, isRepeatQueued bool
 	// queueCount is the number of streams that still need the entry.
 	queueCount int
 }
@@ -54,12 +53,13 @@ type queue struct {
 	after  uint64
 	pieces []queuedPiece
 	// The pieces before nextIndex need no transmission.
-	nextIndex                int
-	end, confirmed, presumed uint64
-	savedBytes               uint64
-	isPaused, isLost         bool
-	// isSkipped says that the stream keeps its turn despite its presumption.
-	isSkipped bool
+	nextIndex        int
+	end, confirmed   uint64
+	savedBytes       uint64
+	isPaused, isLost bool
+	// The pieces up to inFlight are skipped. isProtected is as in InFlight, and isMarked says that Spool.marked has the stream.
+	inFlight              uint64
+	isProtected, isMarked bool
 	// isAwaited says that a later stream waits on board for this one's opening.
 	isAwaited                      bool
 	isChanged                      bool
@@ -70,15 +70,12 @@ type queue struct {
 type Spool struct {
 	// sent has the streams that were transmitted since the last Rewind.
 	queues, sent, paused map[uint64]*queue
-	changed, presumed    []*queue
+	changed, marked      []*queue
 	// bypass has the small streams of turns again.
-	// deferred has the streams with a presumption in place of turns, so that the others go first.
+	// deferred has the streams with an unprotected mark in place of turns, because that mark is a guess.
 	turns, bypass, deferred schedule.Scheduler[*queue]
 	bypassBytes, heldBytes  int
-	sentCount               uint64
-	// postponedEnd, unless 0, is the highest sentNumber that RewindRecent has left to FinishRewind.
-	postponedEnd uint64
-	// repeats is what remains of QueueRepeats.
+	// repeats has what a one-way hop transmits while it has nothing else.
 	repeats []*Stored
 }
 
@@ -113,6 +110,8 @@ func (s *Spool) AddEntry(entry Entry, grant *Grant, hasRoom bool) {
 			stored.queueCount++
 		} else if isNew {
 			q.isLost = true
+		} else if hasRoom && piece.End > q.confirmed {
+			s.fillGap(q, queuedPiece{piece, stored})
 		}
 		q.after = cmp.Or(piece.After, q.after)
 		q.end, q.savedBytes = max(q.end, piece.End), max(q.savedBytes, piece.SavedBytes)
@@ -120,6 +119,21 @@ func (s *Spool) AddEntry(entry Entry, grant *Grant, hasRoom bool) {
 	}
 	if stored.queueCount > 0 {
 		s.heldBytes += entry.CountMemoryBytes()
+	}
+}
+
+// fillGap adds a piece that the leader has sealed after later ones, unless the stream has all of it.
+func (s *Spool) fillGap(q *queue, piece queuedPiece) {
+	index, _ := slices.BinarySearchFunc(q.pieces, piece.End, func(other queuedPiece, end uint64) int { return cmp.Compare(other.Start, end) })
+	if index == len(q.pieces) || q.isLost || index > 0 && q.pieces[index-1].End >= piece.End {
+		return
+	}
+	q.pieces = slices.Insert(q.pieces, index, piece)
+	if piece.entry.queueCount++; index < q.nextIndex && !q.needsTransmission(piece) {
+		q.nextIndex++
+		s.queueSkipped(q, piece.entry)
+	} else {
+		q.nextIndex = min(q.nextIndex, index)
 	}
 }
 
@@ -163,66 +177,12 @@ func (s *Spool) Confirm(stream, position uint64) {
 	}
 }
 
-// Presume skips a stream's pieces up to position, until EndPresumptions.
-func (s *Spool) Presume(stream, position uint64) {
-	q := s.ensureQueue(stream)
-	q.presumed, q.isSkipped, s.presumed = position, false, append(s.presumed, q)
-	s.updateQueue(q)
-}
-
-// SkipPieces is Presume for what a one-way hop has transmitted. No feedback may follow, so the stream keeps its turn.
-func (s *Spool) SkipPieces(stream, position uint64) {
-	q := s.ensureQueue(stream)
-	if q.presumed == 0 {
-		s.presumed = append(s.presumed, q)
-	}
-	q.presumed, q.isSkipped = max(q.presumed, position), true
-	s.updateQueue(q)
-}
-
-// IsPresumed reports whether a presumption covers piece.
-func (s *Spool) IsPresumed(piece Piece) bool {
-	q := s.queues[piece.Stream]
-	return q != nil && piece.End <= q.presumed
-}
-
-// PresumeEntry is Presume for the result of Peek, which takes its turn.
-func (s *Spool) PresumeEntry(entry *Stored) {
-	s.chargeTurn(s.getRank(entry), len(entry.Segment))
-	for _, piece := range entry.Pieces {
-		if q := s.queues[piece.Stream]; q != nil {
-			s.Presume(piece.Stream, max(piece.End, q.presumed))
-		}
-	}
-}
-
-// EndPresumptions has the presumed pieces transmitted, unless they were confirmed.
-func (s *Spool) EndPresumptions() {
-	for _, q := range s.presumed {
-		q.presumed, q.nextIndex = 0, 0
-		s.updateQueue(q)
-	}
-	s.presumed = nil
-}
-
-// EndStagedPresumptions is EndPresumptions, except that SkipPieces still applies to a stream whose first entry has yet to arrive.
-func (s *Spool) EndStagedPresumptions() {
-	s.presumed = slices.DeleteFunc(s.presumed, func(q *queue) bool {
-		if q.isSkipped && q.end == 0 {
-			return false
-		}
-		q.presumed, q.nextIndex = 0, 0
-		s.updateQueue(q)
-		return true
-	})
-}
-
 func (q *queue) isCommand() bool {
 	return q.savedBytes <= maxSmallBytes || q.item.GetRank().Priority == fleet.PriorityExpedited
 }
 
 func (q *queue) needsTransmission(piece queuedPiece) bool {
-	return !piece.entry.isSent && !piece.entry.isRemoved && piece.End > q.presumed
+	return !piece.entry.isSent && !piece.entry.isRemoved && !q.isInFlight(piece)
 }
 
 // SetPaused stops or resumes the transmission of a stream.
@@ -284,42 +244,13 @@ func (s *Spool) Rewind() {
 		q.nextIndex = 0
 		s.updateQueue(q)
 	}
-	s.sent, s.postponedEnd = map[uint64]*queue{}, 0
-}
-
-// RewindRecent is Rewind for commands, openings and the last entryCount transmissions. The other segments wait for FinishRewind.
-func (s *Spool) RewindRecent(entryCount uint64) {
-	s.postponedEnd = max(s.postponedEnd, s.sentCount-min(entryCount, s.sentCount))
-	s.rewindPieces(func(q *queue, piece queuedPiece) bool {
-		return q.isCommand() || piece.Start == 0 || piece.entry.sentNumber > s.postponedEnd
-	})
-}
-
-// FinishRewind has the segments transmitted again that RewindRecent has postponed.
-func (s *Spool) FinishRewind() {
-	if s.postponedEnd > 0 {
-		s.rewindPieces(func(_ *queue, piece queuedPiece) bool { return piece.entry.sentNumber <= s.postponedEnd })
-		s.postponedEnd = 0
-	}
-}
-
-func (s *Spool) rewindPieces(isSelected func(*queue, queuedPiece) bool) {
-	queues := sortQueues(s.sent)
-	for _, q := range queues {
-		for _, piece := range q.pieces {
-			piece.entry.isSent = piece.entry.isSent && !isSelected(q, piece)
-		}
-	}
-	for _, q := range queues { // Streams can share an entry, so all entries are reset first.
-		q.nextIndex = 0
-		s.updateQueue(q)
-	}
+	s.sent = map[uint64]*queue{}
 }
 
 // updateQueue schedules a stream by its next piece, and notes it for the next status.
 func (s *Spool) updateQueue(q *queue) {
-	for q.nextIndex < len(q.pieces) && !q.needsTransmission(q.pieces[q.nextIndex]) {
-		q.nextIndex++
+	for ; q.nextIndex < len(q.pieces) && !q.needsTransmission(q.pieces[q.nextIndex]); q.nextIndex++ {
+		s.queueSkipped(q, q.pieces[q.nextIndex].entry)
 	}
 	rank, next := q.item.GetRank(), q.getNextPiece()
 	if next != nil {
@@ -329,7 +260,7 @@ func (s *Spool) updateQueue(q *queue) {
 			IsSmall: remainingBytes <= maxSmallBytes || q.isAwaited && next.Start == 0 || next.entry.IsRefill, IsShort: remainingBytes <= schedule.MaxShortBytes,
 		}
 	}
-	isDeferred := q.presumed > 0 && !q.isSkipped
+	isDeferred := q.isMarked && !q.isProtected
 	s.turns.Update(&q.item, rank, next != nil && !isDeferred)
 	s.deferred.Update(&q.deferredItem, rank, next != nil && isDeferred)
 	s.bypass.Update(&q.bypassItem, rank, next != nil && rank.IsSmall && rank.Priority > fleet.PriorityBulk)
@@ -414,8 +345,6 @@ func (s *Spool) MarkSent(entry *Stored) {
 		s.bypassBytes += byteCount
 	}
 	s.bypassBytes, entry.isSent = max(s.bypassBytes-byteCount/bypassShareDivisor, 0), true
-	s.sentCount++
-	entry.sentNumber = s.sentCount
 	for _, piece := range entry.Pieces {
 		if q := s.queues[piece.Stream]; q != nil {
 			if s.sent[q.stream] = q; piece.Start == 0 {
@@ -442,7 +371,7 @@ func (s *Spool) TakeChanges(maxCount int) (statuses []StreamStatus) {
 		q := s.changed[0]
 		status := StreamStatus{Stream: q.stream, End: q.end, Departed: q.end, IsLost: q.isLost}
 		if q.nextIndex < len(q.pieces) {
-			status.Departed = q.pieces[q.nextIndex].Start
+			status.Departed = max(q.pieces[q.nextIndex].Start, min(q.inFlight, q.end))
 		}
 		q.isChanged, s.changed[0], s.changed, statuses = false, nil, s.changed[1:], append(statuses, status)
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
@@ -57,7 +58,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
 	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
 		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: fleet.GetSoftwareVersion(),
-		KeyFile: vfs.AtomicFile{FS: environment.FS, Name: "downlink-key"}, Logger: environment.Logger,
+		KeyFile: vfs.AtomicFile{FS: environment.FS, Name: "downlink-key"}, Disk: reorder.NewDisk(nodeLoop, environment.FS), Logger: environment.Logger,
 		Keys: session.Keys{
 			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
 			Authority: loadLinkAuthority(&environment),

@@ -5,10 +5,9 @@ import sys
 import time
 
 from harness.cluster import Cluster, restart_node
-from harness.network import RecordingServer, count_received_bytes
 from harness.passes import LATE_PASS, end_pass, plan_contacts, start_pass
 from harness.script import format_time, run_reproduction, sleep_until, start_thread
-from harness.streams import count_downlink_bytes, queue_downlink, send_stream
+from harness.streams import count_downlink_bytes, queue_downlink
 
 
 def check_fade_with_backlog(cluster, is_control):
@@ -21,21 +20,6 @@ def check_fade_with_backlog(cluster, is_control):
             cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin + 7), "end": format_time(origin + 8), "loss": 0.9, "burst_frames": 50}])
         sleep_until(origin + 33)
         return count_downlink_bytes(cluster) < 10_000_000, f"two passes of 12.5 MB carried {count_downlink_bytes(cluster)} bytes"
-
-
-def check_uplink_only_without_backhaul(cluster, is_control):
-    """The first of two uplink-only passes of 2.5 MB has no backhaul (not with --control), and 3 MB wait."""
-    server = RecordingServer(cluster, "sat-001", 9000)
-    start_pass(cluster)
-    origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 0), ("gs-02", 30, 40, 2_000_000, 0), LATE_PASS])
-    sleep_until(origin + 3)
-    send_stream(cluster, bytes(3_000_000))
-    sleep_until(origin + 8)
-    if not is_control:
-        cluster.partition_node("gs-01", cluster.gateways)
-    sleep_until(origin + 43)
-    byte_count = count_received_bytes(server)
-    return byte_count < 3_000_000, f"the payload has {byte_count} of 3000000 bytes"
 
 
 def check_stalled_logins(cluster, is_control):
@@ -75,8 +59,7 @@ def check_stalled_logins(cluster, is_control):
     return len(accepted) - 1 > 10, f"the server has {len(accepted) - 1} unfinished logins"
 
 
-CASES = {"fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul,
-         "logins": check_stalled_logins}
+CASES = {"fade": check_fade_with_backlog, "logins": check_stalled_logins}
 
 
 def reproduce_bug(is_control):

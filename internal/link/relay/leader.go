@@ -3,7 +3,6 @@ package relay
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -17,9 +16,6 @@ import (
 // maxStatusStreams keeps a status far below the size limit of a station's messages.
 const maxStatusStreams = 2048
 
-// stagingTimeout exceeds the round trip of the slowest backhaul.
-const stagingTimeout = 2 * time.Second
-
 type leaderState struct {
 	grant *segmentcache.Grant
 	// status is the last one that was sent, apart from UpdateCount.
@@ -28,12 +24,9 @@ type leaderState struct {
 	sessionFence fleet.Fence
 	isStatusDue  bool
 	nextStatusAt time.Duration
-	// Until stagingUntil, the entries beyond the presumed ones may be about to arrive.
-	stagingUntil time.Duration
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
-	isPresumedOneWay          bool
 	listeners, standbyWindows []segmentcache.Window
 }
 
@@ -51,11 +44,12 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 		r.applyPreview(update, limitBytes)
 		return true
 	}
-	status, isFirstUpdate := &r.leader.status, r.leader.grant == nil
+	status := &r.leader.status
 	if update.Number == 0 && update.Grant != nil {
 		r.applyGrant(now, update.Grant)
 		*status, r.leader.nextStatusAt = segmentcache.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
 		r.spool.MarkAllChanged()
+		r.protected.isChanged = len(r.protected.positions) > 0
 		for index := range r.recalls.pending {
 			r.recalls.pending[index].updateNumber = 0
 		}
@@ -78,13 +72,12 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 	for _, stream := range update.Awaited {
 		r.spool.MarkAwaited(stream)
 	}
-	if r.applyPresumptions(now, update); isFirstUpdate {
-		r.skipTransmitted(now, update.Transmitted)
+	if update.InFlight != nil && (r.dialer == nil || r.dialer.IsOneWay()) { // A two-way hop has feedback instead.
+		if r.spool.ApplyInFlight(update.InFlight); r.dialer != nil {
+			r.spool.ExpireInFlight(false)
+		}
 	}
 	for _, entry := range update.Entries {
-		if slices.ContainsFunc(entry.Pieces, r.spool.IsPresumed) {
-			r.leader.stagingUntil = now + stagingTimeout
-		}
 		r.spool.AddEntry(entry, r.leader.grant, r.spool.CountBytes() < limitBytes && len(entry.Segment) < hop.MaxMessageBytes)
 		r.counters.Spool.SpooledBytes += uint64(len(entry.Segment))
 	}
@@ -101,35 +94,6 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 	return true
 }
 
-// applyPresumptions ignores those that a new epoch repeats to a spool that is being transmitted.
-func (r *Relay) applyPresumptions(now time.Duration, update *segmentcache.Update) {
-	isNew := update.Number > 0 || r.spool.CountBytes() == 0
-	switch {
-	case update.IsPresumedOneWay && (r.dialer == nil || r.dialer.IsOneWay() && isNew):
-		r.skipTransmitted(now, update.Presumed)
-	case r.dialer == nil:
-		for _, progress := range update.Presumed {
-			r.spool.Presume(progress.Stream, progress.Position)
-			r.leader.isPresumedOneWay = false
-		}
-	}
-}
-
-func (r *Relay) skipTransmitted(now time.Duration, transmitted []segmentcache.Progress) {
-	for _, progress := range transmitted {
-		r.spool.SkipPieces(progress.Stream, progress.Position)
-		r.leader.isPresumedOneWay, r.leader.stagingUntil = true, now+stagingTimeout
-	}
-}
-
-// countUnprotectedBytes returns spool.Status.UnprotectedBytes.
-func (r *Relay) countUnprotectedBytes() uint64 {
-	if r.dialer == nil || !r.dialer.IsOneWay() {
-		return 0
-	}
-	return r.dialer.GetPosition()[hop.LaneBulk] - r.dialer.GetSettledPosition()[hop.LaneBulk]
-}
-
 func (r *Relay) applyGrant(now time.Duration, grant *segmentcache.Grant) {
 	previous := cmp.Or(r.leader.grant, &segmentcache.Grant{})
 	if bytes.Equal(previous.Permit, grant.Permit) {
@@ -137,6 +101,9 @@ func (r *Relay) applyGrant(now time.Duration, grant *segmentcache.Grant) {
 	}
 	if previous.KeyTag != grant.KeyTag || r.getHopStatus(now).IsSilent {
 		r.closeHop()
+	}
+	if previous.KeyTag != grant.KeyTag {
+		r.protected = protectedTable{}
 	}
 	if previous.KeyTag != grant.KeyTag || previous.End < grant.End {
 		r.spool = segmentcache.New()
@@ -163,11 +130,18 @@ func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadlin
 	if count := r.settleRecalls(now); count != leader.status.UnsettledCount {
 		leader.status.UnsettledCount, leader.isStatusDue = count, true
 	}
+	r.advanceProtected(now)
+	leader.isStatusDue = leader.isStatusDue || r.protected.isChanged
 	if leader.grant != nil && (hopStatus != leader.status.Hop || now >= leader.nextStatusAt && (leader.isStatusDue || r.spool.HasChanges())) {
 		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+segmentcache.StatusInterval
 		due = new(leader.status)
 		due.Streams = r.spool.TakeChanges(maxStatusStreams)
-		due.HasMore, due.UnprotectedBytes = r.spool.HasChanges(), r.countUnprotectedBytes()
+		if due.HasMore = r.spool.HasChanges(); r.protected.isChanged {
+			due.InFlight, r.protected.isChanged = r.protected.buildTable(), false
+		}
+		if r.dialer != nil && r.dialer.IsOneWay() {
+			due.QueuedBytes = r.dialer.CountQueuedBytes() + r.dialer.CountParityBytes()
+		}
 		due.IsStarved, leader.hadControlGap = !leader.hadControlGap && !r.isControlLaneFree(), false
 		leader.status.Number++
 	}

@@ -66,10 +66,11 @@ type Conditions struct {
 
 // Relay serves one contact. Times are monotonic.
 type Relay struct {
-	counters *Counters
-	entropy  io.Reader
-	spool    *segmentcache.Spool
-	leader   leaderState
+	counters  *Counters
+	entropy   io.Reader
+	spool     *segmentcache.Spool
+	leader    leaderState
+	protected protectedTable
 
 	conditions Conditions
 	// dialer is nil without an uplink or a grant.
@@ -82,8 +83,8 @@ type Relay struct {
 	selectedAt time.Duration
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
 	takeoverBytes int
-	// presumedUntil is 0 if the next feedback ends the presumptions.
-	presumedUntil time.Duration
+	// inFlightUntil is 0 if the next feedback ends the spool's marks.
+	inFlightUntil time.Duration
 	sentState     State
 	// permits has the grants by their numbers, and lanePermits which of them each lane has carried.
 	permits          []*segmentcache.Grant
@@ -91,6 +92,7 @@ type Relay struct {
 	interactiveUntil time.Duration
 	// nextRepeatAt is the earliest start of a round of repeats.
 	nextRepeatAt time.Duration
+	turns        repeatTurns
 	// truncated is the latest repeat that a recall or a new message has preempted.
 	truncated truncatedRepeat
 }
@@ -112,9 +114,8 @@ func (r *Relay) SetConditions(now time.Duration, conditions Conditions) {
 	switch {
 	case r.dialer == nil:
 	case conditions.Rates.Send == 0 && r.dialer.IsOneWay():
-		// A one-way hop confirms nothing, so a whole rewind would repeat everything since AOS before any new byte.
-		r.spool.RewindRecent(r.dialer.CountUnprotectedMessages(now - lockLossDelay))
-		r.discardDialer()
+		r.interruptOneWayHop(now)
+		r.closeHop()
 	case conditions.Rates.Send == 0 || r.dialer.IsOneWay() != (conditions.Rates.Receive == 0):
 		r.closeHop()
 	}
@@ -133,10 +134,8 @@ func (r *Relay) openHop(now time.Duration) {
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*segmentcache.Grant{grant}
 	r.recalls.streamEnds = map[uint64]hop.Position{}
 	r.resetLanePermits()
-	if !r.dialer.IsOneWay() {
-		r.spool.FinishRewind()
-	} else if !r.leader.isPresumedOneWay {
-		r.spool.EndPresumptions()
+	if r.dialer.IsOneWay() {
+		r.spool.ExpireInFlight(false)
 	}
 	r.sendState()
 	r.dialer.RepeatQueued(hop.LaneControl)
@@ -151,13 +150,9 @@ func (r *Relay) resetLanePermits() {
 func (r *Relay) closeHop() {
 	if r.dialer != nil {
 		r.spool.Rewind()
-		r.discardDialer()
+		r.spool.ResumeStreams()
+		r.dialer, r.recalls, r.protected.pieces, r.protected.protectedCount = nil, hopRecalls{}, nil, 0
 	}
-}
-
-func (r *Relay) discardDialer() {
-	r.dialer, r.recalls = nil, hopRecalls{}
-	r.spool.ResumeStreams()
 }
 
 func (r *Relay) sendState() {
@@ -281,8 +276,8 @@ func (r *Relay) applyFeedback(body []byte) {
 		r.spool.Confirm(progress.Stream, progress.Position)
 		r.spool.SetPaused(progress.Stream, progress.IsPaused)
 	}
-	if r.presumedUntil == 0 {
-		r.spool.EndPresumptions()
+	if r.inFlightUntil == 0 {
+		r.spool.ExpireInFlight(true)
 	}
 }
 
@@ -327,31 +322,27 @@ func (r *Relay) limitBulkLane(now time.Duration) {
 	r.dialer.SetBulkSpacing(factor)
 }
 
-// advanceTakeover skips what the previous station is transmitting. A command is repeated instead, because a wrong presumption would delay it.
+// advanceTakeover skips what the previous station is transmitting. A command is repeated instead, because a wrong mark would delay it.
 func (r *Relay) advanceTakeover(now time.Duration) {
-	if r.presumedUntil != 0 && now >= r.presumedUntil {
-		r.presumedUntil = 0
-		r.spool.EndPresumptions()
+	if r.inFlightUntil != 0 && now >= r.inFlightUntil {
+		r.inFlightUntil = 0
+		r.spool.ExpireInFlight(true)
 	}
 	for r.takeoverBytes > 0 {
 		entry := r.spool.Peek()
 		if entry == nil || entry.IsSmall {
 			break
 		}
-		r.takeoverBytes, r.presumedUntil = r.takeoverBytes-max(len(entry.Segment), 1), now+takeoverTimeout
-		r.spool.PresumeEntry(entry)
+		r.takeoverBytes, r.inFlightUntil = r.takeoverBytes-max(len(entry.Segment), 1), now+takeoverTimeout
+		r.spool.MarkInFlight(entry)
 	}
 	r.takeoverBytes = 0
 }
 
 // sendEntry moves the spool's next segment to its lane, and reports whether to call it again.
 func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
-	if r.dialer.IsOneWay() && r.spool.Peek() == nil && now >= r.leader.stagingUntil {
-		r.spool.EndStagedPresumptions()
-		r.spool.FinishRewind()
-	}
 	entry, lane := r.spool.Peek(), hop.LaneBulk
-	if entry == nil && r.dialer.IsOneWay() {
+	if r.dialer.IsOneWay() && r.isRepeatDue(now, entry, remainingBytes) {
 		return r.sendRepeat(now, remainingBytes)
 	}
 	// The next one-way pass continues after these bytes, so their parity must precede LOS.
@@ -369,13 +360,15 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 		return false
 	}
 	r.sendSegments(lane, entry, remainingBytes)
-	if r.nextRepeatAt = now + repeatDelay; entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
+	if r.recordSentPieces(entry); entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
 		r.dialer.RepeatQueued(lane)
 	}
 	if entry.IsKeystroke() {
 		r.interactiveUntil = now + segmentcache.InteractiveTime
 	}
-	r.spool.MarkSent(entry)
+	if r.spool.MarkSent(entry); r.dialer.IsOneWay() {
+		r.recordWrite(now, entry)
+	}
 	return true
 }
 

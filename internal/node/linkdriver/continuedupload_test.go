@@ -1,6 +1,7 @@
 package linkdriver
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -8,7 +9,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
-// The End waits for the two-way pass because of the known issue parity-6.
 func TestUploadFinishedInAnUplinkOnlyPassDeliversItsBytesAndThenItsEnd(t *testing.T) {
 	first := pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}
 	later := []pass{earlierPass, first, {"gs-2", 30, 56, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 70, 80)}
@@ -21,31 +21,83 @@ func TestUploadFinishedInAnUplinkOnlyPassDeliversItsBytesAndThenItsEnd(t *testin
 	f.plan = newFixture(t, 1, later...).plan
 	f.runUntil(57)
 	f.assertRange("durable bytes", f.countDurableBytes(upload), 4.5e6, 4.5e6)
-	f.runUntil(75)
 	if end := f.spaceStore.Streams[upload].PeerReport.End; end != custody.EndFIN {
 		t.Errorf("End on board is %d, expected EndFIN", end)
 	}
 }
 
-// The repair waits for the two-way pass because of the known issue parity-3.
-func TestTwoWayPassRepairsAFadeThatAContinuedUploadSkipped(t *testing.T) {
+func TestUplinkOnlyPassRepairsAFadeOfThePreviousOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		applied conditions
 		start   float64
 	}{
 		"overlap":   {defaultConditions, 24},
 		"handover":  {defaultConditions, 26},
+		"gap":       {defaultConditions, 40},
 		"gap, live": {conditionsWithoutStaging, 40},
 	} {
 		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
-			pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 30, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 90, 120))
+			pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 28, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 90, 120))
 		f.addFade("gs-1", 14, 16)
 		f.runUntil(11)
 		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 5e6)
 		f.groundStore.UpdateStream(upload, func(stream *linktest.Stream) {
 			stream.StageableUntil, stream.Report.End = toTime(10_000), custody.EndFIN
 		})
-		f.runUntil(121)
+		f.runUntil(test.start + 31)
 		f.assertRange(name+": durable bytes", f.countDurableBytes(upload), 5e6, 5e6)
 	}
+}
+
+func TestUplinkOnlyPassContinuesAfterOneWithoutABackhaul(t *testing.T) {
+	for _, cutTime := range []float64{8, 15} {
+		for _, streamCount := range []int{1, 5} {
+			f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 20, uplinkBPS, 0, 10, 0}, pass{"gs-2", 30, 40, uplinkBPS, 0, 10, 0})
+			f.runUntil(3)
+			f.addBacklog(f.groundStore, streamCount, uint64(3.6e6/streamCount))
+			f.runUntil(cutTime)
+			f.cutBackhaul("gs-1")
+			f.runUntil(41)
+			f.assertRange(fmt.Sprintf("bytes of %d streams after a cut at %g s", streamCount, cutTime), float64(f.spaceStore.ReceivedBytes), 3.6e6, 3.6e6)
+		}
+	}
+}
+
+func TestUplinkOnlyPassRepeatsTheBytesOfAStationThatHasDied(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 30, uplinkBPS, 0, 10, 0}, pass{"gs-2", 40, 80, uplinkBPS, 0, 10, 0})
+	f.runUntil(3)
+	f.addBacklog(f.groundStore, 1, 7.5e6)
+	f.runUntil(8)
+	f.loops["gs-1"].Kill()
+	f.memory.RemoveNode("gs-1")
+	f.runUntil(81)
+	f.assertRange("bytes on board", float64(f.spaceStore.ReceivedBytes), 7.5e6, 7.5e6)
+}
+
+func TestLiveUploadFillsTwoUplinkOnlyPasses(t *testing.T) {
+	f := newFixtureWithConditions(t, 1, conditionsWithoutStaging, earlierPass, pass{"gs-1", 10, 32, uplinkBPS, 0, 10, 0}, pass{"gs-2", 38, 52, uplinkBPS, 0, 10, 0})
+	f.runUntil(4)
+	upload := f.openLiveStream(1, 7.1e6, 10_000)
+	f.runUntil(53)
+	f.assertRange("durable bytes", f.countDurableBytes(upload), 7.1e6, 7.1e6)
+}
+
+func TestTwoWayPassRepairsOnlyTheHolesOfUplinkOnlyPasses(t *testing.T) {
+	for name, fadeStart := range map[string]float64{"hole": 12, "lost opening": 9} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 50, uplinkBPS, 0, 10, 0}, pass{"gs-2", 60, 100, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 110, 125))
+		f.setLosses(buildLoss("gs-1", fadeStart, 15, fadeLoss), buildLoss("gs-2", 70, 72, fadeLoss))
+		f.runUntil(3)
+		f.addBacklog(f.groundStore, 1, 1e9)
+		f.runUntil(126)
+		f.assertRange(name+": bytes on board", float64(f.spaceStore.ReceivedBytes), 16e6, 21e6)
+	}
+}
+
+func TestUplinkOnlyStationsContinueEachOtherWhenAFasterOneComesAndGoes(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 70, uplinkBPS, 0, 10, 0}, pass{"gs-2", 30, 50, 2 * uplinkBPS, 0, 10, 0})
+	f.runUntil(3)
+	f.addBacklog(f.groundStore, 1, 1e9)
+	f.runUntil(71)
+	volumeBytes, _ := f.plan.GetUplinkVolume("sat-1", toTime(10), toTime(70))
+	f.assertRange("share of the planned volume", float64(f.spaceStore.ReceivedBytes)/float64(volumeBytes), 1, 1.1)
 }

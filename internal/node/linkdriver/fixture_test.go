@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
+	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -20,6 +21,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 const (
@@ -198,7 +200,7 @@ func (f *fixture) killNode(name string, store *linktest.Store) {
 func (f *fixture) startSpacecraft(bootID uint64) {
 	nodeLoop, network := f.addNode("sat-1", fleet.RoleSpacecraft)
 	modem := radio.NewSpacecraftModem(nodeLoop, network, "radio-1")
-	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, HasCounter: !f.lacksCounter, Clock: clock.NewOnboard(nodeLoop)})
+	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, HasCounter: !f.lacksCounter, Clock: clock.NewOnboard(nodeLoop), Disk: reorder.NewDisk(nodeLoop, vfs.NewMemory())})
 	f.space.Start(nil, fleet.Fence{}, f.spaceStore)
 }
 

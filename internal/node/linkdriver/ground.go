@@ -247,15 +247,14 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact, rou
 	if contact.Rates.Send > 0 {
 		contact.PassBytes, contact.VolumeBytes = max(countVolume(planned.Start), 1), countVolume(now)
 	}
-	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
-		contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
-	}
-	contact.HasStarted = now >= planned.Start
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
 	})
 	overlapping := schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End)
 	contact.StandbyWindows = l.listStandbyWindows(now, planned, overlapping, routes)
+	if contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 }); contact.IsUplinkOnly {
+		contact.OneWayBytes = l.countAssignedBytes(max(now, planned.Start), planned.End, contact.StandbyWindows)
+	}
 	for _, other := range overlapping {
 		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
 			contact.Listeners = append(contact.Listeners, segmentcache.Window{Start: other.Start, End: other.End})

@@ -97,8 +97,9 @@ func TestSecondCutOffPassHasAFullSpool(t *testing.T) {
 		f.addBacklog(f.groundStore, 3, 1e9)
 		f.runUntil(9)
 		f.cutBackhaul("gs-1")
+		f.runUntil(40)
+		f.groundStore.UnheardBytes = 30 * uplinkBPS / 8
 		if f.runUntil(42); hasNewLeader {
-			f.groundStore.UnheardBytes = 30 * uplinkBPS / 8
 			f.changeLeader()
 		}
 		f.runUntil(54)

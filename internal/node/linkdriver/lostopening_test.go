@@ -16,6 +16,7 @@ func TestLastSegmentDoesNotOpenAnUploadWhoseOpeningWasLost(t *testing.T) {
 	f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 5e5)
 	upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 1e6)
 	f.groundStore.UpdateStream(upload, func(stream *linktest.Stream) { stream.Report.End = custody.EndFIN })
+	f.openStream(f.groundStore, 1, fleet.PriorityBulk, 1e9) // It leaves no time for a repeat.
 	f.runUntil(31)
 	if f.spaceStore.Streams[upload] != nil {
 		t.Errorf("the upload is open on board with %v durable bytes, expected no stream", f.countDurableBytes(upload))

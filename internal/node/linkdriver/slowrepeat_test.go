@@ -46,3 +46,23 @@ func TestRecallInterruptsARepeatOnASlowUplink(t *testing.T) {
 		f.assertRange("bytes that arrived after the confirmation", float64(f.spaceStore.ReceivedBytes)-receivedBytes, 0, 0)
 	}
 }
+
+func TestSteadySmallWritesLeaveAirtimeForRepeats(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 159, 9600, 0, 10, 0})
+	f.addFade("gs-2", 14, 45)
+	f.runUntil(4)
+	upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 40_000)
+	f.runUntil(64)
+	writer, writtenBytes := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 20), 20.0
+	for writeTime := 64.5; writeTime < 157; writeTime += 0.5 {
+		f.runUntil(writeTime)
+		f.groundStore.AppendBytes(writer, 20)
+		writtenBytes += 20
+		if lagBytes := writtenBytes - f.countDurableBytes(writer); lagBytes > 400 {
+			t.Fatalf("%g written bytes are not on board at %g s, expected at most those of 10 s", lagBytes, writeTime)
+		}
+	}
+	f.runUntil(160)
+	f.assertRange("durable bytes of the upload", f.countDurableBytes(upload), 40_000, 40_000)
+	f.assertRange("durable bytes of the writes", f.countDurableBytes(writer), writtenBytes, writtenBytes)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/pacer"
@@ -31,7 +32,9 @@ type SpaceConfig struct {
 	Clock *clock.Onboard
 	// KeyFile, if its FS is set, keeps the key of the data segments for the next process of this boot.
 	KeyFile vfs.AtomicFile
-	Logger  *slog.Logger
+	// Disk is as in link.SpaceConfig.
+	Disk   *reorder.Disk
+	Logger *slog.Logger
 }
 
 // Space runs a spacecraft's link.
@@ -61,7 +64,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 	s.pacer = pacer.New(config.Loop, &s.endpoint)
 	s.endpoint = spaceEndpoint{modem: config.Modem, Space: link.NewSpace(link.SpaceConfig{
 		Config:      link.Config{Keys: config.Keys, Store: store, Counters: &s.Counters, OnWork: s.pacer.ScheduleRun},
-		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey,
+		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey, Disk: config.Disk,
 		GetTimeBounds: func() (earliest, latest fleet.Time) {
 			return config.Clock.GetEarliestTime(), config.Clock.GetLatestTime()
 		},

@@ -236,6 +236,8 @@ func TestSecondPassInARowWithoutBackhaul(t *testing.T) {
 	f.addBacklog(f.groundStore, 3, 1e9)
 	f.runUntil(9)
 	f.cutBackhaul("gs-1")
+	f.runUntil(40)
+	f.groundStore.UnheardBytes = 30 * uplinkBPS / 8
 	f.runUntil(49)
 	f.cutBackhaul("gs-2")
 	uplink, _ := f.measureYield(measured)

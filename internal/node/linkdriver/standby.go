@@ -50,3 +50,16 @@ func (l *groundLink) applyObservations(now fleet.Time, planned *fleet.Contact, r
 	corrected.Rates = append([]fleet.RateSegment{observed, resumed}, slices.DeleteFunc(slices.Clone(planned.Rates), func(rate fleet.RateSegment) bool { return rate.Start <= until })...)
 	return &corrected
 }
+
+// countAssignedBytes returns the planned volume from start to end, apart from standby.
+func (l *groundLink) countAssignedBytes(start, end fleet.Time, standby []segmentcache.Window) int {
+	var byteCount uint64
+	for _, window := range append(slices.Clip(standby), segmentcache.Window{Start: end}) {
+		if start < window.Start {
+			volumeBytes, _ := l.config.Control.GetPlan().GetUplinkVolume(l.spacecraft.Name, start, window.Start)
+			byteCount += volumeBytes
+		}
+		start = max(start, window.End)
+	}
+	return int(min(byteCount, 1<<30))
+}
