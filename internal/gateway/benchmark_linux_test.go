@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ const (
 	benchmarkDuration = 10 * time.Second
 	spacecraftCount   = 60
 	shardCount        = 26
+	smallWriteBytes   = 100
 	// These index the registry's devices, and each spacecraft's payloads.
 	busyCustomer, quietCustomer = 0, 1
 )
@@ -140,6 +142,8 @@ func (c *benchmarkCluster) reportLatency(unit string, latencies []time.Duration)
 // measureLoad reports the rate and cost of what countOperations counts, and the quiet customer's latency.
 func (c *benchmarkCluster) measureLoad(ctx context.Context, countOperations func() uint64) {
 	var latencies []time.Duration
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
 	start, startCPU, startCount := time.Now(), readCPUTime(), countOperations()
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		latencies = append(latencies, c.saveCommand(quietCustomer, rand.IntN(spacecraftCount)))
@@ -147,6 +151,9 @@ func (c *benchmarkCluster) measureLoad(ctx context.Context, countOperations func
 	count := float64(countOperations() - startCount)
 	c.b.ReportMetric(count/time.Since(start).Seconds(), "ops/s")
 	c.b.ReportMetric((readCPUTime()-startCPU).Seconds()*1e6/count, "CPU-µs/op")
+	runtime.ReadMemStats(&after)
+	c.b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocations/op")
+	c.b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "allocated-B/op")
 	c.b.ReportMetric(0, "ns/op")
 	if c.reportLatency("quiet-p99-ms", latencies); latencies[0] == 0 {
 		c.b.Error("a command of the quiet customer was refused")
@@ -176,8 +183,8 @@ type pacedStream struct {
 func (w *pacedWriters) addStream(target loop.Loop, handle *client.Handle) {
 	stream := &pacedStream{handle: handle}
 	w.streams = append(w.streams, stream)
-	handle.Subscribe(func() {
-		status, _ := handle.GetStatus()
+	handle.SetObserver(func() {
+		status := handle.PeekStatus()
 		if w.savedCount, stream.saved = w.savedCount+status.Saved-stream.saved, status.Saved; status.Refusal != nil {
 			w.refusedCount++
 		}
@@ -189,13 +196,14 @@ func (w *pacedWriters) addStream(target loop.Loop, handle *client.Handle) {
 
 // startWrites is open loop: a write's latency counts from the time at which it was due.
 func (w *pacedWriters) startWrites(target loop.Loop, interval time.Duration) {
+	var content [smallWriteBytes]byte
 	start := target.Now()
 	loop.StartTicker(target, time.Millisecond, func() {
 		for now := target.Now(); start+time.Duration(w.writeCount)*interval <= now; w.writeCount++ {
 			stream := w.streams[w.writeCount%len(w.streams)]
-			if status, _ := stream.handle.GetStatus(); stream.written < status.Credit {
-				stream.handle.Write(stream.written, []byte{byte(stream.written)})
-				if stream.written++; stream.sampledAt == 0 {
+			if stream.written+smallWriteBytes <= stream.handle.PeekStatus().Credit {
+				stream.handle.Write(stream.written, content[:])
+				if stream.written += smallWriteBytes; stream.sampledAt == 0 {
 					stream.sampledEnd, stream.sampledAt = stream.written, start+time.Duration(w.writeCount)*interval
 				}
 			}
@@ -203,9 +211,9 @@ func (w *pacedWriters) startWrites(target loop.Loop, interval time.Duration) {
 	})
 }
 
-// BenchmarkSmallWrites has streams that each write one byte 20 times a second.
+// BenchmarkSmallWrites has streams that each write smallWriteBytes twice a second.
 func BenchmarkSmallWrites(b *testing.B) {
-	for _, streamCount := range []int{600, 2100, 6000, 15000, 60000} {
+	for _, streamCount := range []int{600, 5100, 15000, 40200} {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
 			cluster := startBenchmarkCluster(b, 3)
 			writers, countPerCore := make([][fleet.PartitionCount]pacedWriters, len(cluster.cores)), streamCount/len(cluster.cores)
@@ -231,13 +239,13 @@ func BenchmarkSmallWrites(b *testing.B) {
 			opening.Wait()
 			visitWriters(func(target loop.Loop, w *pacedWriters) {
 				if len(w.streams) > 0 {
-					w.startWrites(target, time.Second/20/time.Duration(len(w.streams)))
+					w.startWrites(target, time.Second/2/time.Duration(len(w.streams)))
 				}
 			})
 			ctx, cancel := context.WithTimeout(b.Context(), benchmarkDuration)
 			defer cancel()
 			cluster.measureLoad(ctx, func() (count uint64) {
-				visitWriters(func(_ loop.Loop, w *pacedWriters) { count += w.savedCount })
+				visitWriters(func(_ loop.Loop, w *pacedWriters) { count += w.savedCount / smallWriteBytes })
 				return count
 			})
 			var latencies []time.Duration
@@ -298,13 +306,13 @@ func (c *benchmarkCluster) measureClosedLoopWrites(streamCount int) {
 	for _, handle := range handles {
 		var writtenBytes uint64
 		writeNextByte := func() {
-			if status, _ := handle.GetStatus(); status.Saved == writtenBytes && writtenBytes < status.Credit {
+			if status := handle.PeekStatus(); status.Saved == writtenBytes && writtenBytes < status.Credit {
 				handle.Write(writtenBytes, []byte{byte(writtenBytes)})
 				writtenBytes++
 			}
 		}
 		core.getSpacecraftPartition(handle.GetInfo().ID.Spacecraft).loop.Post(func() {
-			handle.Subscribe(writeNextByte)
+			handle.SetObserver(writeNextByte)
 			writeNextByte()
 		})
 	}
@@ -312,7 +320,7 @@ func (c *benchmarkCluster) measureClosedLoopWrites(streamCount int) {
 	defer cancel()
 	c.measureLoad(ctx, func() (count uint64) {
 		for _, handle := range handles {
-			status, _ := handle.GetStatus()
+			status := handle.PeekStatus()
 			count += status.Saved
 		}
 		return count

@@ -43,6 +43,7 @@ type group struct {
 	// reportedIndexes has, for each peer, the last commit index or acknowledgement sent to it.
 	reportedIndexes  map[uint64]position
 	lastPayloadIndex uint64
+	streak           writeStreak
 
 	// leadingTerm is not 0 between StartLeading and StopLeading.
 	leadingTerm uint64
@@ -222,7 +223,7 @@ func (g *group) writeEntries(request *raftpb.Message) {
 		}
 		unstable := &unstablePayload{payload}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
-		if len(payload) > 0 {
+		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, len(payload)); len(payload) > 0 {
 			g.lastPayloadIndex = entry.Position.Index
 		}
 		g.writeInOrder(record{Entry: &entry, Commit: min(commit, entry.Position.Index)}, payload, func(location wal.Location) {

@@ -134,7 +134,10 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		part.Index, part.IsBlocked = g.storage.Base.Index, g.isBlocked(output.GetTo())
 	}
 	if len(output.GetEntries()) == 0 {
-		g.sendMessage(output.GetTo(), &message{Raft: &part, isDeferrable: g.isDeferrable(output.GetTo(), &part)})
+		if g.omitCommit(output.GetTo(), &part) {
+			return
+		}
+		g.sendMessage(output.GetTo(), &message{Raft: new(part), isDeferrable: g.isDeferrable(output.GetTo(), &part)})
 		return
 	}
 	g.reportedIndexes[output.GetTo()] = position{Term: part.Term, Index: part.Commit}
@@ -149,6 +152,37 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.countPayloadBytes()
 	}
 	g.sendMessage(output.GetTo(), &message{Raft: &part})
+}
+
+// writeStreak tells whether a group logs an entry in every tick of its host.
+type writeStreak struct {
+	firstTick, lastTick   int
+	lastLargePayloadIndex uint64
+}
+
+// minStreakTicks is the length of a writeStreak from which another entry is expected within a tick.
+const minStreakTicks = 10
+
+func (s *writeStreak) addEntry(tick int, index uint64, payloadBytes int) {
+	if tick > s.lastTick+1 {
+		s.firstTick = tick
+	}
+	if s.lastTick = tick; payloadBytes > maxUrgentBytes {
+		s.lastLargePayloadIndex = index
+	}
+}
+
+// omitCommit reports whether an append without entries only has a new commit index, which the next append or heartbeat
+// of a busy shard will carry. Such appends and their responses are half of a shard's messages. A follower needs the
+// index at once only to serve large payloads. If sent is also a probe, Raft repeats it, and it is then not omitted.
+func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
+	previous, streak := g.reportedIndexes[to], &g.streak
+	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index &&
+		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-1)
+	if isOmitted {
+		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Commit}
+	}
+	return isOmitted
 }
 
 // isDeferrable records a message without entries. It reports true for a repeated acknowledgement,

@@ -25,7 +25,7 @@ const (
 // FinalACKTimeout is how long the answer to Status.OverdueAt waits for the ACK of bytes that were transmitted in time.
 const FinalACKTimeout = time.Second
 
-// Handle implements Attachment. Its Start and Subscribe methods are for code on the loop.
+// Handle implements Attachment. Its Start methods and SetObserver are for code on the loop.
 type Handle struct {
 	host           *Host
 	info           custody.StreamInfo
@@ -104,11 +104,6 @@ func (h *Handle) PeekStatus() shard.Status {
 // SetObserver sets, on the loop, a callback that runs there right after each change of the status.
 // It must not block, and may call only the methods of Attachment that do not block either.
 func (h *Handle) SetObserver(callback func()) { h.observer = callback }
-
-// Subscribe is SetObserver for a callback that is posted, and so may call any method.
-func (h *Handle) Subscribe(callback func()) {
-	h.SetObserver(func() { h.host.config.Loop.Post(callback) })
-}
 
 func (h *Handle) publishStatus(status shard.Status) {
 	if status == h.status {

@@ -12,7 +12,7 @@ import (
 const (
 	maxWaitingBytes        = 1 << 20
 	commitDelaySampleCount = 64
-	maxSpareCount          = 32
+	maxSpareCount          = 64
 	// An entry costs each replica as much as 50 small writes. So a node earns credit for one prompt flush in each
 	// flushInterval, and saves it for up to flushBurstTime. Without credit, commands join until there is some.
 	flushInterval  = 5 * time.Millisecond

@@ -184,7 +184,7 @@ type ReadRequest struct {
 	IsOutbound bool `cbor:",omitempty"`
 	// MaxBufferedBytes limits a reply from the leader's memory. With 0, only saved bytes are read.
 	MaxBufferedBytes uint64 `cbor:",omitempty"`
-	// IsProbe leaves saved bytes out of the reply, for a caller that has its own replica.
+	// IsProbe leaves saved bytes out of the reply unless they are few, for a caller that has its own replica.
 	IsProbe bool `cbor:",omitempty"`
 	// Customer is charged for the reply on the calling node. It is not transmitted.
 	Customer fleet.CustomerID

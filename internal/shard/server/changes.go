@@ -11,7 +11,7 @@ type changeNotifier struct {
 	onStream    func(number uint64)
 	onDatagrams func()
 
-	changed         []uint64
+	changed, spare  []uint64
 	hasNewDatagrams bool
 	notifyTimer     loop.Timer
 }
@@ -39,11 +39,11 @@ func (n *changeNotifier) notifyDatagrams() {
 func (n *changeNotifier) flushNotifications() {
 	slices.Sort(n.changed)
 	changed, hasNewDatagrams := slices.Compact(n.changed), n.hasNewDatagrams
-	n.changed, n.hasNewDatagrams = nil, false
+	n.changed, n.hasNewDatagrams = n.spare[:0], false
 	for _, number := range changed {
 		n.onStream(number)
 	}
-	if hasNewDatagrams {
+	if n.spare = changed; hasNewDatagrams {
 		n.onDatagrams()
 	}
 }

@@ -135,7 +135,7 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 					retryRead()
 				}
 			})
-		case reason != 0 || call.Request.IsProbe:
+		case reason != 0 || call.Request.IsProbe && extents[len(extents)-1].End-call.Request.Offset > protocol.MaxSmallPayloadBytes:
 			call.Reply(reason, nil)
 		default:
 			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {

@@ -21,7 +21,7 @@ func (d *download) receiveMarkedChunk(remainingLifetime time.Duration) custody.D
 func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
 	for name, connection := range map[string][]byte{"passed through": {1}, "stored": nil} {
 		d := startDownload(t, connection)
-		d.handle.Subscribe(func() {
+		d.handle.SetObserver(func() {
 			if status, _ := d.handle.GetStatus(); status.Readable > 0 && !status.IsReadPostponed && !status.IsReadCut {
 				t.Errorf("%s: overdue bytes are readable in the status %+v", name, status)
 			}
