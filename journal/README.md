@@ -80,7 +80,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [History](history.md) | Events and finished streams in the log, with an index that is a cache | 172 µs to find a key among 200,000 streams |
 | [Delivery estimates](delivery-estimates.md) | Run the link's scheduler on the queue | The right pass for 97.3 % of streams, against a formula's 82.7 % |
 | [Downlink pass-through](downlink-pass-through.md) | Serve a client from memory, and store only late bytes | Written: 44 to 50 GB, then 12 to 15 |
-| [Recorder](recorder.md) | One store and one holder, in a station's memory or on a site's disk | |
+| [Recorder](recorder.md) | One store and one holder, in a station's memory or on a site's disk | Radio yield on the imaging workload: 0.28 to 0.94 |
 | [Downlink segments](downlink-segments.md) | Label downlink bytes by range, and leave them at a holder until a gateway asks | Radio yield on `imaging`: 0.28 to 0.95 |
 | [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station. **Replaced** by [downlink segments](downlink-segments.md) | 17.3 CPU s/GB, then 15.3 |
 | [Stream limit](stream-limit.md) | A shared limit, then a guarantee for each payload | 131,072 streams for a gateway, where 9.8 million were possible |

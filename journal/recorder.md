@@ -24,6 +24,19 @@
 | Who decides that a recorder is dishonest | The spacecraft, which has the station forward a repeat itself | The station, from the leader's progress: a recorder that works through older passes looks the same |
 | Permits in an outage | The leader sends those of the next 24 hours, only to stations with a recorder | Staging whole spools that early, which would leave every stream `active` for a day |
 
+## Results
+
+Each row is one run on 8 cores, and each is valid.
+
+| Workload | Radio yield | Backhaul used | Expedited file, p99 | Uplink yield |
+|---|---|---|---|---|
+| `imaging`, seed 1, without recorder faults, before the window below | 0.943 | 0.992 | 6.6 s | |
+| `imaging`, seed 2, with every recorder fault | 0.736 | 0.990 | 3.0 s | 0.964 |
+| `field --short`, seed 3, every downlink saturated, without recorders | 0.867 | | | 0.947 |
+| The same with recorders | 0.934 | | | 0.958 |
+
+Without recorders, [0.3 had a radio yield](imaging-benchmark.md) of 0.28 on `imaging`.
+
 ## One window for a site
 
 A holder has a session with each gateway, and each session has its own congestion control. On one slow backhaul they started together, and lost 70% of their first packets and 39% when a second one joined.
