@@ -58,6 +58,7 @@ On 8 cores, with the data on a tmpfs. One run each.
 | Always record. Every pass first repeats all that waits at other sites | 0.907 | 129 s | 4.6 s |
 | Wait: send at the backhaul's rate, and record only without a gateway | 0.319 | 210 s | 111 s |
 
+The run that waited also broke P5 in one pass, at a site whose recorder was still sending what it took in an outage. The cause was not examined.
 Waiting is worse even for the age, because the backhauls then idle between passes. Repeating everything spends airtime on bytes that would have arrived anyway.
 This load keeps every radio busy. With idle airtime the first two are the same policy.
 
