@@ -1,7 +1,9 @@
 package chunk
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -43,14 +45,11 @@ func (d *DataSegment) Seal(cipher *session.DataCipher, label *segment.Label, par
 			header = wire.AppendVarints(header, *number)
 		}
 	}
-	const paddingBytes = 2 * session.MaxOverheadBytes // The header's length, and the tag.
-	sealed := label.AppendTo(make([]byte, 0, segment.MaxLabelBytes+len(header)+length+paddingBytes))
-	labelBytes := len(sealed)
-	sealed = wire.AppendBytes(sealed, header)
-	for _, part := range parts {
-		sealed = append(sealed, part...)
-	}
-	return cipher.Seal(label, sealed, labelBytes)
+	labelled := label.AppendTo(make([]byte, 0, segment.MaxLabelBytes))
+	var tagSpace [session.MaxOverheadBytes]byte
+	// Unlike make, bytes.Join does not zero the buffer first.
+	sealed := bytes.Join(slices.Concat([][]byte{wire.AppendBytes(labelled, header)}, parts, [][]byte{tagSpace[:]}), nil)
+	return cipher.Seal(label, sealed[:len(sealed)-len(tagSpace)], len(labelled))
 }
 
 // OpenDataSegment decrypts sealed in place. It starts with label, in labelBytes bytes.
