@@ -102,7 +102,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	getRegistry := func() *fleet.Registry { return core.Control.GetRegistry() }
 	core.Router = rpc.NewRouter(rpc.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Random: config.Random, GetRegistry: getRegistry,
-		ListElectedGroups: core.listElectedGroups,
+		ListElectedGroups: core.listElectedGroups, GetSilenceAllowance: core.getSilenceAllowance,
 	})
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
@@ -123,7 +123,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	var err error
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
-		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
+		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled, GetSilenceAllowance: core.getSilenceAllowance,
 		MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 		OnlyCopyMarker: config.OnlyCopyMarker, Sleep: config.Sleep,

@@ -17,7 +17,8 @@ import (
 // This file tells the overload.Limiter whether a gateway lacks CPU time, and reports its state.
 
 // saturationNotification is sent in each tick by a saturated gateway, which slows the commits of all that call it.
-const saturationNotification rpc.Notification[struct{}] = "gateway.saturation"
+// It carries the lateness of that tick.
+const saturationNotification rpc.Notification[time.Duration] = "gateway.saturation"
 
 const (
 	// A gateway is saturated while it uses this part of its processors, or one of its loops is running or runnable for this part of the time.
@@ -27,6 +28,10 @@ const (
 	utilizationWeight = 0.5
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
+
+	// A tick that is minLateness or more late on a saturated gateway allows every peer latenessFactor times that much silence, for latenessMemory.
+	minLateness, latenessMemory, maxSilenceAllowance = 50 * time.Millisecond, 10 * time.Second, 2 * time.Second
+	latenessFactor                                   = 8
 )
 
 // loadMonitor runs on the main loop.
@@ -38,9 +43,34 @@ type loadMonitor struct {
 	// utilization is that of the busiest resource.
 	utilization           float64
 	remoteSaturationUntil time.Duration
+	allowance             silenceAllowance
 	// getInputDelay is nil until the edge runs. inputDelay is its latest result.
 	getInputDelay func() time.Duration
 	inputDelay    time.Duration
+}
+
+// silenceAllowance extends the liveness timeouts while gateways wait for a processor. A killed one is still noticed at once, by its connections.
+type silenceAllowance struct{ duration, expiresAt time.Duration }
+
+func (a *silenceAllowance) getDuration(now time.Duration) time.Duration {
+	if now >= a.expiresAt {
+		return 0
+	}
+	return a.duration
+}
+
+func (a *silenceAllowance) addLateness(now, lateness time.Duration) {
+	if duration := min(latenessFactor*lateness, maxSilenceAllowance); lateness >= minLateness && duration >= a.getDuration(now)/2 {
+		a.duration, a.expiresAt = max(duration, a.getDuration(now)), now+latenessMemory
+	}
+}
+
+// getSilenceAllowance runs on the main loop.
+func (c *Core) getSilenceAllowance() time.Duration {
+	if c.load == nil { // NewCore has not finished.
+		return 0
+	}
+	return c.load.allowance.getDuration(c.config.Loop.Now())
 }
 
 // resourceLoad describes a loop, or all processors.
@@ -66,7 +96,10 @@ func (c *Core) startLoadMonitor() {
 		m.resources = append(m.resources, resourceLoad{readBusyTime: c.config.ReadProcessorTime})
 	}
 	c.Limiter, c.load, m.decideTimer = overload.NewLimiter(main.Now), m, main.NewTimer(m.decideRequests)
-	saturationNotification.Handle(c.Router, func(struct{}) { m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout })
+	saturationNotification.Handle(c.Router, func(lateness time.Duration) {
+		m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout
+		m.allowance.addLateness(main.Now(), lateness)
+	})
 	loop.StartTicker(main, overload.TickInterval, m.runTick)
 }
 
@@ -80,6 +113,12 @@ func (m *loadMonitor) watchEdge(edgeLoop loop.Loop, getInputDelay func() time.Du
 func (m *loadMonitor) runTick() {
 	c := m.core
 	now := c.config.Loop.Now()
+	// A paused gateway is late too, but was not saturated before.
+	var lateness time.Duration
+	if m.utilization >= saturatedUtilization {
+		lateness = now - m.sampledAt - overload.TickInterval
+	}
+	m.allowance.addLateness(now, lateness)
 	m.utilization = 0
 	for index := range m.resources {
 		load := &m.resources[index]
@@ -94,7 +133,7 @@ func (m *loadMonitor) runTick() {
 	isSaturated := m.utilization >= saturatedUtilization
 	for _, name := range c.Router.ListLiveGateways() {
 		if isSaturated && name != c.config.Name {
-			saturationNotification.Send(c.Router, name, struct{}{})
+			saturationNotification.Send(c.Router, name, lateness)
 		}
 	}
 	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay})

@@ -25,6 +25,8 @@ const (
 type electionState struct {
 	silentTicks, extraTicks, attemptCount int
 	lastLeader, lastTerm                  uint64
+	// allowedTicks are those of Config.GetSilenceAllowance, which silentTicks does not count.
+	allowedTicks int
 	// leadingTicks and isIsolated are set on a leader only.
 	leadingTicks int
 	isIsolated   bool
@@ -52,6 +54,10 @@ func (g *group) runTick() {
 	if status.GetTerm() != election.lastTerm { // an election is under way, and needs time
 		election.lastTerm, election.silentTicks = status.GetTerm(), 0
 	}
+	if status.Lead != raft.None && election.silentTicks < leaderLeaseTicks && election.allowedTicks < g.host.countAllowedTicks() {
+		election.allowedTicks++
+		return
+	}
 	if election.silentTicks++; election.silentTicks < leaderLeaseTicks {
 		return
 	}
@@ -63,10 +69,17 @@ func (g *group) runTick() {
 	}
 }
 
+func (h *Host) countAllowedTicks() int {
+	if h.config.GetSilenceAllowance == nil {
+		return 0
+	}
+	return int(h.config.GetSilenceAllowance() / tickInterval)
+}
+
 func (g *group) hasHeardQuorum() bool {
 	heardCount := 0
 	for _, voter := range g.storage.Members.Voters {
-		if heardAt, wasHeard := g.maintenance.heardAtTick[voter]; voter == g.host.id || wasHeard && g.host.tickCount-heardAt <= leaderLeaseTicks {
+		if heardAt, wasHeard := g.maintenance.heardAtTick[voter]; voter == g.host.id || wasHeard && g.host.tickCount-heardAt <= leaderLeaseTicks+g.host.countAllowedTicks() {
 			heardCount++
 		}
 	}

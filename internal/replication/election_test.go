@@ -78,3 +78,23 @@ func TestLeadershipMovesToTheSecondReplicaInALongOutage(t *testing.T) {
 		c.failTest("leadership moved again")
 	}
 }
+
+func TestSilenceAllowanceDelaysAnElectionUnlessTheLeaderIsKilled(t *testing.T) {
+	const allowance = 2 * time.Second
+	c := startCluster(t, 1, 1)
+	for _, node := range c.nodes {
+		node.host.config.GetSilenceAllowance = func() time.Duration { return allowance }
+	}
+	c.RunFor(time.Second)
+	leader, fence := c.findLeader(), c.fences[0]
+	leader.loop.Pause()
+	c.RunFor(allowance)
+	leader.loop.Resume()
+	if c.RunFor(time.Second); c.fences[0] != fence {
+		c.failTest("a silence of %s changed the fence from %v to %v", allowance, fence, c.fences[0])
+	}
+	leader.loop.Pause() // Unlike the real network, this one would deliver a heartbeat after the disconnect.
+	c.RunFor(tickInterval)
+	c.crashNodes(leader)
+	c.waitUntil("a new leader", allowance/2, func() bool { return c.fences[0] != fence })
+}

@@ -48,6 +48,8 @@ type Config struct {
 	GetMachineLoop func(fleet.GroupID) loop.Loop
 	// IsMachineStalled, if not nil, reports whether that loop has stopped running. This node does not lead such a group.
 	IsMachineStalled func(fleet.GroupID) bool
+	// GetSilenceAllowance, if not nil, returns how much longer than usual a live peer may be silent.
+	GetSilenceAllowance func() time.Duration
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool

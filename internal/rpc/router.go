@@ -48,6 +48,8 @@ type Config struct {
 	GetRegistry func() *fleet.Registry
 	// ListElectedGroups, if not nil, returns the groups whose election this node has won, but which it cannot serve yet.
 	ListElectedGroups func() []fleet.GroupID
+	// GetSilenceAllowance, if not nil, returns how much longer than usual a live peer may be silent.
+	GetSilenceAllowance func() time.Duration
 	// Parent, if not nil, is the router of the node's main loop. It then decides which gateways are dead
 	// and which groups are elected, so this router's loop may be late, and announces itself less often while idle.
 	Parent *Router
@@ -288,7 +290,11 @@ func (r *Router) isSilent(remote *peer) bool {
 	if r.config.Parent != nil {
 		return remote.silentTicks > 1 && !slices.Contains(r.ListLiveGateways(), remote.name)
 	}
-	return remote.silentTicks > maxSilentTicks && remote.silentTicks > r.countRetransmissionTicks(remote.name)
+	silentTicks := remote.silentTicks
+	if r.config.GetSilenceAllowance != nil {
+		silentTicks -= int(r.config.GetSilenceAllowance() / announceInterval)
+	}
+	return silentTicks > maxSilentTicks && silentTicks > r.countRetransmissionTicks(remote.name)
 }
 
 // countRetransmissionTicks returns how long a live peer is silent if an announcement is lost twice.

@@ -159,6 +159,19 @@ func TestCallsOfADeadGatewayAreCancelled(t *testing.T) {
 	}
 }
 
+func TestSilenceAllowanceKeepsASlowGatewayLive(t *testing.T) {
+	cluster := newTestCluster(1, 0)
+	observer := cluster.routers["b"]
+	observer.config.GetSilenceAllowance = func() time.Duration { return 2 * time.Second }
+	cluster.RunFor(time.Second)
+	cluster.loops["a"].Pause()
+	for _, expectedCount := range []int{3, 2} {
+		if cluster.RunFor(2 * time.Second); len(observer.ListLiveGateways()) != expectedCount {
+			t.Errorf("%v are live at %s, expected %d gateways", observer.ListLiveGateways(), cluster.Now(), expectedCount)
+		}
+	}
+}
+
 func TestGatewayLearnsThatItIsNotHeard(t *testing.T) {
 	cluster := newTestCluster(1, 0)
 	for _, step := range []struct {
