@@ -1,5 +1,7 @@
 # costs-1: a gateway takes more memory than its sizing
 
+This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
+
 Status: open. No fix was attempted.
 
 Found by a model that measured the [cost of the fixes](../fix-costs.md).

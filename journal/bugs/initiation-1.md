@@ -1,5 +1,7 @@
 # initiation-1: each gateway answers a recorded WireGuard initiation once
 
+This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
+
 Status: open. It was part of [old-50](old-50.md).
 
 - **Found by:** a model reviewer, by reading.

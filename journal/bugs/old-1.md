@@ -1,5 +1,7 @@
 # old-1: gateways that lack CPU time leave connections without an ACK
 
+This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
+
 Status: open. Waiting connections now get a zero window and an event, but can still wait over 10 s for an ACK, and a device that changes gateway under such overload can get no answer for that long.
 
 Found by benchmark runs, and reproduced by a model tester of stress. old-4, old-12 and old-33 are unexplained results on overloaded machines. They have no script, and were not reproduced here.
