@@ -145,6 +145,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | Page | Decision | Main number |
 |---|---|---|
 | [File deltas](file-deltas.md) | The sender computes a delta alone, on inflated ELF sections | 13 kB for two changed lines of a Go binary, against rsync's 5.8 MB |
+| [Blob store](blob-store.md) | A push is stored once in one shard, and the gateways compute its deltas | An image for 300 spacecraft: 14 MB uploaded instead of one copy for each |
 | [Cluster jobs](cluster-jobs.md) | Jobs are records of a shard, and its leader resumes them | A 3-byte change without a local copy: 11 MiB to 3.3 KiB |
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |
 | [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | No replicated bytes while the store works |
