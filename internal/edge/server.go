@@ -16,7 +16,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-const completionPollInterval = 5 * time.Millisecond
+const (
+	completionPollInterval = 5 * time.Millisecond
+	// A reader that has been behind for longer only reads. A backlog of connections can be answered, and one in the socket cannot.
+	maxSharedBacklogAge = 10 * time.Millisecond
+)
 
 // Server runs an edge in real time, on a loop of its own, and owns its devices. It is safe for concurrent use.
 type Server struct {
@@ -55,7 +59,14 @@ func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) 
 	}
 	s.startLoop(gateway.Edge)
 	server.SetSessionHandler(gateway)
-	server.SetReceiver(s.receiveOnLoop(gateway.ReceivePackets))
+	server.SetReceiver(func(packets [][]byte) {
+		receive := func() { gateway.ReceivePackets(packets) }
+		if server.GetBacklogAge() > maxSharedBacklogAge {
+			s.Loop.RunAlone(receive)
+		} else {
+			s.Loop.RunOnCaller(receive)
+		}
+	})
 	return s, nil
 }
 

@@ -122,6 +122,16 @@ func (r *Real) RunOnCaller(callback func()) {
 	runChain(r.runTurns(0), 0)
 }
 
+// RunAlone is RunOnCaller that leaves all other callbacks to the loop's own goroutine, so that the caller keeps its share of a saturated processor.
+func (r *Real) RunAlone(callback func()) {
+	r.turnMutex.Lock()
+	if r.ctx.Err() == nil {
+		callback()
+	}
+	r.turnMutex.Unlock()
+	r.Post(func() {}) // callback may have armed a timer.
+}
+
 func (r *Real) enqueueCallback(callback func()) (wasIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -32,3 +32,11 @@ func TestRunOnCallerReturnsAfterItsCallbackWhileTheLoopIsBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestTimerThatRunAloneArmsFires(t *testing.T) {
+	target, fired := NewReal(), make(chan struct{})
+	go target.Run(t.Context())
+	timer, _ := Call(t.Context(), target, func() Timer { return target.NewTimer(func() { close(fired) }) })
+	target.RunAlone(func() { timer.Reset(time.Millisecond) })
+	<-fired
+}

@@ -34,8 +34,8 @@ const (
 	alwaysLightCost   = 2 * minWindowCost
 	// A customer's queue takes no refusable request beyond queueWindowFactor windows, which outlast MaxWait at the target delay.
 	queueWindowFactor = 3
-	// A backlog is small if it fits an equal part of restingWindowCost, of which there are at least minShareCount.
-	minShareCount = 8
+	// A backlog is small up to maxSmallBacklogCost, if it also fits an equal part of smallBacklogsCost. Rebuilds do not count.
+	maxSmallBacklogCost, smallBacklogsCost = 640, 2 * restingWindowCost
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
 	chargeEpoch = 1500 * time.Millisecond
 	// reportDuration is how long Status names a customer after a refusal.
@@ -179,7 +179,8 @@ func (l *Limiter) isQueueFull(c *customer) bool {
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
 // It is false for a small backlog too, which waits only because a failover has shrunk the window.
 func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
-	return l.window.isSaturated(now) && (c.getInFlightCost()+c.queuedCost)*max(l.backloggedCount, minShareCount) > restingWindowCost
+	backlogCost := c.getInFlightCost() + c.queuedCost - RebuildCost*c.queues[rebuildQueue].Len()
+	return l.window.isSaturated(now) && backlogCost > min(maxSmallBacklogCost, smallBacklogsCost/max(l.backloggedCount, 1))
 }
 
 // Load describes the time since the last Tick.
