@@ -105,7 +105,7 @@ type outboxScan struct {
 	oldestWrittenAt, oldestSeenAt time.Time
 }
 
-// outbox sends the files of one priority. One goroutine scans, another writes, and others wait for the confirmations.
+// outbox sends the files of one priority. One goroutine scans, another (the writer) opens the streams in order, and each stream has one.
 // The priorities share none of them, so no file waits for one of a lower priority.
 type outbox struct {
 	*agent
@@ -120,14 +120,16 @@ type outbox struct {
 	sentCheckedAt  time.Time
 
 	confirmations sync.WaitGroup
-	// streamSlots is a semaphore for the unconfirmed streams.
-	streamSlots chan struct{}
-	// unfinishedTransfers belongs to the writer. It has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
-	unfinishedTransfers map[string]string
+	// streamSlots is a semaphore for the unconfirmed streams, and writeSlots for those that are being written.
+	streamSlots, writeSlots chan struct{}
+	// lastWritten belongs to the writer. It is closed once the latest stream is written.
+	lastWritten chan struct{}
+	// unfinishedTransfers has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
+	unfinishedTransfers sync.Map
 }
 
 func newOutbox(a *agent, priority fleet.Priority) *outbox {
-	return &outbox{agent: a, priority: priority, streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), unfinishedTransfers: map[string]string{}}
+	return &outbox{agent: a, priority: priority, streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), writeSlots: make(chan struct{}, concurrentWriteCount)}
 }
 
 func (a *agent) watchOutbox(ctx context.Context) {

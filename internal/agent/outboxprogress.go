@@ -50,12 +50,11 @@ func (o *outbox) loadProgress(ctx context.Context, name string, header protocol.
 // dropProgress ends the transfer of a file that has no stream in progress. If one of its parts never left
 // the agent, it tells the ground, which then discards the others. Without that message they expire.
 func (o *outbox) dropProgress(ctx context.Context, name string) {
-	transferID := o.unfinishedTransfers[name]
-	delete(o.unfinishedTransfers, name)
-	if o.root.Remove(getProgressName(name)) == nil && transferID != "" && protocol.SyncDirectory(o.root, partialDirectory) == nil {
-		o.sendStream(ctx, fleet.InboxPort{Priority: o.priority}, func(output io.Writer) error {
-			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, func(addFileFunc) {})
-		}, func([]byte) {})
+	transferID, isUnfinished := o.unfinishedTransfers.LoadAndDelete(name)
+	if o.root.Remove(getProgressName(name)) == nil && isUnfinished && protocol.SyncDirectory(o.root, partialDirectory) == nil {
+		o.sendStream(ctx, outboxStream{port: fleet.InboxPort{Priority: o.priority}, write: func(output io.Writer) error {
+			return o.sendBatch(output, protocol.Receipt{TransferID: transferID.(string)}, func(addFileFunc) {})
+		}})
 	}
 }
 

@@ -40,6 +40,7 @@ func (c *answeringConnection) CloseWrite() error {
 func sendSettledFiles(t *testing.T, o *outbox, answer string, onCloseWrite func()) (headers []protocol.Receipt) {
 	t.Helper()
 	var connections []*answeringConnection
+	o.writeSlots = make(chan struct{}, 1) // Each onCloseWrite then precedes the next stream.
 	o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
 		connections = append(connections, &answeringConnection{answer: strings.NewReader(answer), onCloseWrite: onCloseWrite})
 		return connections[len(connections)-1], nil

@@ -63,10 +63,10 @@ func (a *agent) reportOutboxes(ctx context.Context, outboxes []*outbox) {
 			hasBacklog = true
 		}
 		sentAt := time.Now()
-		if sender.sendStream(ctx, fleet.InboxReportPort, func(output io.Writer) error {
+		if sender.sendStream(ctx, outboxStream{port: fleet.InboxReportPort, write: func(output io.Writer) error {
 			_, err := output.Write(wire.Encode(report))
 			return err
-		}, func([]byte) {}).waitForResult() == nil {
+		}}).waitForResult() == nil {
 			for _, file := range expired {
 				file.changeState(fileExpired, fileReported)
 			}

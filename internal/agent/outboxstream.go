@@ -41,36 +41,72 @@ func newFailedConfirmation(err error) confirmation {
 	return result
 }
 
-// sendStream returns once write's bytes have left the agent. The inbox's FIN confirms them, and onConfirmed gets the bytes before that FIN.
-func (o *outbox) sendStream(ctx context.Context, port fleet.InboxPort, write func(io.Writer) error, onConfirmed func(answer []byte)) confirmation {
+// outboxStream is the content of one stream to the inbox.
+type outboxStream struct {
+	port  fleet.InboxPort
+	write func(io.Writer) error
+	// onWritten, unless nil, is called once: with nil if write's bytes have left the agent, and otherwise with the cause.
+	onWritten func(error)
+	// onConfirmed, unless nil, gets the bytes before the inbox's FIN, which confirms the stream.
+	onConfirmed func(answer []byte)
+}
+
+// sendStream returns once the stream is connected, and writes it in the background. So streams keep their order on the spacecraft.
+func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmation {
+	result := make(confirmation, 1)
+	o.writeSlots <- struct{}{} // Each write ends with ctx.
+	connection, err := o.dialInbox(ctx, stream.port)
+	previous, written := o.lastWritten, make(chan struct{})
+	o.lastWritten = written
+	o.confirmations.Go(func() {
+		if err == nil {
+			defer func() { <-o.streamSlots }()
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+			err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
+		}
+		if close(written); stream.onWritten != nil {
+			stream.onWritten(err)
+		}
+		var answer []byte
+		if <-o.writeSlots; err == nil {
+			answer, err = io.ReadAll(connection)
+		}
+		if err == nil && stream.onConfirmed != nil {
+			stream.onConfirmed(answer)
+		}
+		result <- err
+	})
+	return result
+}
+
+// followingWriter blocks after overlapBytes until previous is closed. previous may be nil.
+type followingWriter struct {
+	io.Writer
+	previous  <-chan struct{}
+	byteCount int64
+}
+
+func (w *followingWriter) Write(data []byte) (int, error) {
+	if w.byteCount += int64(len(data)); w.byteCount > overlapBytes && w.previous != nil {
+		<-w.previous
+	}
+	return w.Writer.Write(data)
+}
+
+// dialInbox takes one of streamSlots, unless it fails.
+func (o *outbox) dialInbox(ctx context.Context, port fleet.InboxPort) (net.Conn, error) {
 	select {
 	case o.streamSlots <- struct{}{}:
 	case <-ctx.Done():
-		return newFailedConfirmation(ctx.Err())
+		return nil, ctx.Err()
 	}
 	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, port.Encode()))
 	if err != nil {
 		<-o.streamSlots
 		_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event, and the next file would get one too.
-		return newFailedConfirmation(err)
 	}
-	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	err = cmp.Or(write(connection), closeWrite(connection))
-	result := make(confirmation, 1)
-	o.confirmations.Go(func() {
-		defer func() { <-o.streamSlots }()
-		defer connection.Close()
-		defer stopClosing()
-		var answer []byte
-		if err == nil {
-			answer, err = io.ReadAll(connection)
-		}
-		if err == nil {
-			onConfirmed(answer)
-		}
-		result <- err
-	})
-	return result
+	return connection, err
 }
 
 // buildHeader returns the header and port of a stream with files, which have one rule.
@@ -96,9 +132,9 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 
 // sendSmallFiles sends one batch. A file that has changed since the scan, or cannot be read, is left for a later one.
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
-	failures := map[*outboxFile]error{}
+	failures, written := map[*outboxFile]error{}, make(chan struct{})
 	header, port := o.buildHeader(files...)
-	result := o.sendStream(ctx, port, func(output io.Writer) error {
+	result := o.sendStream(ctx, outboxStream{port: port, onWritten: func(error) { close(written) }, write: func(output io.Writer) error {
 		return o.sendBatch(output, protocol.Receipt{OutboxHeader: header}, func(addFile addFileFunc) {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
@@ -106,18 +142,36 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 				}
 			}
 		})
-	}, func([]byte) {})
-	var sentFiles []*outboxFile
-	for _, file := range files {
-		if err := failures[file]; err != nil {
-			o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
-		} else {
-			sentFiles = append(sentFiles, file)
+	}})
+	o.confirmations.Go(func() {
+		<-written
+		var sentFiles []*outboxFile
+		for _, file := range files {
+			if err := failures[file]; err != nil {
+				o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
+			} else {
+				sentFiles = append(sentFiles, file)
+			}
 		}
-	}
-	if len(sentFiles) > 0 {
-		o.finishTransfer(ctx, result.waitForResult, sentFiles...)
-	}
+		if len(sentFiles) > 0 {
+			o.finishTransfer(ctx, result.waitForResult, sentFiles...)
+		}
+	})
+}
+
+// partedTransfer is one attempt to send a file that has streams of its own.
+type partedTransfer struct {
+	*outbox
+	file    *outboxFile
+	content *os.File
+	// writes counts the parts that are being written, and streams has the confirmations of all.
+	writes  sync.WaitGroup
+	streams []confirmation
+
+	mutex    sync.Mutex
+	progress outboxProgress
+	// writeErr says why a part has not left the agent.
+	writeErr error
 }
 
 // sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have saved all parts.
@@ -126,64 +180,84 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 	if err != nil {
 		return newFailedConfirmation(err).waitForResult
 	}
-	defer content.Close()
 	header, parts, err := hashParts(content)
 	if err != nil {
-		return newFailedConfirmation(err).waitForResult
+		return newFailedConfirmation(errors.Join(err, content.Close())).waitForResult
 	}
 	file.digest, header.Path = header.Digest, protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
-	progress := o.loadProgress(ctx, file.name, header)
-	if header.Bytes > partBytes {
-		header.Status, header.TransferID, file.transferID = protocol.StatusPart, progress.TransferID, progress.TransferID
+	t := &partedTransfer{outbox: o, file: file, content: content, progress: o.loadProgress(ctx, file.name, header)}
+	if t.updateConfirmedBytes(); header.Bytes > partBytes {
+		header.Status, header.TransferID, file.transferID = protocol.StatusPart, t.progress.TransferID, t.progress.TransferID
 	}
-	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), int64(len(parts))
-	updateConfirmedBytes := func() { file.confirmedBytes.Store(min(int64(len(progress.ConfirmedOffsets))*partBytes, file.size)) }
-	updateConfirmedBytes()
-	var progressMutex sync.Mutex
-	var streams []confirmation
-	for offset := int64(0); offset < partCount*partBytes && err == nil; offset += partBytes {
-		if err = o.checkUnchanged(file); err != nil || slices.Contains(confirmedOffsets, offset) {
-			continue
+	confirmedOffsets := slices.Clone(t.progress.ConfirmedOffsets)
+	for index := 0; index < len(parts) && t.addWriteError(o.checkUnchanged(file)) == nil; index++ {
+		if header.Offset = int64(index) * partBytes; !slices.Contains(confirmedOffsets, header.Offset) {
+			t.startPart(ctx, header, parts[:index+1])
 		}
-		header.Offset, header.PartBytes, err = offset, min(partBytes, header.Bytes-offset), net.ErrClosed
-		var port fleet.InboxPort
-		if header.OutboxHeader, port = o.buildHeader(file); header.Lifetime == endedLifetime {
-			err = fmt.Errorf("the lifetime of %s has ended", file.name)
-			break
-		}
-		if header.EndState = parts[offset/partBytes].endState; offset > 0 {
-			header.StartState = parts[offset/partBytes-1].endState
-		}
-		streams = append(streams, o.sendStream(ctx, port, func(output io.Writer) error {
-			err = o.sendPart(output, file, content, header, parts[offset/partBytes].checksum)
-			return err
-		}, func(answer []byte) {
-			progressMutex.Lock()
-			defer progressMutex.Unlock()
-			if progress.Generation != string(answer) { // A restore or a recovery override may have lost the earlier parts.
-				progress.Generation, progress.ConfirmedOffsets = string(answer), nil
-			}
-			if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
-				o.saveProgress(file.name, progress)
-			}
-			updateConfirmedBytes()
-		}))
 	}
-	if err == nil {
-		delete(o.unfinishedTransfers, file.name)
-	} else if progress.isNew && header.Bytes > partBytes {
-		o.unfinishedTransfers[file.name] = header.TransferID
+	return func() error { return t.waitForParts(len(parts)) }
+}
+
+// startPart sends the last of parts, which starts at header.Offset.
+func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
+	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(answer []byte) { t.confirmPart(header.Offset, answer) }}
+	if header.OutboxHeader, stream.port = t.buildHeader(t.file); header.Lifetime == endedLifetime {
+		_ = t.addWriteError(fmt.Errorf("the lifetime of %s has ended", t.file.name))
+		return
 	}
-	return func() error {
-		var streamErr error
-		for _, result := range streams {
-			streamErr = cmp.Or(streamErr, <-result)
-		}
-		if int64(len(progress.ConfirmedOffsets)) < partCount {
-			return cmp.Or(streamErr, err, errors.New("the gateways may have lost the earlier parts in a restore or a recovery override"))
-		}
-		return cmp.Or(streamErr, err)
+	if header.PartBytes, header.EndState = min(partBytes, header.Bytes-header.Offset), part.endState; len(parts) > 1 {
+		header.StartState = parts[len(parts)-2].endState
 	}
+	stream.write = func(output io.Writer) error { return t.sendPart(output, t.file, t.content, header, part.checksum) }
+	stream.onWritten = func(err error) {
+		_ = t.addWriteError(err)
+		t.writes.Done()
+	}
+	t.writes.Add(1)
+	t.streams = append(t.streams, t.sendStream(ctx, stream))
+}
+
+// addWriteError returns the first error that it was given.
+func (t *partedTransfer) addWriteError(err error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.writeErr = cmp.Or(t.writeErr, err)
+	return t.writeErr
+}
+
+func (t *partedTransfer) confirmPart(offset int64, answer []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress := &t.progress
+	if progress.Generation != string(answer) { // A restore or a recovery override may have lost the earlier parts.
+		progress.Generation, progress.ConfirmedOffsets = string(answer), nil
+	}
+	if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
+		t.saveProgress(t.file.name, *progress)
+	}
+	t.updateConfirmedBytes()
+}
+
+func (t *partedTransfer) updateConfirmedBytes() {
+	t.file.confirmedBytes.Store(min(int64(len(t.progress.ConfirmedOffsets))*partBytes, t.file.size))
+}
+
+func (t *partedTransfer) waitForParts(partCount int) (streamErr error) {
+	t.writes.Wait()
+	_ = t.content.Close() // It was only read.
+	writeErr := t.addWriteError(nil)
+	if writeErr == nil {
+		t.unfinishedTransfers.Delete(t.file.name)
+	} else if t.progress.isNew && t.progress.File.Bytes > partBytes {
+		t.unfinishedTransfers.Store(t.file.name, t.progress.TransferID)
+	}
+	for _, result := range t.streams {
+		streamErr = cmp.Or(streamErr, <-result)
+	}
+	if len(t.progress.ConfirmedOffsets) < partCount {
+		return cmp.Or(streamErr, writeErr, errors.New("the gateways may have lost the earlier parts in a restore or a recovery override"))
+	}
+	return cmp.Or(streamErr, writeErr)
 }
 
 // sendPart withholds the last byte of a file that has changed, so that the ground discards the part.

@@ -15,6 +15,10 @@ import (
 
 const (
 	outboxRetryDelay = 5 * time.Second
+	// A new stream needs about eight commits on board to reach its full window, so it sends overlapBytes beside the one before.
+	// With more, a small inbox could fill with incomplete streams, none of which can be collected.
+	concurrentWriteCount = 2
+	overlapBytes         = 1 << 20
 	// Small files share a stream, up to smallBatchBytes.
 	smallBatchBytes = 4 << 20
 	// From fullBatchStreamCount unconfirmed streams, a stream has at least fullBatchBytes unless a file has waited for
@@ -113,13 +117,14 @@ func (o *outbox) claimFile(ctx context.Context, file *outboxFile, scan *outboxSc
 func (o *outbox) dropEndedTransfers(ctx context.Context, scan *outboxScan) {
 	for _, file := range scan.expired {
 		if file.transferID != "" {
-			o.unfinishedTransfers[file.name], file.transferID = file.transferID, ""
+			o.unfinishedTransfers.Store(file.name, file.transferID)
+			file.transferID = ""
 			o.dropProgress(ctx, file.name)
 		}
 	}
-	for name := range o.unfinishedTransfers {
-		if scan.files[name] == nil {
-			o.dropProgress(ctx, name)
+	for name := range o.unfinishedTransfers.Range {
+		if scan.files[name.(string)] == nil {
+			o.dropProgress(ctx, name.(string))
 		}
 	}
 }

@@ -82,6 +82,7 @@ type remoteDestination struct{ filetransfer.Directory }
 func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 	f := startTransferFixture(t)
 	setDownlinkShare(f.Cluster, 20<<20)
+	f.outboxNanosecondsPerByte.Store(10)
 	f.SetContact(true)
 	requireSuccess(os.MkdirAll("payload/outbox", 0o755))
 	destination := remoteDestination{requireResult(filetransfer.OpenDirectory("inbox"))}

@@ -35,6 +35,8 @@ type transferFixture struct {
 	// agentPause blocks the agent's connections while it is locked. With pausesAfterReset, the RST locks it.
 	agentPause       sync.RWMutex
 	pausesAfterReset atomic.Bool
+	// outboxNanosecondsPerByte limits the rate of the outbox.
+	outboxNanosecondsPerByte atomic.Int64
 	// throttleAgent, unless nil, runs after each of the agent's reads and writes.
 	throttleAgent atomic.Pointer[func()]
 }
@@ -63,7 +65,10 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	go func() {
 		stopped <- agent.Run(t.Context(), agent.Config{
 			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
-			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
+			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+				connection, err := host.DialTCP(ctx, address)
+				return dialledConnection{connection, f}, err
+			},
 		})
 	}()
 	t.Cleanup(func() {
@@ -76,6 +81,16 @@ func startTransferFixture(t *testing.T) *transferFixture {
 func (f *transferFixture) Accept() (net.Conn, error) {
 	connection, err := f.Listener.Accept()
 	return countedConnection{connection, f}, err
+}
+
+type dialledConnection struct {
+	*tunnel.TCPConn
+	fixture *transferFixture
+}
+
+func (c dialledConnection) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Duration(c.fixture.outboxNanosecondsPerByte.Load()))
+	return c.TCPConn.Write(data)
 }
 
 type countedConnection struct {
