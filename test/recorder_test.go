@@ -128,6 +128,27 @@ func TestPassWithoutABackhaulIsRecordedAndHandedOverInTheGap(t *testing.T) {
 	}
 }
 
+func TestPausesAtASiteWithoutABackhaulLeaveNoGapInItsRecording(t *testing.T) {
+	f, content := startRecorderCluster(t, 1<<30), generateContent(sceneBytes)
+	f.startPassWithoutBackhaul(fastBPS)
+	f.addOutboxFile("scene", content, 0)
+	waitForRecording := func(byteCount int64) {
+		waitUntil(f.ctx, t, "the recorder has more bytes", func() bool {
+			_, sizeBytes := f.listSegmentFiles()
+			return sizeBytes > byteCount
+		})
+	}
+	for index, name := range []string{"gs-01", firstRecorder} {
+		waitForRecording(int64(index) * sceneBytes / 2)
+		f.applyToNodes(f.PauseNode, name)
+		time.Sleep(1500 * time.Millisecond) // The modem's report of lock and the recorder's receipt expire.
+		f.applyToNodes(f.ResumeNode, name)
+	}
+	waitForRecording(sceneBytes)
+	requireSuccess(t, f.SetPartition(f.ctx, firstRecorder, node.Partition{}))
+	f.requireScene(content)
+}
+
 func TestLostRecordingCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*fixture){

@@ -31,6 +31,9 @@ const (
 // dataState is a pass's part in that.
 type dataState struct {
 	carrier *store.Carrier
+	// unsent has segments for the recorder. They wait while the gate is closed, because the hop has acknowledged them.
+	unsent      [][]byte
+	unsentBytes int
 	// customers have had segments in this pass.
 	customers []fleet.CustomerID
 	// hasClients says that the station has held a segment for a client, whose gateway may be any.
@@ -129,8 +132,9 @@ func (p *pass) checkBackhaul(now time.Duration, leader string) {
 func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	c, rate := p.core, airtime.Rate(p.link.DownlinkBPS)
 	isRecording := c.recorder.GetTag(p.data.customers) != 0
-	batch, batchBytes := recording.Batch{Spacecraft: p.spacecraft, Contact: p.contact.ID, End: p.contact.End}, 0
-	for !isRecording || batchBytes < c.recorder.CountRoomBytes() {
+	// Without a leader, only the recorder can save the segments, so they wait for one that is late.
+	mustWait := !p.sendBatch() || !isRecording && leader == "" && c.recorder.HasRecorder()
+	for !mustWait && (!isRecording || p.data.unsentBytes < c.recorder.CountRoomBytes()) {
 		kind, sealed := p.cache.TakeSegment(hop.LaneBulk)
 		if sealed == nil {
 			break
@@ -145,12 +149,11 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		if !isRecording || kind == relay.KindUnrecordedData {
 			p.data.hasClients = p.data.hasClients || label.IsAwaited
 			c.holder.AddSegment(0, p.spacecraft, p.data.carrier, sealed)
-		} else if batch.Segments, batchBytes = append(batch.Segments, sealed), batchBytes+len(sealed); batchBytes >= recording.MaxBatchBytes {
-			p.sendBatch(batch)
-			batch.Segments, batchBytes = nil, 0
+		} else if p.data.unsent, p.data.unsentBytes = append(p.data.unsent, sealed), p.data.unsentBytes+len(sealed); p.data.unsentBytes >= recording.MaxBatchBytes {
+			mustWait = !p.sendBatch()
 		}
 	}
-	p.sendBatch(batch)
+	p.sendBatch()
 	c.holder.LimitSpacecraft(p.spacecraft, uint64(max(rate.CountBytes(holdTime), minHoldBytes)))
 	backlog := c.holder.GetBacklog(p.spacecraft)
 	if gateEnd, _ := p.gate.GetDeadline(now); gateEnd-now < 2*bulkInterval {
@@ -163,16 +166,16 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && backlog.HasClientCredit {
 		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
-	return isThrottled || isRecording && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
+	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
 }
 
-// sendBatch checks the gate for each message, because the plan can change or the process pause at any time.
-func (p *pass) sendBatch(batch recording.Batch) {
-	switch counters := &p.core.counters; {
-	case len(batch.Segments) == 0:
-	case p.getForwardingDeadline() == 0:
-		counters.GatedFrameCount += uint64(len(batch.Segments))
-	case !p.core.recorder.SendBatch(batch):
-		counters.DroppedMessageCount++
+// sendBatch reports whether no segment is unsent. It checks the gate for each message, because the plan can change or the process pause at any time.
+func (p *pass) sendBatch() bool {
+	if len(p.data.unsent) > 0 && p.getForwardingDeadline() != 0 {
+		if !p.core.recorder.SendBatch(recording.Batch{Spacecraft: p.spacecraft, Contact: p.contact.ID, End: p.contact.End, Segments: p.data.unsent}) {
+			p.core.counters.DroppedMessageCount++
+		}
+		p.data.unsent, p.data.unsentBytes = nil, 0
 	}
+	return len(p.data.unsent) == 0
 }

@@ -92,6 +92,9 @@ func (c *Client) GetTag(customers []fleet.CustomerID) uint32 {
 	return segment.ComputeHolderTag(c.recorder)
 }
 
+// HasRecorder reports whether the station has a recorder, which may be unreachable.
+func (c *Client) HasRecorder() bool { return c.recorder != "" }
+
 // IsBehind reports whether the recorder's last receipt showed a backlog.
 func (c *Client) IsBehind() bool { return c.receipt.IsBehind }
 
