@@ -148,8 +148,8 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Blob store](blob-store.md) | A push is stored once in one shard, and the gateways compute its deltas | An image for 300 spacecraft: 14 MB uploaded instead of one copy for each |
 | [Cluster jobs](cluster-jobs.md) | Jobs are records of a shard, and its leader resumes them | A 3-byte change without a local copy: 11 MiB to 3.3 KiB |
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |
-| [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | No replicated bytes while the store works |
-| [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent file passes full queues |
+| [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | Gateways: 5.3 s/GB into a bucket, against 9.0 to the replicas alone |
+| [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent 10 MB behind 52,000 files, at 100 Mbit/s: 1.2 s |
 | [Outbox](outbox.md) | Detect writers by a read lease, and send batches and parts | 5,000 small files: 8 Mbit/s to 86 % of 50 |
 | [Pulls](pulls.md) | One reply, in self-contained frames, with a status for each file | Five bugs closed, for 0.1 to 2.4 % more reply bytes |
 | [Bucket export](bucket-export.md) | The shard's leader stores each file once, verified | 1.9 Gbit/s for four files; 0.57 to 1.01 for one |

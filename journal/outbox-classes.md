@@ -38,3 +38,22 @@ Only one report is unconfirmed at a time, so a gap queues one. A chunk of the li
 
 The default downlink limit is three quarters of the disk, within 16 and 256 GiB, so memory grows only where a disk and a backlog do. From 256 unconfirmed streams the agent
 fills each with 8 MiB, so 84,000 files of 1 MB need 10,000 streams. It has at most 26,624 connections, because Linux has 28,232 ephemeral ports.
+
+## Measurements
+
+The real agent on a simulated payload, with the nodes as processes and their data in memory. Times run from the rename into `outbox/expedited` to the file's removal, and include a settle time of 0.2 s.
+
+| Load | 2 kB | 2 MB | 10 MB | Target for 10 MB |
+|---|---|---|---|---|
+| 50,000 bulk files of 4 KiB and 2,000 normal ones of 1 MiB, at 100 Mbit/s | 0.25 to 0.30 s | 0.46 to 0.56 s | 1.06 to 1.22 s | 3.2 s |
+| 4 GiB of bulk files at 1.6 Gbit/s, with and without a recorder | | | 0.35 to 0.41 s | 2.1 s |
+
+A bucket had those files at most 0.5 s later. A file that was written in the gap was confirmed 0.4 s after the plan opened the pass.
+
+84 sparse files of 1 GB gave 5,003 unconfirmed streams without a backhaul. The spacecraft peaked at 154 MiB, about 8 kB of live heap for each stream, and the next pass confirmed them all in 1.7 s.
+No run had 84 GB of incompressible bytes; the largest had 9.7 GB.
+
+## Not solved
+
+An agent that restarts sends every unconfirmed file again, although the spacecraft still has it queued. That repeated at most 8 GiB before, and can now repeat the whole queue.
+Cancelling the old streams would starve a payload that is on only briefly. The spacecraft would have to tell a new agent which streams it has, and which were confirmed meanwhile.
