@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-func TestSmallWriteAllocatesOnlyItsBytes(t *testing.T) {
+func TestSmallWriteAllocatesNothing(t *testing.T) {
 	client := startScriptedClient()
 	flow := client.openFlow(0)
 	writeAndPause := func() {
 		client.writeBytes(&flow, 100)
 		client.RunFor(time.Second)
 	}
-	if count := testing.AllocsPerRun(2000, writeAndPause); count > 1 {
-		t.Errorf("a write made %v allocations, expected 1", count)
+	if count := testing.AllocsPerRun(2000, writeAndPause); count > 0 {
+		t.Errorf("a write made %v allocations, expected 0", count)
 	}
 }

@@ -133,6 +133,7 @@ func (p *pump) saveBytes() {
 		if !p.isFINRead {
 			p.cut.receivedEnd = offset + uint64(len(data))
 			p.attachment.Write(offset, data)
+			p.conn.FreeData(data)
 		}
 	}
 }

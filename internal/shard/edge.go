@@ -67,8 +67,9 @@ type EdgeAttachment interface {
 	// GetClusterTime returns the time with which to compare Status.ReadDeadlines, or 0.
 	GetClusterTime() fleet.Time
 
-	// Write, CloseWrite, MarkDelivered, Confirm and Close are as in Attachment.
+	// Write is Attachment.Write that copies data.
 	Write(offset uint64, data []byte)
+	// CloseWrite, MarkDelivered, Confirm and Close are as in Attachment.
 	CloseWrite(length uint64)
 	MarkDelivered(offset uint64, isComplete bool)
 	Confirm()

@@ -84,6 +84,14 @@ func (c *BlockingConn) Read(ctx context.Context) (offset uint64, data []byte, er
 	return offset, data, cmp.Or(err, waitErr)
 }
 
+// FinishRead passes a result of Read to Conn.FreeData, and lets the peer send up to credit.
+func (c *BlockingConn) FinishRead(data []byte, credit uint64) {
+	c.stack.mutex.Lock()
+	defer c.stack.unlock()
+	c.conn.FreeData(data)
+	c.conn.Commit(0, false, credit)
+}
+
 // Write waits until Conn.Write has taken all of data, and returns the number of bytes taken.
 func (c *BlockingConn) Write(ctx context.Context, data []byte) (count int, err error) {
 	waitErr := c.waitUntil(ctx, &c.writable, func() bool {

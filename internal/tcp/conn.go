@@ -107,6 +107,9 @@ func (c *Conn) SetHandshakeTimeout(timeout time.Duration) { c.machine.handshakeT
 // and otherwise with State.Err. Back-pressure is applied by credit, not by ceasing to read.
 func (c *Conn) Read() (offset uint64, data []byte, err error) { return c.machine.readData() }
 
+// FreeData takes back a result of Read, for reuse. It is optional.
+func (c *Conn) FreeData(data []byte) { c.machine.chunks.freeChunk(data) }
+
 // Commit acknowledges the bytes below saved, and the FIN if isFINSaved, and lets the peer send up to credit.
 // Bytes below saved that arrive later are acknowledged at once. It ignores values that decrease.
 func (c *Conn) Commit(saved uint64, isFINSaved bool, credit uint64) {

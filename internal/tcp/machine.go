@@ -59,6 +59,7 @@ type State struct {
 type sharedState struct {
 	config Config
 	budget memoryBudget
+	chunks chunkPool
 
 	openCount, timeWaitCount      int64
 	rejectedSegments, bufferDrops uint64

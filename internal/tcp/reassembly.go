@@ -33,7 +33,7 @@ func (q *reassemblyQueue) findFragment(offset int64) int {
 
 // insertData copies those bytes of data that the queue lacks. It returns false
 // if it dropped some at the limit of maxFragments.
-func (q *reassemblyQueue) insertData(offset int64, data []byte) bool {
+func (q *reassemblyQueue) insertData(chunks *chunkPool, offset int64, data []byte) bool {
 	defer q.markRecent(offset)
 	for len(data) > 0 {
 		index, length := q.findFragment(offset), int64(len(data))
@@ -46,10 +46,10 @@ func (q *reassemblyQueue) insertData(offset int64, data []byte) bool {
 			length = min(length, q.fragments[index].offset-offset)
 		}
 		switch {
-		case index > 0 && q.fragments[index-1].getEnd() == offset && len(q.fragments[index-1].data) < maxChunkBytes:
-			q.fragments[index-1].data = append(q.fragments[index-1].data, data[:length]...)
+		case index > 0 && q.fragments[index-1].getEnd() == offset && int64(len(q.fragments[index-1].data))+length <= maxChunkBytes:
+			q.fragments[index-1].data = chunks.appendData(q.fragments[index-1].data, data[:length], int(length))
 		case len(q.fragments) < maxFragments:
-			q.fragments = slices.Insert(q.fragments, index, fragment{offset, slices.Clone(data[:length])})
+			q.fragments = slices.Insert(q.fragments, index, fragment{offset, chunks.appendData(nil, data[:length], int(length))})
 		default:
 			return false
 		}

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxChunkBytes is the size at which a buffer of received bytes stops growing.
-	maxChunkBytes = 128 << 10
 	// smallChunkBytes is the size below which a full buffer is reallocated rather than followed by another.
 	smallChunkBytes = 16 << 10
 	maxHeldACKs     = 512
@@ -139,12 +137,12 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if start := max(offset, r.next); start < min(end, limit) {
 		data := inbound.payload[start-offset : min(end, limit)-offset]
 		if start == r.next {
-			r.appendData(data, int(min(int64(runBytes), limit-start)))
-		} else if !r.outOfOrder.insertData(start, data) {
+			m.appendData(data, int(min(int64(runBytes), limit-start)))
+		} else if !r.outOfOrder.insertData(&m.chunks, start, data) {
 			m.bufferDrops++
 		}
 	}
-	r.drainOutOfOrder()
+	m.drainOutOfOrder()
 
 	var duplicate sackList
 	if r.next > previousNext {
@@ -173,27 +171,30 @@ func (m *machine) getReceiveLimit() int64 {
 }
 
 // appendData copies data, which starts at r.next. A new buffer has room for expectedBytes.
-func (r *receiver) appendData(data []byte, expectedBytes int) {
+func (m *machine) appendData(data []byte, expectedBytes int) {
+	r := &m.receiver
 	r.next += int64(len(data))
 	if len(r.unread) > 0 {
 		last := &r.unread[len(r.unread)-1]
 		if cap(*last)-len(*last) >= len(data) || len(*last)+expectedBytes <= smallChunkBytes {
-			*last = append(*last, data...)
+			*last = m.chunks.appendData(*last, data, expectedBytes)
 			return
 		}
 	}
-	r.unread = append(r.unread, append(make([]byte, 0, expectedBytes), data...))
+	r.unread = append(r.unread, m.chunks.appendData(nil, data, expectedBytes))
 }
 
 // drainOutOfOrder advances r.next over queued bytes and the FIN.
-func (r *receiver) drainOutOfOrder() {
+func (m *machine) drainOutOfOrder() {
+	r := &m.receiver
 	for r.next < r.finOffset {
 		data := r.outOfOrder.popData(r.next)
 		if data == nil {
 			return
 		}
 		data = data[:min(int64(len(data)), r.finOffset-r.next)]
-		r.appendData(data, len(data))
+		m.appendData(data, len(data))
+		m.chunks.freeChunk(data)
 	}
 	r.next, r.outOfOrder = r.finOffset+1, reassemblyQueue{}
 }

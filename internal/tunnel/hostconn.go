@@ -72,19 +72,23 @@ func (c *TCPConn) Read(buffer []byte) (count int, err error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	err = c.runOperation(&c.reading, func(ctx context.Context) error {
-		if len(c.unread) == 0 {
-			offset, data, err := c.conn.Read(ctx)
-			if err != nil {
-				return err
+		if len(c.unread) > 0 {
+			if count = copy(buffer, c.unread); count == len(c.unread) {
+				c.unread = nil
+			} else {
+				c.unread = c.unread[count:]
 			}
-			c.unread, offset = data, offset+uint64(len(data))
-			c.conn.Commit(0, false, offset+min(initialBufferBytes+offset, maxReceiveBufferBytes))
+			return nil
 		}
-		if count = copy(buffer, c.unread); count == len(c.unread) {
-			c.unread = nil
-		} else {
-			c.unread = c.unread[count:]
+		offset, data, err := c.conn.Read(ctx)
+		if err != nil {
+			return err
 		}
+		offset += uint64(len(data))
+		if count = copy(buffer, data); count < len(data) {
+			c.unread, data = data[count:], nil
+		}
+		c.conn.FinishRead(data, offset+min(initialBufferBytes+offset, maxReceiveBufferBytes))
 		return nil
 	})
 	return count, err
