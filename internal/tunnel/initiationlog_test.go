@@ -67,7 +67,7 @@ func TestRepeatedInitiationsOfATakeoverAreSpread(t *testing.T) {
 		delays := map[time.Duration]bool{}
 		for range peerCount {
 			delay := (<-socket.times).Sub(start)
-			if delays[delay] = true; delay < device.RekeyTimeout || delay > device.RekeyTimeout+peerTickInterval {
+			if delays[delay] = true; delay < device.RekeyTimeout || delay > device.RekeyTimeout+maxTickJitter {
 				t.Errorf("an initiation was repeated after %s", delay)
 			}
 		}

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	peerTickInterval  = time.Second
 	maxPendingPackets = 256
 	// The initiator of a session renews it at this age even if it only receives.
 	receiverRekeyTime = device.RejectAfterTime - device.KeepaliveTimeout - device.RekeyTimeout
@@ -59,8 +58,8 @@ type peer struct {
 	receivedAt, retryUntil time.Time
 	// Each time is zero while nothing is outstanding.
 	initiatedAt, unansweredSince, unacknowledgedSince time.Time
-	isTickScheduled                                   bool
-	erasureTimer                                      *time.Timer
+	tickDeadline                                      time.Time
+	tickTimer, erasureTimer                           *time.Timer
 }
 
 func (s *wireGuard) newPeer(key fleet.Key, address netip.Addr) *peer {
@@ -152,7 +151,7 @@ func (p *peer) refreshSession(endpoint udpPath, maxSilence, retryDuration time.D
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
-		p.sendEncrypted(nil)
+		p.sendEncrypted(now, nil)
 	} else if endpoint.remote.IsValid() && !p.awaitsConfirmation(min(maxSilence, confirmationTimeout)) {
 		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
 		p.retryUntil = now.Add(retryDuration)
@@ -185,14 +184,14 @@ func (p *peer) writePackets(packets [][]byte) {
 		p.requestSession()
 		return
 	}
-	p.sendEncrypted(packets)
+	p.sendEncrypted(now, packets)
 	if p.current.isInitiator && now.Sub(p.current.createdAt) > device.RekeyAfterTime {
 		p.requestSession()
 	}
 }
 
 // sendEncrypted sends packets in the session that the peer is known to have. Without packets, it sends a keepalive that confirms the current one.
-func (p *peer) sendEncrypted(packets [][]byte) {
+func (p *peer) sendEncrypted(now time.Time, packets [][]byte) {
 	if !p.local.policy.mayTransmit(p, len(packets) == 0) {
 		p.local.dropCount.Add(uint64(max(len(packets), 1)))
 		return
@@ -200,7 +199,7 @@ func (p *peer) sendEncrypted(packets [][]byte) {
 	selected := p.current
 	if p.unacknowledgedSince = (time.Time{}); len(packets) == 0 {
 		packets = [][]byte{nil}
-	} else if p.startTimer(&p.unansweredSince); p.isUsingPrevious && p.previous.isUsable(time.Now()) {
+	} else if p.startTimer(&p.unansweredSince, now, answerTimeout); p.isUsingPrevious && p.previous.isUsable(now) {
 		selected = p.previous
 	}
 	sealed := sealBuffers.Get().(*sealBuffer)
@@ -229,7 +228,7 @@ func (p *peer) sendInitiation(alternative netip.AddrPort) {
 		p.local.dropCount.Add(1)
 		return
 	}
-	p.startTimer(&p.initiatedAt)
+	p.startTimer(&p.initiatedAt, time.Now(), device.RekeyTimeout)
 	p.sentInitiations = nil
 	for _, local := range p.local.identities {
 		message, err := p.createInitiation(local, timestamp)
@@ -271,7 +270,7 @@ func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]b
 	p.isUsingPrevious = addressed == p.previous && p.address.IsValid()
 	p.answers.recordAnswer()
 	if len(packet) > 0 {
-		p.startTimer(&p.unacknowledgedSince)
+		p.startTimer(&p.unacknowledgedSince, now, keepaliveTimeout)
 	}
 	if addressed == p.current && addressed.isInitiator && now.Sub(addressed.createdAt) > receiverRekeyTime {
 		p.requestSession()
@@ -289,7 +288,7 @@ func (p *peer) activateSession(established *session) {
 		p.pending = nil
 	}
 	if established.isInitiator || p.pending != nil {
-		p.sendEncrypted(p.pending)
+		p.sendEncrypted(time.Now(), p.pending)
 		p.pending = nil
 	}
 	p.scheduleErasure()

@@ -13,13 +13,25 @@ import (
 // maxTickJitter spreads the repeats of initiations that started together, as in a takeover (section 6.1).
 const maxTickJitter = device.RekeyTimeoutJitterMaxMs * time.Millisecond
 
-func (p *peer) startTimer(since *time.Time) {
+// The timeouts of peer.unacknowledgedSince and unansweredSince.
+const keepaliveTimeout, answerTimeout = device.KeepaliveTimeout, device.KeepaliveTimeout + device.RekeyTimeout
+
+// startTimer does nothing if the timer is running.
+func (p *peer) startTimer(since *time.Time, now time.Time, timeout time.Duration) {
 	if since.IsZero() {
-		*since = time.Now()
+		*since = now
+		p.scheduleTick(now, timeout)
 	}
-	if !p.isTickScheduled {
-		p.isTickScheduled = true
-		time.AfterFunc(peerTickInterval-rand.N(maxTickJitter), p.runTick)
+}
+
+// scheduleTick keeps an earlier tick, so a peer with steady traffic has one in each keepaliveTimeout.
+func (p *peer) scheduleTick(now time.Time, delay time.Duration) {
+	if deadline := now.Add(delay); p.tickDeadline.IsZero() || deadline.Before(p.tickDeadline) {
+		if p.tickDeadline, delay = deadline, delay+rand.N(maxTickJitter); p.tickTimer == nil {
+			p.tickTimer = time.AfterFunc(delay, p.runTick)
+		} else {
+			p.tickTimer.Reset(delay)
+		}
 	}
 }
 
@@ -29,27 +41,28 @@ func (p *peer) runTick() {
 	if p.isRemoved || p.local.isClosed() {
 		return
 	}
-	p.isTickScheduled = false
+	now := time.Now()
+	p.tickDeadline = time.Time{}
 	hasExpired := func(since *time.Time, timeout time.Duration) bool {
 		if since.IsZero() {
 			return false
 		}
-		if time.Since(*since) < timeout {
-			p.startTimer(since)
+		if remaining := timeout - now.Sub(*since); remaining > 0 {
+			p.scheduleTick(now, remaining)
 			return false
 		}
 		*since = time.Time{}
 		return true
 	}
-	if hasExpired(&p.unacknowledgedSince, device.KeepaliveTimeout) && p.current.isUsable(time.Now()) {
-		p.sendEncrypted(nil)
+	if hasExpired(&p.unacknowledgedSince, keepaliveTimeout) && p.current.isUsable(now) {
+		p.sendEncrypted(now, nil)
 	}
-	if hasExpired(&p.unansweredSince, device.KeepaliveTimeout+device.RekeyTimeout) {
+	if hasExpired(&p.unansweredSince, answerTimeout) {
 		p.requestSession()
 	}
 	switch {
 	case !hasExpired(&p.initiatedAt, device.RekeyTimeout):
-	case time.Now().Before(p.retryUntil):
+	case now.Before(p.retryUntil):
 		p.sendInitiation(netip.AddrPort{})
 	default:
 		p.sentInitiations = nil
