@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"strconv"
+	"time"
 	"unsafe"
 
 	"golang.org/x/net/ipv4"
@@ -16,6 +17,8 @@ import (
 // maxSegmentCount is UDP_MAX_SEGMENTS of kernels before 6.9.
 const maxSegmentCount = 64
 
+const batchSocketID = timerID + 1
+
 // BatchSocket is an unconnected UDP socket with the batch methods of ipv4.PacketConn. One goroutine may read while any number write.
 type BatchSocket struct {
 	*descriptor
@@ -24,6 +27,8 @@ type BatchSocket struct {
 
 	headers []multiMessageHeader
 	slots   []receiveSlot
+	// isMuted says that an arriving datagram causes no event.
+	isMuted bool
 }
 
 type receiveSlot struct {
@@ -50,7 +55,7 @@ func NewBatchSocket(socket *net.UDPConn) (s *BatchSocket, err error) {
 		_ = s.close()
 		return nil, err
 	}
-	if err = s.events.addSocket(s.descriptor, timerID+1); err != nil {
+	if err = s.events.addSocket(s.descriptor, batchSocketID); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -66,6 +71,21 @@ func (s *BatchSocket) Close() error {
 	return s.close()
 }
 
+// SleepUntil blocks the reader until ReadTime reaches deadline, or Close. Datagrams that arrive meanwhile wake no thread.
+func (s *BatchSocket) SleepUntil(deadline time.Duration) {
+	s.setMuted(true)
+	for err := error(nil); err == nil && ReadTime() < deadline; _, err = s.events.waitForEvents() {
+		s.events.setTimer(deadline)
+	}
+}
+
+func (s *BatchSocket) setMuted(isMuted bool) {
+	if isMuted != s.isMuted {
+		s.isMuted = isMuted
+		s.events.setSocketEnabled(s.descriptor, batchSocketID, !isMuted)
+	}
+}
+
 // ReadBatch waits for datagrams, and fills the first buffer of some messages. Each Addr is valid until the next call. The flags are ignored.
 func (s *BatchSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 	if len(s.slots) < len(messages) {
@@ -76,6 +96,7 @@ func (s *BatchSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 	}
 	outcome, err := s.receiveMessages(s.headers[:len(messages)])
 	for err == nil && outcome.errno == unix.EAGAIN {
+		s.setMuted(false)
 		if _, err = s.events.waitForEvents(); err == nil {
 			outcome, err = s.receiveMessages(s.headers[:len(messages)])
 		}

@@ -9,8 +9,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kovarra-orbital/passvpn/internal/rawio"
 )
 
 const (
@@ -24,8 +22,6 @@ func enablePortSharing(_, _ string, raw syscall.RawConn) (optionErr error) {
 	})
 	return errors.Join(err, optionErr)
 }
-
-func wrapUDPSocket(socket *net.UDPConn) (DatagramSocket, error) { return rawio.NewBatchSocket(socket) }
 
 func appendControl(control []byte, level, kind int32, value []byte) []byte {
 	header := unix.Cmsghdr{Level: level, Type: kind}
