@@ -29,6 +29,9 @@ type claim struct {
 	// endpoint and isFloating are committed.
 	endpoint   netip.AddrPort
 	isFloating bool
+	// isPathCurrent says that the tunnel had no other path when Tunnel.CountPathChanges returned pathChangeCount.
+	isPathCurrent   bool
+	pathChangeCount uint64
 }
 
 func (g *Gateway) startClaim(device *ownedDevice, adopted *custody.DeviceOwner) {
@@ -105,7 +108,7 @@ func (g *Gateway) sendClaim(device *ownedDevice) {
 func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
 	c := &device.claim
 	device.verifiedSuspension.Store(c.suspendedAt)
-	device.epoch, c.endpoint, c.isFloating, c.isBusy = owner.Epoch, owner.Endpoint, owner.IsFloating, false
+	device.epoch, c.endpoint, c.isFloating, c.isPathCurrent, c.isBusy = owner.Epoch, owner.Endpoint, owner.IsFloating, false, false
 	if c.adopted != nil {
 		g.counters[adoptedDevices]++
 	}
@@ -119,8 +122,14 @@ func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
 
 // hasNewPath reports whether the device's latest message differs from its committed endpoint.
 func (g *Gateway) hasNewPath(device *ownedDevice) bool {
+	c, changeCount := &device.claim, g.tunnel.CountPathChanges()
+	if c.isPathCurrent && c.pathChangeCount == changeCount {
+		return false
+	}
 	endpoint := g.tunnel.GetEndpoint(device.address)
-	return endpoint.IsValid() && (endpoint != device.claim.endpoint || g.tunnel.UsesFloatingAddress(device.address) != device.claim.isFloating)
+	c.pathChangeCount = changeCount
+	c.isPathCurrent = !endpoint.IsValid() || endpoint == c.endpoint && g.tunnel.UsesFloatingAddress(device.address) == c.isFloating
+	return !c.isPathCurrent
 }
 
 // commitEndpoint commits a change of the device's endpoint, for a successor to use.
@@ -132,7 +141,7 @@ func (g *Gateway) commitEndpoint(device *ownedDevice) {
 	c.isBusy, request.ExpectedEpoch = true, device.epoch
 	g.service.ClaimDevice(request, func(_ custody.DeviceOwner, err error) {
 		if err == nil {
-			c.endpoint, c.isFloating = request.Endpoint, request.IsFloating
+			c.endpoint, c.isFloating, c.isPathCurrent = request.Endpoint, request.IsFloating, false
 		} else if errors.Is(err, shard.ErrFenced) {
 			device.endPeer(err)
 		}

@@ -35,6 +35,7 @@ type GatewayConfig struct {
 type Tunnel interface {
 	Device
 	GetEndpoint(address netip.Addr) netip.AddrPort
+	CountPathChanges() uint64
 	HasActiveSession(address netip.Addr, maxSilence time.Duration) bool
 	AwaitsConfirmation(address netip.Addr) bool
 	HasUnverifiedPeers() bool

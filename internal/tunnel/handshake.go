@@ -92,7 +92,8 @@ func (p *peer) acceptResponse(message []byte, source udpPath) error {
 	}
 	established, err := newSession(sent.identity, sent.index, readWord(message, 1), true, outbound, inbound)
 	if err == nil {
-		p.sentInitiations, p.endpoint, p.receivedAt = nil, source, time.Now()
+		p.sentInitiations, p.receivedAt = nil, time.Now()
+		p.setEndpoint(source)
 		if p.next != nil {
 			// The handshakes crossed. The peer's session becomes the previous one, or neither side would rekey.
 			p.current, p.next = p.next, nil
@@ -139,7 +140,7 @@ func (p *peer) sendResponse(local *identity, state *noise.HandshakeState, timest
 	}
 	// All gateways share one key, so this may be a copy of an initiation to another one. It must not redirect a working session.
 	if p.lastTimestamp = timestamp; !p.current.isUsable(time.Now()) {
-		p.endpoint = source
+		p.setEndpoint(source)
 	}
 	p.local.policy.observeSession(p, p.next)
 	p.scheduleErasure()

@@ -120,6 +120,13 @@ func (p *peer) dropPending() {
 	p.pending = nil
 }
 
+func (p *peer) setEndpoint(endpoint udpPath) {
+	if endpoint != p.endpoint {
+		p.endpoint = endpoint
+		p.local.pathChangeCount.Add(1)
+	}
+}
+
 func (p *peer) getEndpoint() netip.AddrPort {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -153,7 +160,8 @@ func (p *peer) refreshSession(endpoint udpPath, maxSilence, retryDuration time.D
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
 		p.sendEncrypted(now, nil)
 	} else if endpoint.remote.IsValid() && !p.awaitsConfirmation(min(maxSilence, confirmationTimeout)) {
-		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
+		p.setEndpoint(endpoint)
+		p.previous, p.current, p.initiatedAt = nil, nil, time.Time{}
 		p.retryUntil = now.Add(retryDuration)
 		p.sendInitiation(netip.AddrPort{})
 	}
@@ -263,7 +271,8 @@ func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if p.endpoint, p.receivedAt, p.unansweredSince = source, now, (time.Time{}); addressed == p.next {
+	p.setEndpoint(source)
+	if p.receivedAt, p.unansweredSince = now, (time.Time{}); addressed == p.next {
 		p.next = nil
 		p.activateSession(addressed)
 	}

@@ -136,6 +136,9 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// CountPathChanges increases whenever GetEndpoint or UsesFloatingAddress gets a new result for a device that has a session.
+func (s *Server) CountPathChanges() uint64 { return s.pathChangeCount.Load() }
+
 // HasActiveSession reports whether a device has a usable session, and was heard within maxSilence.
 func (s *Server) HasActiveSession(address netip.Addr, maxSilence time.Duration) bool {
 	known := s.getPeer(address)

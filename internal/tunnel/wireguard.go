@@ -60,6 +60,7 @@ type wireGuard struct {
 	workers    sync.WaitGroup
 	// previousKeyCount counts the sessions made with an identity other than the first.
 	previousKeyCount atomic.Uint64
+	pathChangeCount  atomic.Uint64
 	// floatingAddress is as in ServerConfig.
 	floatingAddress netip.Addr
 	// sharedSocketAddress is valid if the socket belongs to a SharedSocket. It is then the source of every message.

@@ -190,9 +190,11 @@ type tunnelServer struct {
 	handler        tunnel.SessionHandler
 	receivePackets func([][]byte)
 	peers          map[netip.Addr]*tunnelPeer
-	sessions       []*tunnel.SharedSession
-	sessionsByID   map[uint32]*tunnel.SharedSession
-	newSessions    []tunnel.SharedSession
+	// loadCount counts the new peers. A device's endpoint never changes otherwise.
+	loadCount    uint64
+	sessions     []*tunnel.SharedSession
+	sessionsByID map[uint32]*tunnel.SharedSession
+	newSessions  []tunnel.SharedSession
 }
 
 func (t *tunnelServer) loadPeer(address netip.Addr) *tunnelPeer {
@@ -226,6 +228,7 @@ func (t *tunnelServer) loadPeer(address netip.Addr) *tunnelPeer {
 		})
 	}
 	t.peers[address] = p
+	t.loadCount++
 	return p
 }
 
@@ -265,6 +268,8 @@ func (*tunnelServer) HasUnverifiedPeers() bool                              { re
 func (*tunnelServer) HoldsFloatingAddress() bool                            { return false }
 func (*tunnelServer) UsesFloatingAddress(netip.Addr) bool                   { return false }
 func (*tunnelServer) ConnectFromFloatingAddress(netip.Addr, netip.AddrPort) {}
+
+func (t *tunnelServer) CountPathChanges() uint64 { return t.loadCount }
 
 func (t *tunnelServer) GetEndpoint(address netip.Addr) netip.AddrPort {
 	if p := t.peers[address]; p != nil {
