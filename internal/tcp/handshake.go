@@ -145,7 +145,7 @@ func (m *machine) finishSynchronizing(inbound *segment) {
 		m.sendACK(sackList{})
 	}
 	hasPeerSent := m.receiver.committed > 0 || toOffset(m.record.PeerISN, inbound.sequence, 0) > 0
-	if !hasPeerSent || m.receiver.finOffset != noFIN {
+	if !hasPeerSent || m.receiver.finOffset != noFIN || m.config.IsEndHost {
 		// Until its application has seen the handshake complete, a peer treats an ICMP error as fatal.
 		return
 	}

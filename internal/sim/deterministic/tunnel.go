@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"time"
@@ -221,6 +222,7 @@ func (t *tunnelServer) loadPeer(address netip.Addr) *tunnelPeer {
 	}
 	p.transmit = func(_ netip.AddrPort, message tunnelMessage) {
 		s.observeEdgeOutput(device, message.packets)
+		logControlSegments(t.process.node.logger, "sent", message.packets)
 		s.scheduleArrival(message, func(message tunnelMessage) {
 			if device.tunnel.receiveMessage(source, message) {
 				device.receivePackets(message.packets)
@@ -247,6 +249,7 @@ func (t *tunnelServer) receiveMessage(deviceIndex int, message tunnelMessage) {
 	case isAuthentic && len(message.packets) == 0:
 		t.handler.HandleKeepalive(address)
 	case isAuthentic:
+		logControlSegments(t.process.node.logger, "received", message.packets)
 		t.receivePackets(message.packets)
 	case isFresh:
 		t.simulation.result.Counts["misdirected message"]++
@@ -338,4 +341,14 @@ func (t *tunnelServer) VerifyMessage(message []byte) (sender fleet.DeviceID, gat
 	}
 	session.MinCounter = counter + 1
 	return session.Device, session.Gateway, true
+}
+
+// logControlSegments logs each SYN and RST.
+func logControlSegments(logger *slog.Logger, message string, packets [][]byte) {
+	for _, packet := range packets {
+		ip := header.IPv4(packet)
+		if segment := header.TCP(ip.Payload()); ip.TransportProtocol() == header.TCPProtocolNumber && segment.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) {
+			logger.Debug(message, "flags", segment.Flags(), "from", segment.SourcePort(), "to", segment.DestinationPort(), "sequence", segment.SequenceNumber(), "ack", segment.AckNumber())
+		}
+	}
 }
