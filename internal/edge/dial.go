@@ -40,6 +40,8 @@ type dialer struct {
 	isResuming, wasOffered bool
 	// maySuspend says that the dial was proven silent while it awaited its answer.
 	maySuspend bool
+	// isVerifying says that resolveConflict waits for custody.
+	isVerifying bool
 
 	firstSYNAt       time.Time
 	redialDelay      time.Duration
@@ -150,6 +152,7 @@ func (d *dialer) awaitAnswer() state {
 		d.suspendDial()
 		return nil
 	case !isFinished:
+		d.resolveConflict()
 		return nil
 	case errors.Is(err, tcp.ErrRefused):
 		return d.redialRefused

@@ -24,12 +24,12 @@ func (s *stream) replaceAttachment() state {
 	return nil
 }
 
-// verifyAttachment passes done an error if a read may have failed because a successor delivered the bytes.
+// verifyAttachment passes done an error if a successor has the stream, which would explain a failed read or a conflict.
 // The status may show the fence only later, and a RST would end the successor's connection.
 func (s *stream) verifyAttachment(done func(error)) {
 	p := s.peer
 	switch {
-	case p.isPayload(), s.pump == nil:
+	case p.isPayload(), s.isEnded, s.pump == nil && s.dialer == nil:
 		done(nil)
 	case s.isProvisional:
 		done(errProvisional)
@@ -44,6 +44,24 @@ func (s *stream) verifyAttachment(done func(error)) {
 				return
 			}
 			done(err)
+		})
+	}
+}
+
+// resolveConflict resets a connection that blocks the dial, once custody has confirmed that it is not a successor's.
+func (d *dialer) resolveConflict() {
+	if d.isVerifying {
+		return
+	}
+	conn := d.conn
+	sequence, hasConflict := conn.TakeConflict()
+	if d.isVerifying = hasConflict; hasConflict {
+		d.verifyAttachment(func(err error) {
+			if d.isVerifying = false; err == nil {
+				conn.ResetConflict(sequence)
+			} else if errors.Is(err, shard.ErrFenced) {
+				d.peer.endPeer(shard.ErrFenced)
+			}
 		})
 	}
 }

@@ -103,7 +103,7 @@ func NewGateway(config GatewayConfig) (g *Gateway, err error) {
 	g.limiter, g.unhealthyAt, g.holderSeenAt = config.Limiter, g.getTime(), g.getTime()
 	g.gate.startGate(config.Loop.Now, config.Timing)
 	g.network = &netInterface{device: g.tunnel, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: g.tunnel.HasUnverifiedPeers}
-	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true}); err != nil {
+	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true, DefersConflicts: true}); err != nil {
 		return nil, err
 	}
 	g.startMonitor()

@@ -42,6 +42,7 @@ func (d *dialer) pollAcceptQueue() state {
 			d.hasReached(repeatAt)
 		}
 		if !isFinished && !d.hasReached(deadline) {
+			d.resolveConflict()
 			return nil
 		}
 		if !isFinished || err != nil {

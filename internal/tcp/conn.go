@@ -91,6 +91,21 @@ func (c *Conn) RestartHandshake() { c.runStep((*machine).restartHandshake) }
 // ResetHalfOpen frees the peer's entry for an answered SYN. RestartHandshake must precede Establish.
 func (c *Conn) ResetHalfOpen() { c.runStep((*machine).resetHalfOpen) }
 
+// TakeConflict reports, once for each answer, that the peer has answered a SYN from an established connection of this flow.
+func (c *Conn) TakeConflict() (sequence uint32, hasConflict bool) {
+	hasConflict, c.machine.hasConflict = c.machine.hasConflict, false
+	return c.machine.conflict, hasConflict
+}
+
+// ResetConflict ends the connection that TakeConflict has reported, unless the SYN has been answered since.
+func (c *Conn) ResetConflict(sequence uint32) {
+	c.runStep(func(m *machine) {
+		if m.phase == phaseSYNSent {
+			m.sendSegment(&segment{source: m.record.Flow.Local, destination: m.record.Flow.Peer, sequence: sequence, flags: flagRST})
+		}
+	})
+}
+
 // Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.
 func (c *Conn) Establish() { c.runStep((*machine).completeHandshake) }
 

@@ -34,9 +34,11 @@ func (m *machine) resetHalfOpen() {
 }
 
 // resetHandshake sends a RST, and changes the ISN so that no answer to an earlier SYN is accepted.
+// The step depends on the clock, so that two owners that start from one record get different ISNs.
 func (m *machine) resetHandshake() {
 	m.sendReset(0)
-	m.record = Record{Flow: m.record.Flow, IsActive: true, LocalISN: toSequence(m.record.LocalISN, math.MaxUint16), LocalTimestamp: m.getTimestamp()}
+	step := math.MaxUint16 + m.now.Microseconds()%math.MaxUint16
+	m.record = Record{Flow: m.record.Flow, IsActive: true, LocalISN: toSequence(m.record.LocalISN, step), LocalTimestamp: m.getTimestamp()}
 	m.setPhase(phaseSYNSent)
 	m.prober.delay, m.mayBeHalfOpen, m.handshakeStartedAt = 0, true, m.now
 }
@@ -75,7 +77,10 @@ func (m *machine) handleInSYNSent(inbound *segment) {
 		m.rejectedSegments++
 	case inbound.ack != toSequence(m.record.LocalISN, 0):
 		m.rejectedSegments++
-		if !inbound.hasFlag(flagRST) {
+		if m.config.DefersConflicts && !inbound.hasFlag(flagRST|flagSYN) {
+			m.conflict, m.hasConflict = inbound.ack, true
+			m.events |= EventStateChanged
+		} else if !inbound.hasFlag(flagRST) {
 			// The peer holds an earlier connection of this flow. The RST clears it for the next SYN.
 			reset := inbound.buildReset()
 			m.sendSegment(&reset)

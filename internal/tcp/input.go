@@ -172,6 +172,8 @@ func (m *machine) handleInTimeWait(inbound *segment) bool {
 	case inbound.hasFlag(flagRST) && m.isAbortConfirmedBy(inbound):
 		m.endTimeWait()
 	case inbound.hasFlag(flagRST): // ignored, as RFC 1337 recommends
+	case inbound.hasFlag(flagSYN) && m.config.IsEndHost && m.state.Err == nil && m.record.PeerISN-inbound.sequence < maxSequenceDistance:
+		m.sendACK(sackList{}) // It is from an earlier handshake (RFC 9293, section 3.6.1).
 	case inbound.hasFlag(flagSYN) && !inbound.hasFlag(flagACK) && inbound.sequence != m.record.PeerISN:
 		m.endTimeWait()
 		return false

@@ -86,7 +86,10 @@ type machine struct {
 	// isProbeAnOldByte says that the latest probe came from sendOldByte, and hasRepeatedSYNACK that a SYN-ACK followed the handshake's ACK.
 	isProbeAnOldByte, hasRepeatedSYNACK bool
 	// mayBeHalfOpen says that the peer may still hold the handshake that restartHandshake abandoned.
-	mayBeHalfOpen      bool
+	mayBeHalfOpen bool
+	// conflict is the result of Conn.TakeConflict, if hasConflict is set.
+	hasConflict        bool
+	conflict           uint32
 	handshakeStartedAt time.Duration
 	// handshakeTimeout, unless 0, replaces Config.PeerTimeout until the peer has answered the SYN-ACK.
 	handshakeTimeout time.Duration

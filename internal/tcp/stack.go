@@ -49,6 +49,8 @@ type Config struct {
 	// long. The bytes before were then acknowledged and lost with a disk, so the peer never retransmits them.
 	// It is off by default, because a replicated log loses no such byte. Set it on a spacecraft. See journal/spacecraft-restart.md.
 	GapTimeout time.Duration
+	// DefersConflicts leaves it to the caller of Conn.TakeConflict to reset a connection that blocks a dial. Set it where that may be a successor's.
+	DefersConflicts bool
 	// IsEndHost selects the behaviour of an application's TCP whose peer is an edge. A dial needs no Establish,
 	// an open connection has no timeout and by default no keepalive, and a RST is sent once.
 	IsEndHost bool

@@ -60,6 +60,11 @@ var faultKinds = []faultKind{
 	{"roaming device", fault.roamDevice},
 }
 
+// roamingFaultKinds keep a device's former owner from learning of its successor.
+var roamingFaultKinds = slices.Concat(slices.Repeat([]faultKind{{"roaming device", fault.roamDevice}}, 12), []faultKind{
+	{"partition", fault.partitionNetwork}, {"message loss and delay", fault.degradeNetwork}, {"long, lossy or slow path", fault.degradePaths}, {"slow disk", fault.throttleDisk},
+})
+
 func (s *simulation) scheduleFaults() {
 	s.faults = faultState{contactsByID: map[fleet.ContactID]*fleet.Contact{}, endedAt: map[fleet.ContactID]time.Duration{}, skewedGateway: drawElement(s.random, s.gateways...)}
 	for index := range s.contacts {
@@ -73,6 +78,9 @@ func (s *simulation) scheduleFaults() {
 	if s.stepsClocks {
 		kinds, firstTime = clockFaultKinds, firstClockFaultTime
 		s.scheduleFirstCorrection()
+	}
+	if s.roamsDevices {
+		kinds = roamingFaultKinds
 	}
 	if len(s.recorders) > 0 {
 		kinds = slices.Concat(kinds, recorderFaultKinds, recorderFaultKinds)

@@ -64,6 +64,8 @@ type scenario struct {
 	maxShortLifetime time.Duration
 	// targetsSpacecraft aims every node fault at a spacecraft.
 	targetsSpacecraft bool
+	// roamsDevices selects roamingFaultKinds, and has payloads open most streams.
+	roamsDevices bool
 	// hasLargeDownloads makes every download long enough for direct segments.
 	hasLargeDownloads bool
 	// recorderLimitBytes is the setting of every recorder.

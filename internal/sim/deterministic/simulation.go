@@ -64,6 +64,9 @@ type Options struct {
 	LosesCounters bool
 }
 
+// FirstRoamingSeed starts the seeds, up to FirstUplinkOnlySeed, in which devices often change their gateway while payloads dial them.
+const FirstRoamingSeed = 30_000_000_000
+
 // FirstUplinkOnlySeed starts the seeds, up to FirstOverrideSeed, in which half of the passes have no downlink.
 const FirstUplinkOnlySeed = 60_000_000_000
 
@@ -146,6 +149,9 @@ func Run(options Options) (result Result) {
 		s.hasLargeDownloads, s.maxDownlinkBytes, s.streamCount = true, 24<<20, 5+s.streamCount/4
 	} else if options.Seed >= FirstClockSeed {
 		s.stepsClocks, s.targetsSpacecraft = true, true
+	} else if options.Seed >= FirstRoamingSeed && options.Seed < FirstUplinkOnlySeed {
+		s.roamsDevices, s.faultCount, s.streamCount, s.maxUplinkBytes, s.maxDownlinkBytes, s.accessLoss = true, 120, 3*s.streamCount, 32<<10, 32<<10, 0.05
+		s.segmentBytes = max(s.segmentBytes, 256<<10) // The history of so many streams would fill a smaller one.
 	}
 	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)

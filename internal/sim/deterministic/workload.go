@@ -86,7 +86,7 @@ func (s *simulation) drawBehavior(random randomSource, isOnBoard bool) behavior 
 func (s *simulation) startTransfer(random randomSource) {
 	device, payload := s.drawEndpoints(random)
 	started := &transfer{
-		spacecraft: s.spacecraft[payload.Spacecraft-1], startedAt: s.scheduler.Now(), isFromSpace: random.drawBool(0.25), isRefusing: random.drawBool(0.04),
+		spacecraft: s.spacecraft[payload.Spacecraft-1], startedAt: s.scheduler.Now(), isFromSpace: random.drawBool(0.25) != s.roamsDevices, isRefusing: random.drawBool(0.04),
 	}
 	sourcePort := uint16(firstEphemeralPort + len(s.workload.transfers)%(1<<16-firstEphemeralPort))
 	addresses := flow{netip.AddrPortFrom(device.Address, sourcePort), netip.AddrPortFrom(payload.Address, defaultPort)}
