@@ -1,25 +1,14 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // This file moves idle devices to gateways that have fewer. The receiving gateway
 // starts a handshake, so a client that it cannot reach stays where it is. A device on the floating address moves only with that.
-
-// maxMoveCount limits the moves from one gateway in a Timing.BalanceInterval.
-const maxMoveCount = 20
-
-// gatewayLoad is a healthy gateway's latest shard.NoticeDeviceCount.
-type gatewayLoad struct {
-	name        string
-	deviceCount int
-	reportedAt  time.Time
-}
 
 func (g *Gateway) balanceDevices() {
 	now, isHealthy := g.getTime(), g.gate.isOpen() && g.config.CheckHealth() == nil
@@ -27,37 +16,23 @@ func (g *Gateway) balanceDevices() {
 		g.unhealthyAt = now
 	}
 	online := slices.DeleteFunc(g.listDevices(), func(device *ownedDevice) bool { return !g.countsAsLoad(device) })
-	var loads []gatewayLoad
+	var loads []handover.Load
 	for _, name := range g.service.ListLiveGateways() {
 		if name != g.config.Name && now.Sub(g.unhealthyAt) >= g.timing.BalanceDelay {
 			g.service.NotifyGateway(name, shard.Notice{Kind: shard.NoticeDeviceCount, Gateway: g.config.Name, DeviceCount: len(online)})
 		}
-		if load := g.loads[name]; now.Sub(load.reportedAt) < 3*g.timing.BalanceInterval/2 {
+		if load := g.loads[name]; now.Sub(load.ReportedAt) < 3*g.timing.BalanceInterval/2 {
 			loads = append(loads, load)
 		}
 	}
 	if g.gate.isOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
-		g.moveDevices(online, planMoves(len(online), isHealthy, loads))
+		g.moveDevices(online, handover.PlanMoves(len(online), isHealthy, loads))
 	}
 }
 
 func (g *Gateway) countsAsLoad(device *ownedDevice) bool {
 	age := g.getTrafficAge(device)
 	return age != 0 && (age < g.timing.OnlineTimeout || len(device.streams) > 0)
-}
-
-// planMoves returns the receiving gateway of each move. An unhealthy gateway, as one that drains, keeps no device.
-// Reports lag and all gateways act at once, so each round closes only part of a difference.
-func planMoves(deviceCount int, isHealthy bool, loads []gatewayLoad) (receivers []string) {
-	for len(loads) > 0 && len(receivers) < min(maxMoveCount, deviceCount) {
-		slices.SortFunc(loads, func(a, b gatewayLoad) int { return cmp.Compare(a.deviceCount, b.deviceCount) })
-		if isHealthy && deviceCount-len(receivers)-loads[0].deviceCount <= max(deviceCount/10, 4) {
-			break
-		}
-		receivers = append(receivers, loads[0].name)
-		loads[0].deviceCount += 4 * len(loads)
-	}
-	return receivers
 }
 
 func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -74,7 +75,7 @@ type Gateway struct {
 	misdirected misdirectedDevices
 	// sharingGateways are those that were live at the last shareSessions.
 	sharingGateways []string
-	loads           map[string]gatewayLoad
+	loads           map[string]handover.Load
 	unhealthyAt     time.Time
 	// holderSeenAt is the latest time at which any gateway held the floating address.
 	holderSeenAt         time.Time
@@ -94,7 +95,7 @@ type ownedDevice struct {
 // NewGateway starts an edge. It runs on the loop, or before that starts.
 func NewGateway(config GatewayConfig) (g *Gateway, err error) {
 	g = &Gateway{
-		config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]gatewayLoad{},
+		config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
 		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate, idleHandshakeBurst),
 	}
 	if g.Edge, err = newEdge(config.Config, g); err != nil {

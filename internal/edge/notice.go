@@ -2,6 +2,7 @@ package edge
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
@@ -17,7 +18,7 @@ func (g *Gateway) handleNotice(notice shard.Notice) {
 	case shard.NoticeFloatingHolder:
 		g.handleHolderNotice(notice.Gateway)
 	case shard.NoticeDeviceCount:
-		g.loads[notice.Gateway] = gatewayLoad{notice.Gateway, notice.DeviceCount, g.getTime()}
+		g.loads[notice.Gateway] = handover.Load{Name: notice.Gateway, DeviceCount: notice.DeviceCount, ReportedAt: g.getTime()}
 	case shard.NoticeListSessions:
 		g.answerListSessions(notice.Gateway)
 	case shard.NoticeSessions:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -21,7 +22,7 @@ type ownershipMonitor struct {
 	// known also keeps gateways that have left the registry, since they may still own devices.
 	known                    map[string]bool
 	live, presumed           []string
-	suspicions               suspicionTable
+	suspicions               handover.SuspicionTable
 	nextReconcile, settledAt time.Time
 	hadQuorum                bool
 	// takeover and verification are those of the latest runs, or nil. verifiedSuspension is the suspension that the latter ends.
@@ -31,7 +32,9 @@ type ownershipMonitor struct {
 
 func (g *Gateway) startMonitor() {
 	m := &g.monitor
-	m.known, m.suspicions = map[string]bool{}, newSuspicionTable(g.timing)
+	m.known, m.suspicions = map[string]bool{}, handover.NewSuspicionTable(handover.SuspicionConfig{
+		MinTakeoverDelay: g.timing.MinTakeoverDelay, MaxTakeoverDelay: g.timing.MaxTakeoverDelay, FlapMemory: g.timing.FlapMemory,
+	})
 	m.ticker = g.startTicker(g.timing.MonitorInterval, func() {
 		g.monitorOwnership()
 		g.releaseWithheldOutput()
@@ -61,7 +64,7 @@ func (g *Gateway) monitorOwnership() {
 	}
 	previousLive, previousPresumed := m.live, m.presumed
 	m.live = g.service.ListLiveGateways()
-	m.presumed = m.suspicions.listPresumedLive(now, m.live)
+	m.presumed = m.suspicions.ListPresumedLive(now, m.live)
 	hasQuorum := m.registry.CountShards() > 0 && m.registry.HasQuorum(m.live)
 	if !m.hadQuorum {
 		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)

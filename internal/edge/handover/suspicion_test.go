@@ -1,4 +1,4 @@
-package edge
+package handover
 
 import (
 	"slices"
@@ -7,7 +7,8 @@ import (
 )
 
 func TestTakeoverWaitsOnlyAfterAGatewayWasSlow(t *testing.T) {
-	table, start := newSuspicionTable(timing), time.Now()
+	gatewayNames := []string{"a", "b", "c"}
+	table, start := NewSuspicionTable(SuspicionConfig{time.Second, 3 * time.Second, 20 * time.Second}), time.Now()
 	for _, step := range []struct {
 		atMilliseconds         int
 		isLive, isPresumedLive bool
@@ -29,7 +30,7 @@ func TestTakeoverWaitsOnlyAfterAGatewayWasSlow(t *testing.T) {
 		if !step.isLive {
 			live = gatewayNames[1:]
 		}
-		presumed := table.listPresumedLive(start.Add(time.Duration(step.atMilliseconds)*time.Millisecond), live)
+		presumed := table.ListPresumedLive(start.Add(time.Duration(step.atMilliseconds)*time.Millisecond), live)
 		if slices.Equal(presumed, gatewayNames) != step.isPresumedLive {
 			t.Errorf("step %+v presumes %v live", step, presumed)
 		}
