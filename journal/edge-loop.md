@@ -29,3 +29,33 @@ One loop bounds a gateway's TCP and encryption to one core. Decryption runs on t
 - The tunnel asked TCP whether a packet that had waited for a handshake was expired. It now returns such packets to the loop.
 - A message that is decrypted before its session is freed can reach the loop afterwards. It no longer claims the device again.
 - Listings of thousands of devices are decoded off the loop, and visited in slices.
+
+## A former owner's dial
+
+The simulator then found a fault that its model could not have. A gateway that was slow to hear of its successor kept repeating a SYN. The device answered from the
+successor's established connection, and TCP's rule for a half-open connection reset that. This happened in 1 of 200 seeds that roam devices between slow gateways.
+
+- That RST now follows a commit that confirms the ownership. A SYN-ACK for another ISN is still reset at once, since a successor dials again until its peer has accepted.
+- Both owners had also restarted their handshakes at the same ISN. The step now depends on the clock.
+- The client's TCP let such a SYN end its TIME-WAIT, after which the successor could not learn that its last bytes had arrived. It now answers an earlier ISN with an ACK.
+  A former owner's later ISN can still do that. The stream then stays readable, although it was delivered.
+
+## CPU time
+
+10,200 streams of 2,000 devices write 100 bytes a second each, to three gateways of one core each. The figures are µs for each write, summed over the gateways: means of three
+runs of 10 s, which differ by up to 10 µs on a shared machine. The last column is the part of a profile in `edge`, `tcp`, `tunnel` and `overload`, with their system calls.
+
+| Change, each on top of the last | Total | Edge |
+|---|---|---|
+| The state machine | 82 | 27 |
+| Received bytes use pooled buffers, and a WireGuard peer's timer runs at its deadlines instead of every second | 75 | 27 |
+| A socket with many light senders is read once in 4 ms | 70 | 23 |
+| The edge compares a device's endpoint only after the tunnel has counted a change of any path | 67 | 20 |
+
+- The pool removed the last allocation of a write. In single runs its gain was below the noise, for uploads too. The timers' cost was in the Go scheduler, which the last column omits.
+- Paced reads raise the median time of a connection from 1 to 3 ms. The TCP sender already tolerates ACKs that are 20 ms late.
+- Of the remaining 20 µs, about 5.5 are `recvmmsg` and `sendmsg`. Most of the rest is spread over some twenty objects of the device and the connection, which suggests cache misses.
+- `sendmmsg` for the ACKs of a turn was not built: 83 % of a send is inside `udp_sendmsg`, so it could save at most 0.7 µs. Full segments already share a call, by GSO.
+
+In a download of 110 MB/s the edge takes 2.4 of 4.8 s/GB: 1.0 for ChaCha20-Poly1305, 0.3 for the kernel, and 0.4 for copies and checksums.
+In an upload of 60 MB/s it takes 2.9 of 19 s/GB, and on idle gateways 0.004 of 0.11 cores.

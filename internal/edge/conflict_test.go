@@ -30,6 +30,7 @@ func TestOnlyTheOwnerResetsAConnectionThatBlocksItsDial(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var isFenced, wasReset atomic.Bool
 			f, _ := startLossyFixture(t, func(service testService) testService { return lateFence{service, &isFenced} })
+			f.startPayload()
 			f.connectPair()
 			f.client.SetReceiver(func(packets [][]byte) { // The device has an established connection on every flow to alertService.
 				for _, packet := range packets {
