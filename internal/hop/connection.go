@@ -129,6 +129,9 @@ func computeSpanBlocks(rate, returnRate airtime.Rate) int {
 func (c *Connection) SetRates(rates airtime.Rates) {
 	c.rates, c.windowBlocks = rates, max(c.windowBlocks, computeWindow(rates.Receive, rates.Send))
 	c.sendWindowBlocks = max(c.sendWindowBlocks, computeWindow(rates.Send, rates.Receive))
+	for lane := range c.receivers {
+		c.receivers[lane].isReturnSlow = computeAckInterval(rates.Send) > slowAckInterval
+	}
 }
 
 // LimitFrames sets the size of the frames with new blocks.

@@ -70,6 +70,31 @@ func TestMessagesArriveInOrderWithLittleWaste(t *testing.T) {
 	}
 }
 
+// Parity costs both ends 128 multiplications for each lost block, so a long fade on a fast radio would stall them.
+func TestLongFadeIsRepairedWithoutParity(t *testing.T) {
+	const downlink, fadeStart, fadeFrames = airtime.Rate(1.6e9), 1000, 4000
+	source, counters := rand.NewChaCha8([32]byte{1}), &Counters{}
+	dialer, acceptor := newConnectedEnds(t, airtime.Rates{Send: 2e6, Receive: downlink}, counters)
+	random, expected := rand.New(source), buildMessages(source, 1500)
+	for _, message := range expected {
+		acceptor.Send(LaneBulk, message)
+	}
+	var actual [][]byte
+	frameCount := 0
+	for now := time.Duration(0); len(actual) < len(expected) && now < time.Second; now += downlink.ComputeTime(fleet.MaxFrameBytes) {
+		if frame := acceptor.AppendFrame(now, nil); len(frame) > 0 {
+			if frameCount++; (frameCount < fadeStart || frameCount >= fadeStart+fadeFrames) && random.Float64() > 0.01 {
+				_ = dialer.ReceiveFrame(now, frame)
+			}
+		}
+		_ = acceptor.ReceiveFrame(now, dialer.AppendFrame(now, nil))
+		actual = append(actual, takeMessages(dialer.Connection, LaneBulk)...)
+	}
+	if !slices.EqualFunc(actual, expected, bytes.Equal) || counters.LostFrames < fadeFrames || counters.LostFrames > 1.1*fadeFrames || counters.RecoveredFrames > fadeFrames/10 {
+		t.Errorf("%d of %d messages arrived in %d frames, with %+v; expected about %d lost frames, and few recovered ones", len(actual), len(expected), frameCount, counters, fadeFrames)
+	}
+}
+
 func TestBroadcastSurvivesFadesAndResumesAfterLongerOnes(t *testing.T) {
 	for _, test := range []struct{ fadeFrames, minCount, maxCount int }{{140, 1000, 1000}, {400, 700, 999}} {
 		source, counters := rand.NewChaCha8([32]byte{2}), &Counters{}

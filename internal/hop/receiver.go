@@ -13,6 +13,8 @@ const (
 	maxAckBytes    = 1200
 	// Every acknowledgement has the oldest requests, so that the loss of a last repair is noticed too.
 	oldestRequestCount = 8
+	// A run of missing blocks is long if it takes this many rows of parity.
+	longRunRows = 16
 	// messageOverheadBytes is roughly the memory of a received message apart from its bytes.
 	messageOverheadBytes = 32
 )
@@ -34,6 +36,8 @@ type receiver struct {
 	parity        map[groupKey][]parityShard
 	assembler     assembler
 	isAckDue      bool
+	// isReturnSlow says that a further round of requests would take seconds.
+	isReturnSlow bool
 	// deferredEnd is contiguousEnd at the last call of deferAck.
 	deferredEnd uint64
 	// isThrottled withholds credit, so that what the next hop cannot carry stays with the sender.
@@ -156,6 +160,10 @@ func (r *receiver) buildAck(spanBlocks int, windowBlocks uint64) acknowledgement
 		}
 		next := request{start: number}
 		if covering := (span{number / spanSize * spanSize, spanBlocks}); spanBlocks > 0 && covering.start >= r.base && covering.getEnd() <= ack.end {
+			if runs := r.listLongRuns(covering); len(runs) > 0 {
+				ack.requests, number = append(ack.requests, runs[:min(len(runs), maxAckRequests-len(ack.requests))]...), covering.getEnd()-1
+				continue
+			}
 			next = request{start: covering.start, count: spanBlocks}
 			for group := range covering.countGroups() {
 				next.deficit = max(next.deficit, r.countDeficit(groupKey{covering, group}))
@@ -167,6 +175,21 @@ func (r *receiver) buildAck(spanBlocks int, windowBlocks uint64) acknowledgement
 	}
 	r.requestedEnds = [2]uint64{r.requestedEnds[1], number}
 	return ack
+}
+
+// listLongRuns returns the requests that precede a span's parity. A block of parity costs each end groupBlocks multiplications, and saves no airtime in a long run.
+func (r *receiver) listLongRuns(covering span) (runs []request) {
+	for number := covering.start; number < covering.getEnd(); number++ {
+		if r.blocks[number-r.base] != nil {
+			continue
+		}
+		count := r.countMissingRun(number, uint64(covering.count))
+		if count == covering.count || !r.isReturnSlow && count >= longRunRows*covering.countGroups() {
+			runs = append(runs, request{start: number, count: count})
+		}
+		number += uint64(count)
+	}
+	return runs
 }
 
 // countMissingRun returns the number of missing blocks from start on, within one span.
