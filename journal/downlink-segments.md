@@ -86,3 +86,19 @@ A lane delivers in order, so a loss that cannot be repaired before LOS wastes al
 | From the station's notice of LOS, 0.9 s before it (chosen, because it needs no timer) | 0.970 | 0.970 |
 
 It takes about 11 % of that time. In a pass of ten minutes, gain and cost are both below 0.1 %.
+
+## Gigabit passes
+
+One pass of 10 s at 1 % loss, without a backhaul, on 8 cores and a tmpfs. The yield is the size of the recorder's files, so it includes labels and tags. One run each.
+
+| Radio | Yield | Spacecraft's loop | Station's loop | Spacecraft's peak RSS |
+|---|---|---|---|---|
+| 5 Gbit/s, with parity for every loss | 0.20 | 97 % | 45 % | 1.5 GiB |
+| 5 Gbit/s | 0.69 | 99 % | 44 % | 760 MiB |
+| 3.2 Gbit/s | 0.96 | 88 % | 43 % | 860 MiB |
+
+In the first run the simulated radio lost 26 % of the bytes, probably because its queue to the station overflowed. A block of parity costs each end 128 multiplications, so the spacecraft spent 4.2 of 8 s on it.
+The receiver now requests a long run by name. In a test with a fade of 4,000 frames, the repairs fell from 8,517 frames to below 4,400: a span that was wholly lost used up its rows, and was then sent again.
+
+The target of 5 Gbit/s is missed. The payload was still writing in these passes, which took about 2 s of the loop's 8. Sending took 4.7 s for 3.5 GB, of which 1.7 s are two encryptions and 1.4 s two copies.
+Sealing on another core is the next step.
