@@ -69,8 +69,9 @@ type Space struct {
 	minSerial uint64
 
 	stations []*station
-	selected *station
-	holdDown lossHoldDown
+	// selected takes the downlink, and transmitter sends its spool. They are usually the same.
+	selected, transmitter *station
+	holdDown              lossHoldDown
 	// carrierAt is when the carrier was acquired. A station that has not been heard since may belong to the last pass.
 	carrierAt time.Duration
 	// nextListener is that of the last selected station, whose hop it outlives.
@@ -276,7 +277,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	s.selectStation(now)
 	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.flush(now), s.advancePostponedTime(now))
 	for _, listener := range s.stations {
-		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected), listener.GetLastHeard()+stationRetention+rates.ComputeFrameQueueing())
+		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected, listener == s.transmitter), listener.GetLastHeard()+stationRetention+rates.ComputeFrameQueueing())
 	}
 	if s.channel == nil {
 		return deadline

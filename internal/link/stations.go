@@ -114,12 +114,12 @@ func (s *station) markChanged(stream *inboundStream) {
 }
 
 // sendFeedback returns when to call it again.
-func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected bool) time.Duration {
+func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected, isTransmitter bool) time.Duration {
 	if !s.hasState || s.state.IsUplinkOnly || rate == 0 || !s.NeedsMessage(hop.LaneControl) {
 		return airtime.Never
 	}
 	if s.isFeedbackDue || (len(s.changed) > 0 || s.hasDropped) && now >= s.nextFeedbackAt {
-		feedback := relay.Feedback{IsSelected: isSelected, IsTakingOver: isSelected && s.isTakingOver, HasDropped: s.hasDropped}
+		feedback := relay.Feedback{IsSelected: isTransmitter, IsTakingOver: isTransmitter && s.isTakingOver, SendsCommands: isSelected && !isTransmitter, HasDropped: s.hasDropped}
 		count := min(len(s.changed), max(rate.CountBytes(feedbackInterval)/16, minFeedbackStreams), maxFeedbackStreams)
 		for _, number := range s.changed[:count] {
 			feedback.Progress = append(feedback.Progress, s.changedStreams[number].getProgress())
@@ -147,6 +147,9 @@ func (s *station) getUplink(other *station, isLossIgnored bool) fleet.Uplink {
 	}
 	return fleet.Uplink{BPS: max(rate, 1), IsDraining: s.state.IsDraining}
 }
+
+// backhaulFlagCount is the number of low bits of rankHop that describe the ground, and not the hop.
+const backhaulFlagCount = 3
 
 // rankHop is higher for a hop that works better, by what only the spacecraft can observe.
 func (s *station) rankHop(now time.Duration, rates airtime.Rates) uint64 {
@@ -193,18 +196,29 @@ func (s *Space) selectStation(now time.Duration) {
 	if best = s.findBestStation(now, best, best); s.holdDown.allowsHandover(now, bestWithLoss != best) {
 		best = bestWithLoss
 	}
+	transmitter := s.findTransmitter(now, best)
+	isTakingOver := slices.Contains(s.stations, s.transmitter) && s.transmitter.GetLastHeard() >= heardSince
 	for _, candidate := range s.stations {
-		candidate.SetPeerStandby(candidate.hasState && candidate != best)
-	}
-	if best == s.selected {
-		return
-	}
-	for _, changed := range [...]*station{s.selected, best} {
-		if changed != nil {
-			changed.isFeedbackDue, changed.isTakingOver = true, slices.Contains(s.stations, s.selected) && s.selected.GetLastHeard() >= heardSince
+		candidate.SetPeerStandby(candidate.hasState && candidate != transmitter)
+		if (candidate == best) != (candidate == s.selected) || (candidate == transmitter) != (candidate == s.transmitter) {
+			candidate.isFeedbackDue, candidate.isTakingOver = true, isTakingOver
 		}
 	}
-	s.selected = best
+	s.selected, s.transmitter = best, transmitter
+}
+
+// findTransmitter returns selected, unless that keeps the downlink only for its gateway or recorder, and its loss makes it slower than a station with a backlog.
+func (s *Space) findTransmitter(now time.Duration, selected *station) *station {
+	for _, other := range s.stations {
+		if other == selected || !other.state.HasBacklog || selected.state.HasBacklog || other.rankHop(now, s.rates)>>backhaulFlagCount < selected.rankHop(now, s.rates)>>backhaulFlagCount {
+			continue
+		}
+		discounted := selected.getUplink(other, false)
+		if order, _ := fleet.CompareUplinks(other.getUplink(selected, false), discounted); order < 0 && discounted != selected.getUplink(other, true) {
+			return other
+		}
+	}
+	return selected
 }
 
 func (s *Space) receiveHello(now time.Duration, frame []byte) error {

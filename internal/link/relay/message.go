@@ -91,6 +91,8 @@ type Feedback struct {
 	IsSelected bool
 	// IsTakingOver says that it replaces a station that is still heard, and will finish its queued segments.
 	IsTakingOver bool
+	// SendsCommands has a station that is not named transmit its small and expedited streams, because the named one gets no new ones.
+	SendsCommands bool
 	// HasDropped asks for every unconfirmed segment again.
 	HasDropped bool
 	Progress   []segmentcache.Progress
@@ -98,7 +100,7 @@ type Feedback struct {
 
 // Encode returns the message.
 func (f Feedback) Encode() []byte {
-	message := wire.AppendVarints(nil, KindFeedback, wire.PackFlags(&f.IsSelected, &f.HasDropped, &f.IsTakingOver), uint64(len(f.Progress)))
+	message := wire.AppendVarints(nil, KindFeedback, wire.PackFlags(&f.IsSelected, &f.HasDropped, &f.IsTakingOver, &f.SendsCommands), uint64(len(f.Progress)))
 	for _, progress := range f.Progress {
 		// Finished becomes 0, which is shorter, and a refusal 1.
 		message = wire.AppendVarints(message, progress.Stream, progress.Position%segmentcache.Finished<<1|wire.PackFlags(new(progress.IsPaused || progress.IsRefused)))
@@ -108,7 +110,7 @@ func (f Feedback) Encode() []byte {
 
 func decodeFeedback(body []byte) (feedback Feedback, err error) {
 	reader := wire.NewUnversionedReader(body)
-	reader.ReadFlags(&feedback.IsSelected, &feedback.HasDropped, &feedback.IsTakingOver)
+	reader.ReadFlags(&feedback.IsSelected, &feedback.HasDropped, &feedback.IsTakingOver, &feedback.SendsCommands)
 	for range reader.ReadCount() {
 		stream, value := wire.ReadUnsigned[uint64](&reader), reader.ReadVarint(segmentcache.Finished)
 		progress := segmentcache.Progress{Stream: stream, IsRefused: value == 1}

@@ -77,8 +77,8 @@ type Relay struct {
 	dialer    *hop.Dialer
 	broadcast *hop.Connection
 	// The remaining fields describe the dialer.
-	isSelected bool
-	recalls    hopRecalls
+	isSelected, sendsCommands bool
+	recalls                   hopRecalls
 	// selectedAt is the last time at which IsStandby was false.
 	selectedAt time.Duration
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
@@ -132,7 +132,7 @@ func (r *Relay) openHop(now time.Duration) {
 	}
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*segmentcache.Grant{grant}
-	r.recalls.streamEnds = map[uint64]hop.Position{}
+	r.recalls.streamEnds, r.sendsCommands = map[uint64]hop.Position{}, false
 	r.resetLanePermits()
 	if r.dialer.IsOneWay() {
 		r.spool.ExpireInFlight(false)
@@ -265,7 +265,7 @@ func (r *Relay) applyFeedback(body []byte) {
 	if feedback.IsTakingOver && !r.isSelected {
 		r.takeoverBytes = r.conditions.Rates.Send.CountBytes(takeoverSkipTime)
 	}
-	if r.isSelected = feedback.IsSelected; feedback.HasDropped {
+	if r.isSelected, r.sendsCommands = feedback.IsSelected, feedback.SendsCommands; feedback.HasDropped {
 		r.spool.Rewind()
 	}
 	for _, progress := range feedback.Progress {
@@ -294,10 +294,15 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 	r.advanceTakeover(now)
 	r.limitBulkLane(now)
 	assignedBytes := min(remainingBytes, r.countBytesUntilStandby())
-	for r.isSelected && r.sendEntry(now, assignedBytes-r.dialer.CountQueuedBytes()) {
+	for (r.isSelected || r.sendsCommands && isCommand(r.spool.Peek())) && r.sendEntry(now, assignedBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
 	return r.dialer.AppendFrame(now, buffer)
+}
+
+// isCommand accepts nil.
+func isCommand(entry *segmentcache.Stored) bool {
+	return entry != nil && (entry.IsSmall || entry.Priority == fleet.PriorityExpedited)
 }
 
 // countBytesUntilStandby returns how much the radio can transmit before the uplink is assigned to another station.
@@ -314,7 +319,7 @@ func (r *Relay) countBytesUntilStandby() int {
 // A recall waits for those blocks, so it lifts the limit.
 func (r *Relay) limitBulkLane(now time.Duration) {
 	factor := 0
-	if !r.dialer.IsStandby() {
+	if !r.dialer.IsStandby() || r.sendsCommands {
 		r.selectedAt = now
 	} else if now > r.selectedAt+takeoverTimeout && len(r.recalls.pending) == 0 {
 		factor = replacedShareDivisor
