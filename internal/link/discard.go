@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
-// This file empties the spools that have no stager, as after a contact was postponed. No recall would reach them.
+// This file empties the spools that have no stager, as after a contact was postponed. No revocation would reach them.
 
 // discard is an empty grant that the station has yet to confirm.
 type discard struct {

@@ -87,7 +87,7 @@ func FuzzSpoolMessages(f *testing.F) {
 					}
 					update.Entries = append(update.Entries, entry)
 				case 1:
-					update.Recalls = append(update.Recalls, readStream())
+					update.Revocations = append(update.Revocations, readStream())
 				case 2:
 					update.Confirmed = append(update.Confirmed, segmentcache.Progress{Stream: readStream(), Position: readPosition()})
 				case 3:

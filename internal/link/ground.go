@@ -342,7 +342,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}
-	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}}
+	return &stager{ground: g, permit: permit, revocations: map[uint64]uint64{}}
 }
 
 // getVersion ignores a version that an earlier release has saved, so that a spacecraft which still runs that release refuses the permit.

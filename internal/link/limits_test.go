@@ -95,18 +95,18 @@ func TestNewLeaderStagesNothingOfALargeSpoolAgain(t *testing.T) {
 	}
 }
 
-func TestRecallIsUnconfirmedUntilTheStationHasDroppedTheStream(t *testing.T) {
+func TestRevocationIsUnconfirmedUntilTheStationHasDroppedTheStream(t *testing.T) {
 	cutStream := func(p *pair) {
 		p.ground.store.UpdateStream(lastSpooledStream, func(stream *linktest.Stream) { stream.Report.IsCut = true })
 	}
 	for _, beforeChange := range []func(*pair){cutStream, func(*pair) {}} {
 		p := newPairWithLargeSpool(t, beforeChange)
-		isRecalled := false
-		p.observeUpdate = func(update *segmentcache.Update) { isRecalled = isRecalled || len(update.Recalls) > 0 }
+		isRevoked := false
+		p.observeUpdate = func(update *segmentcache.Update) { isRevoked = isRevoked || len(update.Revocations) > 0 }
 		cutStream(p)
 		p.waitUntil(2*time.Second, "the confirmation", func() bool { return len(p.groundLink.ListSpools(lastSpooledStream)) == 0 })
-		if !isRecalled {
-			t.Error("the recall was confirmed before it was sent")
+		if !isRevoked {
+			t.Error("the revocation was confirmed before it was sent")
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (o *outbox) updateOrder(number uint64, view *custody.LinkStream) {
 	}
 	node := o.ensureOrderNode(number)
 	if view == nil {
-		if view = readStream(o.store, number); view == nil { // A recall removes only the cursor.
+		if view = readStream(o.store, number); view == nil { // A revocation removes only the cursor.
 			delete(o.order, number)
 			view = &custody.LinkStream{}
 		}

@@ -77,8 +77,8 @@ type stager struct {
 	// pending collects the next update.
 	pending   segmentcache.Update
 	confirmed map[uint64]uint64
-	// recalls has, for each stream, the number of the update with its recall, until the station can transmit no more of it.
-	recalls map[uint64]uint64
+	// revocations has, for each stream, the number of the update with its revocation, until the station can transmit no more of it.
+	revocations map[uint64]uint64
 	// status is the station's latest, apart from its streams.
 	status      segmentcache.Status
 	statusCount uint64
@@ -112,9 +112,9 @@ func (s *stager) startEpoch(now time.Duration) {
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
 		IsOverlapping: s.contact.IsOverlapping,
 	}}
-	s.pending.Recalls, s.pending.InFlight = slices.Sorted(maps.Keys(s.recalls)), g.inFlight.buildMessage()
-	for number := range s.recalls {
-		s.recalls[number] = 0
+	s.pending.Revocations, s.pending.InFlight = slices.Sorted(maps.Keys(s.revocations)), g.inFlight.buildMessage()
+	for number := range s.revocations {
+		s.revocations[number] = 0
 	}
 	s.outbox, s.confirmed, s.statusCount, s.isOutOfSync = newOutbox(g.config.Store, s.contact.End, s.isLive), map[uint64]uint64{}, 0, false
 	s.outbox.segmentBytes, s.sessionStartCount = s.computeSegmentBytes(), 0
@@ -153,13 +153,13 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 		}
 		switch before := c.view; {
 		case view != nil && view.Report.IsCut:
-			s.recallStream(number)
+			s.revokeStream(number)
 		case !hasOutput(view):
 			s.confirmed[number] = segmentcache.Finished
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
-			s.recallStream(number)
+			s.revokeStream(number)
 		case view.Report.Spec != nil && view.Report.After != before.Report.After && s.isCut(before.Report.After):
-			s.recallStream(number) // Its sealed opening would wait on board for a predecessor that never arrives.
+			s.revokeStream(number) // Its sealed opening would wait on board for a predecessor that never arrives.
 		case view.SendStart > before.SendStart:
 			s.confirmed[number] = 1 + view.SendStart
 		}
@@ -182,9 +182,9 @@ func (s *stager) isCut(number uint64) bool {
 	return view != nil && view.Report.IsCut
 }
 
-// recallStream has the station drop a stream, and forgets its cursor.
-func (s *stager) recallStream(number uint64) {
-	s.pending.Recalls, s.recalls[number] = append(s.pending.Recalls, number), s.pending.Number
+// revokeStream has the station drop a stream, and forgets its cursor.
+func (s *stager) revokeStream(number uint64) {
+	s.pending.Revocations, s.revocations[number] = append(s.pending.Revocations, number), s.pending.Number
 	s.outbox.updateStream(number, nil)
 }
 
@@ -207,9 +207,9 @@ func (s *stager) receiveStatus(status *segmentcache.Status) {
 	if status.IsStarved && s == s.ground.carrier && s.ground.channel != nil {
 		s.ground.channel.datagrams.yieldAirtime()
 	}
-	maps.DeleteFunc(s.recalls, func(_, updateNumber uint64) bool { return updateNumber+status.UnsettledCount < status.UpdateCount })
+	maps.DeleteFunc(s.revocations, func(_, updateNumber uint64) bool { return updateNumber+status.UnsettledCount < status.UpdateCount })
 	for _, stream := range status.Streams {
-		if updateNumber, isRecalled := s.recalls[stream.Stream]; (!isRecalled || updateNumber < status.UpdateCount) && stream.End > 0 {
+		if updateNumber, isRevoked := s.revocations[stream.Stream]; (!isRevoked || updateNumber < status.UpdateCount) && stream.End > 0 {
 			s.applyStreamStatus(stream)
 		}
 	}
@@ -223,7 +223,7 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 	c := s.outbox.cursors[status.Stream]
 	if c == nil {
 		if view := readStream(s.ground.config.Store, status.Stream); view != nil && view.Report.IsCut {
-			s.recallStream(status.Stream)
+			s.revokeStream(status.Stream)
 		} else if !hasOutput(view) {
 			s.confirmed[status.Stream] = segmentcache.Finished
 		}
@@ -231,7 +231,7 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 	}
 	view := c.view
 	if status.IsLost {
-		s.recallStream(c.number)
+		s.revokeStream(c.number)
 		s.outbox.updateStream(c.number, view)
 		s.outbox.cursors[c.number].adoptableEnd = 0
 		return
@@ -305,7 +305,7 @@ func (s *stager) advance(now time.Duration) time.Duration {
 	if s.contact.IsLocked {
 		interval = lockedUpdateInterval
 	}
-	if !s.isOutOfSync && (s.pending.Grant != nil || s.pending.InFlight != nil || len(s.pending.Recalls)+len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
+	if !s.isOutOfSync && (s.pending.Grant != nil || s.pending.InFlight != nil || len(s.pending.Revocations)+len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
 		s.sendUpdate(now)
 	}
 	if s.outbox.peekCursor() != nil {

@@ -43,17 +43,17 @@ func (g *Ground) ListSpools(number uint64) (spools []custody.SpoolInfo) {
 		} else if number == 0 {
 			info.Bytes = uint64(s.countSpooledBytes())
 		}
-		if info.IsRecalling = s.isRecalling(number); info.IsRecalling || info.Bytes > 0 || number == 0 {
+		if info.IsRecalling = s.isRevoking(number); info.IsRecalling || info.Bytes > 0 || number == 0 {
 			spools = append(spools, info)
 		}
 	}
 	return append(spools, g.listDiscardedSpools(number)...)
 }
 
-// isRecalling is also true of a cut stream whose cut the stager has yet to see, and of one that an
-// earlier leader may have staged, until the station has listed its spool and settled that leader's recalls.
-func (s *stager) isRecalling(number uint64) bool {
-	if _, isRecalled := s.recalls[number]; isRecalled {
+// isRevoking is also true of a cut stream whose cut the stager has yet to see, and of one that an
+// earlier leader may have staged, until the station has listed its spool and settled that leader's revocations.
+func (s *stager) isRevoking(number uint64) bool {
+	if _, isRevoked := s.revocations[number]; isRevoked {
 		return true
 	}
 	c := s.outbox.cursors[number]

@@ -103,8 +103,8 @@ type Update struct {
 	// StandbyWindows has the times, in order, at which the plan assigns the uplink to another station. This one then transmits no Entries.
 	StandbyWindows []Window `cbor:",omitempty"`
 	// The station applies these in order.
-	Recalls   []uint64   `cbor:",omitempty"`
-	Confirmed []Progress `cbor:",omitempty"`
+	Revocations []uint64   `cbor:",omitempty"`
+	Confirmed   []Progress `cbor:",omitempty"`
 	// Orders has the changes since the streams were opened.
 	Orders []Order `cbor:",omitempty"`
 	// Awaited has the streams for whose opening a later stream waits on board.
@@ -120,7 +120,7 @@ type Update struct {
 type StreamStatus struct {
 	// The spool was given the stream up to End, and has nothing below Departed left to transmit.
 	Stream, End, Departed uint64
-	// IsLost says that the spool dropped some of it. It stays set until the stream is recalled.
+	// IsLost says that the spool dropped some of it. It stays set until the stream is revoked.
 	IsLost bool `cbor:",omitempty"`
 }
 
@@ -141,7 +141,7 @@ type Status struct {
 	Contact                    fleet.ContactID
 	Fence                      fleet.Fence
 	Epoch, Number, UpdateCount uint64
-	// UnsettledCount is the number of last updates whose recalled segments the hop may still deliver.
+	// UnsettledCount is the number of last updates whose revoked segments the hop may still deliver.
 	UnsettledCount uint64 `cbor:",omitempty"`
 	// IsOutOfSync says that an update is missing, so the leader must start a new epoch.
 	IsOutOfSync bool `cbor:",omitempty"`

@@ -204,7 +204,7 @@ func (s *Spool) ResumeStreams() {
 	}
 }
 
-// MarkLost stops the transmission of a stream until the leader has recalled it, and staged it again.
+// MarkLost stops the transmission of a stream until the leader has revoked it, and staged it again.
 func (s *Spool) MarkLost(stream uint64) {
 	if q := s.queues[stream]; q != nil && q.end > 0 {
 		q.isLost = true
@@ -212,8 +212,8 @@ func (s *Spool) MarkLost(stream uint64) {
 	}
 }
 
-// Recall drops every segment that holds a piece of stream. Other streams in those segments become lost.
-func (s *Spool) Recall(stream uint64) {
+// Revoke drops every segment that holds a piece of stream. Other streams in those segments become lost.
+func (s *Spool) Revoke(stream uint64) {
 	if q := s.queues[stream]; q != nil {
 		for _, piece := range q.pieces {
 			s.Drop(piece.entry)

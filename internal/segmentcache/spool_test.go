@@ -33,11 +33,11 @@ func TestOpeningOfAnEarlierStreamGoesFirst(t *testing.T) {
 	}
 }
 
-func TestRandomOperationsTransmitNothingRecalledAndLeakNothing(t *testing.T) {
+func TestRandomOperationsTransmitNothingRevokedAndLeakNothing(t *testing.T) {
 	const streamCount = 8
 	for seed := range uint64(200) {
 		s, random := New(), rand.New(rand.NewPCG(seed, 0))
-		var ends, recalledEnds [streamCount + 1]uint64
+		var ends, revokedEnds [streamCount + 1]uint64
 		buildPiece := func(stream uint64) Piece {
 			ends[stream] += 10
 			return Piece{Stream: stream, Start: ends[stream] - 10, End: ends[stream], After: random.Uint64N(stream)}
@@ -50,8 +50,8 @@ func TestRandomOperationsTransmitNothingRecalledAndLeakNothing(t *testing.T) {
 			case 2:
 				s.Confirm(stream, random.Uint64N(ends[stream]+1))
 			case 3:
-				s.Recall(stream)
-				recalledEnds[stream] = ends[stream]
+				s.Revoke(stream)
+				revokedEnds[stream] = ends[stream]
 			case 4:
 				s.Rewind()
 			default:
@@ -62,8 +62,8 @@ func TestRandomOperationsTransmitNothingRecalledAndLeakNothing(t *testing.T) {
 					t.Fatalf("seed %d: a freed segment was transmitted", seed)
 				}
 				for _, piece := range entry.Pieces {
-					if piece.End <= recalledEnds[piece.Stream] && piece.End > s.queues[piece.Stream].confirmed {
-						t.Fatalf("seed %d: %+v was transmitted after its recall", seed, piece)
+					if piece.End <= revokedEnds[piece.Stream] && piece.End > s.queues[piece.Stream].confirmed {
+						t.Fatalf("seed %d: %+v was transmitted after its revocation", seed, piece)
 					}
 				}
 			}

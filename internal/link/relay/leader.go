@@ -50,8 +50,8 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 		*status, r.leader.nextStatusAt = segmentcache.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
 		r.spool.MarkAllChanged()
 		r.protected.isChanged = len(r.protected.positions) > 0
-		for index := range r.recalls.pending {
-			r.recalls.pending[index].updateNumber = 0
+		for index := range r.revocations.pending {
+			r.revocations.pending[index].updateNumber = 0
 		}
 	}
 	if r.leader.grant == nil || update.Fence != status.Fence || update.Epoch != status.Epoch || update.Number != status.UpdateCount {
@@ -59,8 +59,8 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 	}
 	status.UpdateCount++
 	r.leader.isStatusDue, r.leader.listeners, r.leader.standbyWindows = true, update.Listeners, update.StandbyWindows
-	for _, stream := range update.Recalls {
-		r.recallStream(stream, update.Number)
+	for _, stream := range update.Revocations {
+		r.revokeStream(stream, update.Number)
 		r.leader.nextStatusAt = 0
 	}
 	for _, progress := range update.Confirmed {
@@ -127,7 +127,7 @@ func (r *Relay) getHopStatus(now time.Duration) segmentcache.HopStatus {
 // TakeStatus returns the status that is due, or nil, and when to call it again.
 func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadline time.Duration) {
 	leader, hopStatus := &r.leader, r.getHopStatus(now)
-	if count := r.settleRecalls(now); count != leader.status.UnsettledCount {
+	if count := r.settleRevocations(now); count != leader.status.UnsettledCount {
 		leader.status.UnsettledCount, leader.isStatusDue = count, true
 	}
 	r.advanceProtected(now)
@@ -152,7 +152,7 @@ func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadlin
 }
 
 // applyPreview adds the entries that need no earlier update. Their own update then adds nothing. A preview that follows
-// that update is ignored, because a later one may have recalled its streams.
+// that update is ignored, because a later one may have revoked its streams.
 func (r *Relay) applyPreview(update *segmentcache.Update, limitBytes int) {
 	status := &r.leader.status
 	if r.leader.grant == nil || update.Fence != status.Fence || update.Epoch != status.Epoch || update.Number < status.UpdateCount {

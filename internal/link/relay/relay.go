@@ -42,7 +42,7 @@ type Counters struct {
 
 // SpoolCounters count segment bytes and frames.
 type SpoolCounters struct {
-	// SpooledBytes arrived from gateways, and TransmittedBytes went to the hop. The rest was recalled, duplicate or left at LOS.
+	// SpooledBytes arrived from gateways, and TransmittedBytes went to the hop. The rest was revoked, duplicate or left at LOS.
 	SpooledBytes, TransmittedBytes uint64
 	// AutonomousBytes is the part of TransmittedBytes that was sent without a gateway.
 	AutonomousBytes uint64
@@ -78,7 +78,7 @@ type Relay struct {
 	broadcast *hop.Connection
 	// The remaining fields describe the dialer.
 	isSelected, sendsCommands bool
-	recalls                   hopRecalls
+	revocations               hopRevocations
 	// selectedAt is the last time at which IsStandby was false.
 	selectedAt time.Duration
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
@@ -93,7 +93,7 @@ type Relay struct {
 	// nextRepeatAt is the earliest start of a round of repeats.
 	nextRepeatAt time.Duration
 	turns        repeatTurns
-	// truncated is the latest repeat that a recall or a new message has preempted.
+	// truncated is the latest repeat that a revocation or a new message has preempted.
 	truncated truncatedRepeat
 }
 
@@ -132,7 +132,7 @@ func (r *Relay) openHop(now time.Duration) {
 	}
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*segmentcache.Grant{grant}
-	r.recalls.streamEnds, r.sendsCommands = map[uint64]hop.Position{}, false
+	r.revocations.streamEnds, r.sendsCommands = map[uint64]hop.Position{}, false
 	r.resetLanePermits()
 	if r.dialer.IsOneWay() {
 		r.spool.ExpireInFlight(false)
@@ -151,7 +151,7 @@ func (r *Relay) closeHop() {
 	if r.dialer != nil {
 		r.spool.Rewind()
 		r.spool.ResumeStreams()
-		r.dialer, r.recalls, r.protected.pieces, r.protected.protectedCount = nil, hopRecalls{}, nil, 0
+		r.dialer, r.revocations, r.protected.pieces, r.protected.protectedCount = nil, hopRevocations{}, nil, 0
 	}
 }
 
@@ -316,12 +316,12 @@ func (r *Relay) countBytesUntilStandby() int {
 }
 
 // limitBulkLane leaves the spacecraft's receiver to the station that has taken over, which repeats the same bytes after takeoverTimeout.
-// A recall waits for those blocks, so it lifts the limit.
+// A revocation waits for those blocks, so it lifts the limit.
 func (r *Relay) limitBulkLane(now time.Duration) {
 	factor := 0
 	if !r.dialer.IsStandby() || r.sendsCommands {
 		r.selectedAt = now
-	} else if now > r.selectedAt+takeoverTimeout && len(r.recalls.pending) == 0 {
+	} else if now > r.selectedAt+takeoverTimeout && len(r.revocations.pending) == 0 {
 		factor = replacedShareDivisor
 	}
 	r.dialer.SetBulkSpacing(factor)
@@ -386,7 +386,7 @@ func (r *Relay) sendSegments(lane hop.Lane, entry *segmentcache.Stored, remainin
 		r.counters.Spool.AutonomousBytes += uint64(byteCount)
 	}
 	for _, piece := range entry.Pieces {
-		r.recalls.streamEnds[piece.Stream] = r.dialer.GetPosition()
+		r.revocations.streamEnds[piece.Stream] = r.dialer.GetPosition()
 	}
 }
 

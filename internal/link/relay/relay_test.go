@@ -41,8 +41,8 @@ func TestPreviewAddsOnlyEntriesThatNoEarlierOrLaterUpdateChanges(t *testing.T) {
 	if previewed := apply(segmentcache.Update{Number: 1, IsPreview: true}, 0); previewed == 0 || apply(segmentcache.Update{Number: 1}, 0) != previewed {
 		t.Errorf("the preview added %d bytes, and its update made that %d; expected one copy", previewed, r.CountSpoolBytes())
 	}
-	apply(segmentcache.Update{Number: 2, Recalls: []uint64{1}})
+	apply(segmentcache.Update{Number: 2, Revocations: []uint64{1}})
 	if apply(segmentcache.Update{Number: 1, IsPreview: true}, 0) > 0 {
-		t.Error("a late preview undid a recall")
+		t.Error("a late preview undid a revocation")
 	}
 }

@@ -20,7 +20,7 @@ const (
 	repeatTurnTime = 6 * time.Second
 	// A repeat that cannot be interrupted, and its parity, leave this much airtime, for a last command and for its own additional parity rows.
 	repeatMarginBytes = 16 * fleet.MaxFrameBytes
-	// Up to maxPreemptionRate, new messages and recalls interrupt a repeat. Above it, a segment takes under a third of a second.
+	// Up to maxPreemptionRate, new messages and revocations interrupt a repeat. Above it, a segment takes under a third of a second.
 	maxPreemptionRate = 200_000
 )
 

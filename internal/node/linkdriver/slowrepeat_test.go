@@ -30,7 +30,7 @@ func TestInterruptedRepeatsRepairAFadeOnASlowUplink(t *testing.T) {
 	f.assertRange("durable bytes", f.countDurableBytes(upload), 40_000, 40_000)
 }
 
-func TestRecallInterruptsARepeatOnASlowUplink(t *testing.T) {
+func TestRevocationInterruptsARepeatOnASlowUplink(t *testing.T) {
 	for cancelTime := 30.0; cancelTime < 50; cancelTime += 0.9 {
 		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 300, 9600, 0, 10, 0})
 		f.addFade("gs-2", 14, cancelTime-1)
@@ -40,7 +40,7 @@ func TestRecallInterruptsARepeatOnASlowUplink(t *testing.T) {
 		f.cancelStream(command)
 		f.runUntil(cancelTime + 1)
 		spools := f.gateways["gateway-1"].ListSpools(fleet.StreamID{Spacecraft: 1, Number: command})
-		f.assertRange(fmt.Sprintf("unconfirmed recalls 1 s after %.1f s", cancelTime), float64(len(spools)), 0, 0)
+		f.assertRange(fmt.Sprintf("unconfirmed revocations 1 s after %.1f s", cancelTime), float64(len(spools)), 0, 0)
 		receivedBytes := float64(f.spaceStore.ReceivedBytes)
 		f.runUntil(cancelTime + 15)
 		f.assertRange("bytes that arrived after the confirmation", float64(f.spaceStore.ReceivedBytes)-receivedBytes, 0, 0)

@@ -132,11 +132,11 @@ func TestRestartedStationIsFilledAgain(t *testing.T) {
 	f.assertRange("time to drain", f.measureDelay(func() bool { return f.groundStore.IsDrained() && f.spaceStore.IsDrained() }), 9, 11)
 }
 
-func TestCancellationRecallsStagedSegments(t *testing.T) {
+func TestCancellationRevokesStagedSegments(t *testing.T) {
 	f := newFixture(t, 1, earlierPass, buildPass("gs-1", 10, 20))
 	f.runUntil(3)
 	// One segment holds all three.
-	recalled, late, kept := f.openStream(f.groundStore, 1, 0, 200), f.openStream(f.groundStore, 1, 0, 200), f.openStream(f.groundStore, 1, 0, 200)
+	revoked, late, kept := f.openStream(f.groundStore, 1, 0, 200), f.openStream(f.groundStore, 1, 0, 200), f.openStream(f.groundStore, 1, 0, 200)
 	assertSpools := func(number uint64, expected ...custody.SpoolInfo) {
 		t.Helper()
 		f.scheduler.RunFor(time.Second)
@@ -144,14 +144,14 @@ func TestCancellationRecallsStagedSegments(t *testing.T) {
 			t.Errorf("spools of stream %d are %+v, expected %+v", number, actual, expected)
 		}
 	}
-	assertSpools(recalled, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", Bytes: 200})
-	f.cancelStream(recalled)
-	assertSpools(recalled)
+	assertSpools(revoked, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", Bytes: 200})
+	f.cancelStream(revoked)
+	assertSpools(revoked)
 	f.cutBackhaul("gs-1")
 	f.cancelStream(late)
 	assertSpools(late, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", IsRecalling: true, IsCutOff: true})
 	f.runUntil(15)
-	f.assertRange("recalled bytes on board", f.countDurableBytes(recalled), 0, 0)
+	f.assertRange("revoked bytes on board", f.countDurableBytes(revoked), 0, 0)
 	f.assertRange("other bytes on board", f.countDurableBytes(late)+f.countDurableBytes(kept), 400, 400)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
-func TestNothingArrivesAfterAConfirmedRecall(t *testing.T) {
+func TestNothingArrivesAfterAConfirmedRevocation(t *testing.T) {
 	const number = 2
 	for name, isLost := range map[string]func(frame []byte) bool{
 		"fade":                func([]byte) bool { return true },
