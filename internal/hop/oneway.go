@@ -164,3 +164,13 @@ func (c *Connection) CountParityBytes() int {
 func countOneWayRows(covered span) int {
 	return covered.count/covered.countGroups()/8 + extraParityRows
 }
+
+// isSpanShort reports whether a one-way sender's open span and queue have at most two frames of bytes.
+// Each parity row is as long as the longest block, so small blocks then save most of the airtime.
+func (s *sender) isSpanShort() bool {
+	roomBytes := 2*fleet.MaxFrameBytes - s.queuedBytes
+	for number := s.base; number < s.getEnd() && roomBytes >= 0; number++ {
+		roomBytes -= len(s.getBlock(number).data)
+	}
+	return roomBytes >= 0
+}

@@ -176,7 +176,7 @@ func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane,
 	// A repair must fit a frame with a long header too.
 	maxBytes = min(maxBytes, fleet.MaxFrameBytes-session.MaxHopOverheadBytes-len(appendHead(make([]byte, 0, binary.MaxVarintLen64), kindBlock+s.getEnd(), lane)))
 	if c.oneWay != nil {
-		if c.oneWay.preemption != nil {
+		if c.oneWay.preemption != nil || c.prefix == nil && s.isSpanShort() {
 			maxBytes = min(maxBytes, max(c.rates.Send.CountBytes(maxPreemptibleBlockTime), 2*minBlockBytes))
 		}
 		maxBytes = c.oneWay.limitBlock(now, s, min(maxBytes, maxCodedBlockBytes))

@@ -84,7 +84,9 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 	r.leader.hadControlGap = r.leader.hadControlGap || r.isControlLaneFree()
 	for _, segment := range update.Segments {
 		r.leader.sessionFence = update.Fence
-		if r.dialer != nil && r.dialer.CountQueuedBytes() < r.conditions.Rates.Send.CountBytes(time.Second)+hop.MaxMessageBytes {
+		if now < r.turns.end {
+			r.turns.sessionSegments = append(r.turns.sessionSegments, segment)
+		} else if r.dialer != nil && r.dialer.CountQueuedBytes() < r.conditions.Rates.Send.CountBytes(time.Second)+hop.MaxMessageBytes {
 			r.dialer.Send(hop.LaneControl, []byte{KindSession}, segment)
 		}
 	}

@@ -151,7 +151,7 @@ func (r *Relay) closeHop() {
 	if r.dialer != nil {
 		r.spool.Rewind()
 		r.spool.ResumeStreams()
-		r.dialer, r.revocations, r.protected.pieces, r.protected.protectedCount = nil, hopRevocations{}, nil, 0
+		r.dialer, r.revocations, r.protected.pieces, r.protected.protectedCount, r.turns = nil, hopRevocations{}, nil, 0, repeatTurns{}
 	}
 }
 
@@ -294,6 +294,7 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 	r.advanceTakeover(now)
 	r.limitBulkLane(now)
 	assignedBytes := min(remainingBytes, r.countBytesUntilStandby())
+	r.advanceTurn(now, assignedBytes)
 	for (r.isSelected || r.sendsCommands && isCommand(r.spool.Peek())) && r.sendEntry(now, assignedBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
@@ -347,7 +348,7 @@ func (r *Relay) advanceTakeover(now time.Duration) {
 // sendEntry moves the spool's next segment to its lane, and reports whether to call it again.
 func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	entry, lane := r.spool.Peek(), hop.LaneBulk
-	if r.dialer.IsOneWay() && r.isRepeatDue(now, entry, remainingBytes) {
+	if r.dialer.IsOneWay() && r.isRepeatDue(now, entry) {
 		return r.sendRepeat(now, remainingBytes)
 	}
 	// The next one-way pass continues after these bytes, so their parity must precede LOS.

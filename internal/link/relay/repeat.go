@@ -63,6 +63,8 @@ type repeatTurns struct {
 	firstWriteAt, lastWriteAt time.Duration
 	// Until end, only expedited and large streams go before the repeats.
 	end time.Duration
+	// sessionSegments would have interrupted them.
+	sessionSegments [][]byte
 }
 
 // recordWrite follows each new entry of a one-way hop.
@@ -80,9 +82,23 @@ func (r *Relay) recordWrite(now time.Duration, written *segmentcache.Stored) {
 	}
 }
 
-// isRepeatDue reports whether a one-way hop sends a repeat instead of next, which may be nil. No turn keeps a write until LOS.
-func (r *Relay) isRepeatDue(now time.Duration, next *segmentcache.Stored, remainingBytes int) bool {
-	return next == nil || now < r.turns.end && next.IsSmall && next.Priority != fleet.PriorityExpedited && remainingBytes > r.conditions.Rates.Send.CountBytes(repeatTurnTime)
+// isRepeatDue reports whether a one-way hop sends a repeat instead of next, which may be nil.
+func (r *Relay) isRepeatDue(now time.Duration, next *segmentcache.Stored) bool {
+	return next == nil || now < r.turns.end && next.IsSmall && next.Priority != fleet.PriorityExpedited
+}
+
+// advanceTurn ends a turn of repeats that would keep a write until LOS, and sends the session's segments that have waited for its end.
+func (r *Relay) advanceTurn(now time.Duration, remainingBytes int) {
+	t := &r.turns
+	if remainingBytes <= r.conditions.Rates.Send.CountBytes(repeatTurnTime) {
+		t.end = min(t.end, now)
+	}
+	if now >= t.end {
+		for _, segment := range t.sessionSegments {
+			r.dialer.Send(hop.LaneControl, []byte{KindSession}, segment)
+		}
+		t.sessionSegments = nil
+	}
 }
 
 // truncatedRepeat is a repeat that continues at firstPartIndex. isStalled says that its last attempt completed no part.

@@ -2,9 +2,11 @@ package linkdriver
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
 func TestCommandInterruptsARepeatOnASlowUplink(t *testing.T) {
@@ -50,13 +52,13 @@ func TestRevocationInterruptsARepeatOnASlowUplink(t *testing.T) {
 func TestSteadySmallWritesLeaveAirtimeForRepeats(t *testing.T) {
 	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 159, 9600, 0, 10, 0})
 	f.addFade("gs-2", 14, 45)
+	writer, writtenBytes := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 20), 20.0
 	f.runUntil(4)
 	upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 40_000)
-	f.runUntil(64)
-	writer, writtenBytes := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 20), 20.0
 	for writeTime := 64.5; writeTime < 157; writeTime += 0.5 {
 		f.runUntil(writeTime)
 		f.groundStore.AppendBytes(writer, 20)
+		f.groundStore.UpdateStream(writer, func(stream *linktest.Stream) { stream.Report.LastDeadline = toTime(1000 + math.Floor(writeTime)) }) // The session reports it.
 		writtenBytes += 20
 		if lagBytes := writtenBytes - f.countDurableBytes(writer); lagBytes > 400 {
 			t.Fatalf("%g written bytes are not on board at %g s, expected at most those of 10 s", lagBytes, writeTime)
