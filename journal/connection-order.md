@@ -67,3 +67,13 @@ One queue for a payload was a wrong choice: it ordered far more than is promised
 
 One audit run had a stream overtaken by one that was opened after it was saved. By reading, a tentative stream allows that: a concurrent stream is released without naming it, and later ones name only the concurrent one.
 Confirming at the client's ACK had made that time longer. The same held for a dependency and a priority change. Such a stream now goes to the end of its class.
+
+## Order on board: examined, not built
+
+Three open bugs concern a wait on board in a pass without a backhaul. Each proposed fix was checked against the rules above.
+
+| Proposal | Why not yet |
+|---|---|
+| Unstaged streams form an order class of their own | A staged command would overtake an earlier `--no-staging` one, which the guarantees forbid. The wait is the price of that order |
+| A dependent is staged, and connects once its dependency is delivered on board | It needs two predecessors: the earlier streams of its class, and the earlier dependents of the same stream. In the class's one chain it would instead block all later streams. Admission and estimates also assume the wait for a report, and the simulator has no dependents |
+| A list of skipped predecessors replaces the one fallback | Safe, and it would delete custody's fallback. But `Report` must stay comparable, so the list needs a chunk and a stored table of its own. `IsOnlyOrdered` stays, because it keeps a cancellation final |

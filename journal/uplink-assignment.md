@@ -30,4 +30,7 @@ Uplink utilization in `linkdriver`'s `standby_test.go`, at 2 Mbit/s.
 
 The first version reached 0.957: one second before LOS, the spacecraft named the uplink-only station, which was on standby. It now prefers a downlink to a later LOS.
 
+**A lossy station with the only gateway** kept the uplink from a healthy, staged one, because one choice served both directions. The spacecraft now makes a second choice in that case alone.
+At 60 % loss the uplink carries 0.95, and the lossy station keeps the downlink. It still transmits commands, which the other cannot get. A new large stream waits for the other's backlog.
+
 **Cost.** 64 kbit/s two-way beside 2 Mbit/s uplink-only now carries 64 kbit/s, and admission says so. The plan can state the slow contact as receive-only instead.

@@ -31,6 +31,8 @@ From `linkdriver`'s tests, at 2 Mbit/s unless stated.
 - Without the spool's separate turns for streams with a guessed position, a handover idled for 0.12 s, and its yield fell from 0.970 to 0.964. They stay.
 - Replaying a cut-off station's schedule from its last status overshot by 110 kB, and the next pass started beyond a hole. The parity of its open span was still to come, so a status now counts that.
 - A timer on the progress of repeats mistook a long repeat for a starved one, and delayed a lone command by 4.5 s. The turn now follows from the gaps between writes.
+- The turn passed its test, and delivered nothing on real processes. Each write there also changes a deadline in the stream's report, and that segment interrupted the repeat. Holding those for the turn gave 24 of 40 kB.
+  The writes that had waited then shared one full block, whose five parity rows took 6 s. With small blocks in short spans, all 40 kB arrive.
 - Deleting the preemption of repeats was not tried. At 9.6 kbit/s a command would wait for a part and its parity, about 3 s instead of 1.2 s.
 
 **Cost.** The code grew, by the buffer. On a slow uplink-only pass, steady small writes wait up to 6 s for a turn of repeats. Delivery still waits for the repair of a hole, which a full pass has no time for.
