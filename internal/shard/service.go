@@ -155,7 +155,7 @@ type Attachment interface {
 	GetInfo() custody.StreamInfo
 	// GetStatus returns the latest status, and a channel that is closed when it changes.
 	GetStatus() (Status, <-chan struct{})
-	// Write queues data for commit without blocking, and takes ownership of it.
+	// Write queues a copy of data for commit, without blocking.
 	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
 	// Those of a stream with IsHashed start at GetInfo().SavedBytes or earlier.
 	Write(offset uint64, data []byte)
