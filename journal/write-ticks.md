@@ -34,7 +34,23 @@ B would be a second store of saved bytes, which every status, cancellation, expi
 | `ab67d89f` | A checkpoint pauses between groups; fewer buffers are allocated | Within the noise |
 | `f430c06b` | A busy shard's next entry carries its commit index | 33.3 to 31.4, and 44 to 39 allocations (`BenchmarkSmallWrites` on one core, without the edge; three and two runs) |
 
-FINAL
+## Results
+
+All of these runs were stopped before the drain, so their histories are unchecked. The first row is from before the edge paced its reads, and before `f430c06b`.
+
+| Load, on three gateways of one core | Before | After | Target |
+|---|---|---|---|
+| 10,000 writes a second | 200 µs (one run) | 77 to 88 µs (three runs): the edge 26 and its wake-ups about 5, idle 9 | 50 |
+| 50,000 a second | Not run | 36 to 46 µs. A command's save p99 over 10 s: 0.004 to 0.6 s | |
+| 80,000 a second, in 20,000 streams | Not run | All saved, on 2.7 cores, at 33 µs. Save p99 **0.9 to 1.0 s**, with some refusals | 0.1 s |
+| One fleet, seconds 60 to 90, on the field network | 5.1 cores when unpinned; P3 broken when pinned | 1.64 to 1.78 cores | 1.3 |
+| Ten uplinks of 80 Mbit/s, on the field network, for each GB saved | 15.8 s | 14.9 s | 12 |
+
+Of the fleet's 1.73 cores, the node transport takes 0.34, the edge 0.38 and WireGuard's cipher 0.12, mostly for 110 MB/s of downloads. Raft and the log take 0.25, and applying and handling commands 0.18.
+
+The uplink's path was profiled and not changed. Of 13.9 s/GB, ciphers take 3.7, copying and zeroing 2.9, system calls 2.4 and checksums 0.6. Only the hop to the station carries sealed
+bodies, and its packets would still need their authentication, so skipping the cipher there would save an estimated 0.2 s/GB. Pooled buffers would save the 0.8 s of zeroing,
+but a received message has many owners and no release. The earlier figure of 26 s/GB came from another workload.
 
 The first bytes of a stream, FINs, answers and expedited writes are never held, so a command's save p99 at 10,000 writes a second fell from 75 ms to 2 to 20.
 The price is that a later small write is acknowledged up to 40 ms later on a busy gateway. A gateway counts different streams, not writes, so that one client that waits for each ACK is never held.
