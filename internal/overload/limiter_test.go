@@ -232,10 +232,10 @@ func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
 		}
 		return m.GetStatus()
 	}
-	if status := runTicks(50, MaxWait/2); status.WindowCost > 2*minWindowCost || !status.IsSaturated {
+	if status := runTicks(50, maxInputDelay*9/10); status.WindowCost > 2*minWindowCost || !status.IsSaturated {
 		t.Errorf("status is %+v, expected saturation and a small window", status)
 	}
-	if closed, reopened := runTicks(1, MaxWait), runTicks(30, 0); closed.WindowCost > 0 || reopened.WindowCost < restingWindowCost*9/10 {
-		t.Errorf("the window is %d while every packet is overdue and %d afterwards, expected 0 and the resting one", closed.WindowCost, reopened.WindowCost)
+	if closed, reopened := runTicks(1, maxInputDelay), runTicks(30, 0); closed.WindowCost > 0 || reopened.WindowCost < restingWindowCost*9/10 {
+		t.Errorf("the window is %d while the reader is behind and %d afterwards, expected 0 and the resting one", closed.WindowCost, reopened.WindowCost)
 	}
 }

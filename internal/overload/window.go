@@ -13,6 +13,8 @@ const (
 	maxWindowGrowth = 1.25
 	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
+	// The window closes once the reader has been behind for maxInputDelay.
+	maxInputDelay = MaxWait / 2
 	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
 	saturationMemory = time.Second
 )
@@ -24,15 +26,15 @@ type window struct {
 	// delaySum and sampleCount cover the commits since the last update. commitDelay is the mean that this found.
 	delaySum, commitDelay time.Duration
 	sampleCount           int
-	// inputDelay is that of the last update.
-	inputDelay time.Duration
+	// inputDelay is that of the last update. peakInputDelay falls from its maximum no faster than the requests that it has delayed age.
+	inputDelay, peakInputDelay time.Duration
 }
 
 func (w *window) isSaturated(now time.Duration) bool { return now < w.saturatedUntil }
 
 // computeMaxWait deducts the delays before and after the queue, which the client sees too.
 func (w *window) computeMaxWait() time.Duration {
-	return max(MaxWait-w.inputDelay-w.commitDelay, MaxWait/2)
+	return max(MaxWait-w.commitDelay, MaxWait/2) - w.peakInputDelay
 }
 
 func (w *window) addSample(delay time.Duration) {
@@ -46,13 +48,14 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 		w.saturatedUntil = now + saturationMemory
 	}
 	w.inputDelay = min(load.InputDelay, MaxWait)
+	w.peakInputDelay = max(w.inputDelay, w.peakInputDelay-TickInterval)
 	hasSamples := w.sampleCount > 0
 	if hasSamples {
 		w.commitDelay, w.delaySum, w.sampleCount = w.delaySum/time.Duration(w.sampleCount), 0, 0
 	}
 	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
-	case w.inputDelay >= MaxWait: // Every packet is overdue when it is read. Only closed windows make fewer arrive.
+	case w.inputDelay >= maxInputDelay: // Only closed windows make fewer arrive.
 		w.cost = 0
 		return
 	case w.cost < minWindowCost:
