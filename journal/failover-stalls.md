@@ -86,3 +86,15 @@ Wrong guess: the kill. Gateway CPU seconds of the short form, on a 4-core machin
 
 Its 12.5 MB are 5,000 writes of 2,500 bytes, too far apart to share a commit. Each costs about 3 ms on three gateways, mostly in system calls,
 wakeups and fsyncs. Batching them would delay every ACK. The full form saves 130 times the bytes at three to four times the CPU a second.
+
+## After data segments
+
+Eight of the field's backhauls, saturated both ways, with a kill, a pause, a partition and another kill in 120 s; one run each. The target is 1.5 s plus two round trips of the station.
+
+| Longest halt of a download, s | 44 ms | 260 ms | 636 ms |
+|---|---|---|---|
+| Target | 1.59 | 2.02 | 2.77 |
+| With a link handshake for each new leader | 1.46 | 1.92 | 2.98 |
+| With data segments, which need none | 1.00 | 1.31 | 1.62 |
+
+Every station then met its target, and the longest halt was 1.83 s, at 610 ms. ACKs halted for at most 0.51 s, and connections for 0.9 s. The live command delay had a p99 of 0.22 s.
