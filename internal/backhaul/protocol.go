@@ -14,11 +14,11 @@ import (
 const (
 	KindUpdate        radio.Kind = iota + 1 // station to gateway: Update
 	KindSubscriptions                       // gateway to station: Subscriptions
-	KindSpoolStatus                         // station to gateway: spool.Status
+	KindSpoolStatus                         // station to gateway: segmentcache.Status
 	KindUplink                              // gateway to station: Uplink
 	KindDownlink                            // station to gateway: Downlink
-	KindSpoolUpdate                         // gateway to station: spool.Update
-	KindReserve                             // gateway to station: a spool.Update with only the grant of a later contact
+	KindSpoolUpdate                         // gateway to station: segmentcache.Update
+	KindReserve                             // gateway to station: a segmentcache.Update with only the grant of a later contact
 )
 
 // Update is a station's announcements, and its session's keepalive.

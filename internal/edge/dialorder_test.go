@@ -326,7 +326,7 @@ func (a slowAcceptance) SaveConnection(request custody.Attach, done func(error))
 	}
 }
 
-// The later handshakes start again after maxHalfOpenDuration, and each answer to them probes the first connection.
+// The later handshakes start again after MaxHalfOpenDuration, and each answer to them probes the first connection.
 func TestSlowCommitDoesNotMakeAPortSilent(t *testing.T) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())

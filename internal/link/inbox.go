@@ -76,7 +76,7 @@ type inboundStream struct {
 	isOpening bool
 	// isOpenedForInbox comes from that report.
 	isOpenedForInbox bool
-	// isRefused is as in spool.Progress.
+	// isRefused is as in segmentcache.Progress.
 	isRefused bool
 	// contiguous holds the bytes not yet saved, which end at contiguousEnd.
 	contiguous      [][]byte

@@ -40,7 +40,7 @@ func (s *stager) sealParts(entry *segmentcache.Entry, plaintext []byte) []segmen
 	if !s.needsParts(entry.Segment) {
 		return nil
 	}
-	whole, _ := chunk.DecodeSegment(plaintext) // A segmentBuilder made it.
+	whole, _ := chunk.DecodeSegment(plaintext) // A chunk.Builder made it.
 	var streams []streamPart
 	for _, piece := range entry.Pieces {
 		added := streamPart{StreamData: chunk.StreamData{Number: piece.Stream}, end: piece.End}

@@ -80,7 +80,7 @@ type EdgeAttachment interface {
 
 	// Read is Attachment.Read. done is not called after cancel.
 	Read(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func())
-	// ReadDirect returns up to maxBytes readable bytes at offset, if this gateway has them in direct segments.
+	// ReadDirect returns up to maxBytes readable bytes at offset, if this gateway has fetched them from their holder.
 	ReadDirect(offset, maxBytes uint64) [][]byte
 
 	// SaveConnection and Detach are as in Attachment.

@@ -230,7 +230,7 @@ type Status struct {
 	IsReadableFinal bool
 	// HasMore says that the far side holds saved bytes beyond Readable.
 	HasMore bool
-	// Announced is the end of the bytes that the spacecraft has reported, while they may arrive in direct segments, and otherwise 0.
+	// Announced is the end of the bytes that the spacecraft has reported, while the client's gateway may fetch them from their holder, and otherwise 0.
 	// IsAnnouncedFinal says that no byte follows them.
 	Announced        uint64 `cbor:",omitempty"`
 	IsAnnouncedFinal bool   `cbor:",omitempty"`

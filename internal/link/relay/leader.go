@@ -26,7 +26,7 @@ type leaderState struct {
 	nextStatusAt time.Duration
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
-	// These are as in the latest spool.Update that had them.
+	// These are as in the latest segmentcache.Update that had them.
 	listeners, standbyWindows []segmentcache.Window
 }
 

@@ -35,7 +35,7 @@ func (r *Relay) revokeStream(stream, updateNumber uint64) {
 	}
 }
 
-// settleRevocations returns spool.Status.UnsettledCount. A hop cannot take a segment back, so a silent one is closed before it can repair that.
+// settleRevocations returns segmentcache.Status.UnsettledCount. A hop cannot take a segment back, so a silent one is closed before it can repair that.
 func (r *Relay) settleRevocations(now time.Duration) (unsettledCount uint64) {
 	if len(r.revocations.pending) == 0 {
 		return 0

@@ -18,7 +18,7 @@ import (
 )
 
 // A gateway fetches its clients' large downloads straight from their holders. Those keep the bytes until the
-// client's ACK is committed, so a stream that leaves the subscription continues through its leader. See journal/direct-downlink.md.
+// client's ACK is committed, so a stream that leaves the subscription continues through its leader. See journal/downlink-segments.md.
 
 const (
 	// maxSubscribedStreams bounds a subscription's size. The oldest streams go first, as they do on the radio.

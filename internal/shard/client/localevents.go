@@ -62,7 +62,7 @@ func (l *localEvents) RefuseLocally(spacecraft fleet.SpacecraftID, event custody
 	return &shard.RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
 }
 
-// RefuseWithoutQuorum is refuseLocally that calls done, on the host's loop, once the event would survive a crash.
+// RefuseWithoutQuorum is RefuseLocally that calls done, on the host's loop, once the event would survive a crash.
 func (h *Host) RefuseWithoutQuorum(spacecraft fleet.SpacecraftID, event custody.Event, done func(*shard.RefusalError)) {
 	l := h.LocalEvents
 	refusal := l.RefuseLocally(spacecraft, event, shard.ReasonNoQuorum)

@@ -21,7 +21,7 @@ type Counters struct {
 	UndeliverableNotices atomic.Uint64
 	// Of the bytes received from links, PassedThroughBytes were acknowledged from memory, and StoredReceivedBytes were proposed to the log.
 	PassedThroughBytes, StoredReceivedBytes atomic.Uint64
-	// DirectBytes came straight from a station, and were acknowledged without reaching their leader.
+	// DirectBytes came straight from a holder, and were acknowledged without reaching their leader.
 	DirectBytes atomic.Uint64
 	// DroppedDirectSegments could not be opened.
 	DroppedDirectSegments atomic.Uint64

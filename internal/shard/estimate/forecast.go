@@ -12,8 +12,8 @@ type Forecast struct {
 	Plan       *plan.Plan
 	Spacecraft string
 	Now        fleet.Time
-	// Stations that are cut off are expected to deliver autonomousBytes from their spools. Of those,
-	// UnreportedBytes were in passes that have ended, and the rest are in the contacts of autonomousPlan from autonomousStart on.
+	// Stations that are cut off are expected to deliver AutonomousBytes from their spools. Of those,
+	// UnreportedBytes were in passes that have ended, and the rest are in the contacts of AutonomousPlan from AutonomousStart on.
 	AutonomousBytes, UnreportedBytes uint64
 	AutonomousPlan                   *plan.Plan
 	AutonomousStart                  fleet.Time

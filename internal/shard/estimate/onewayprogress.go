@@ -129,7 +129,7 @@ func (p OneWayProgress) countRemainingBytes(number, positionBytes uint64, now fl
 	return positionBytes - min(positionBytes, carriedBytes)
 }
 
-// EstimatePosition is forecast.estimateQueued for the remaining bytes of position, or estimateWait if that is later.
+// EstimatePosition is Forecast.EstimateQueued for the remaining bytes of position, or EstimateWait if that is later.
 func (p OneWayProgress) EstimatePosition(current Forecast, position custody.Position) (arrival, passEnd fleet.Time) {
 	arrival, passEnd = current.EstimateQueued(p.countRemainingBytes(position.Number, position.Bytes, current.Now), position.UnreleasedBytes)
 	if position.Wait.Root != 0 && arrival != 0 {
