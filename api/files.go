@@ -79,6 +79,8 @@ type JobTarget struct {
 	Attempt           int        `json:"attempt"`
 	// Deadline ends the attempts and the command. Only a retry sets a new one.
 	Deadline time.Time `json:"deadline,omitzero"`
+	// IsInDoubt says that the payload may have finished a failed target, whose receipt was lost.
+	IsInDoubt bool `json:"is_in_doubt,omitempty"`
 	// Refusal says why a failed target was not admitted.
 	Refusal *Error `json:"refusal,omitempty"`
 }
@@ -116,7 +118,7 @@ type JobContent struct {
 	Bytes        int64  `json:"bytes,omitempty"`
 }
 
-// CreateJobRequest starts a push. A repeat changes nothing.
+// CreateJobRequest starts a push. A repeat changes nothing, and another push with the same ID gives CodeContentMismatch.
 type CreateJobRequest struct {
 	// ID has up to 64 lower-case letters, digits and hyphens.
 	ID      string   `json:"job_id,omitempty"`

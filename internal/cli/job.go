@@ -111,6 +111,7 @@ func newJobSubcommand(use, summary string, run func(*session, *filetransfer.Clie
 	return newTransferCommand(use, summary, func(s *session, transfers *filetransfer.Client) error {
 		job, err := s.client.GetJob(s.ctx, s.arguments[0])
 		if client.HasCode(err, api.CodeNotFound) {
+			transfers.MarkMissingReported(s.ctx, s.arguments[0])
 			return fmt.Errorf("%w; see passvpn job list", err)
 		} else if err != nil {
 			return err

@@ -10,9 +10,14 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 func waitForJobTarget(t *testing.T, f *transferFixture, isExpected func(api.JobTarget) bool) api.Job {
@@ -185,5 +190,52 @@ func TestRepeatedPushQueuesItsCommandOnce(t *testing.T) {
 	t.Setenv(stateVariable, t.TempDir())
 	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job retry " + first.ID})
 	runForJob(t, "job cancel "+first.ID, "cancelled")
+	runForJob(t, push, "queued")
+}
+
+func TestInterruptedPushOfALostJobIsRefusedUntilThatIsShown(t *testing.T) {
+	f, restored, unrelated := startTransferFixture(t), apitest.Start(t), apitest.Start(t)
+	selectCluster := func(cluster *apitest.Cluster, token string) { // A restore keeps the certificate authority.
+		profile := cluster.NewProfile(token)
+		profile.CACertificate = f.NewProfile(token).CACertificate + restored.NewProfile(token).CACertificate
+		requireSuccess(deploy.WriteJSONFile("profile.json", profile))
+		t.Setenv(profileVariable, "profile.json")
+	}
+	selectCluster(f.Cluster, apitest.Engineer)
+	job := interruptPushWithCommand(t, f)
+	const push = "push table sat-001: --then 9001=run"
+	show := commandCase{line: "job show " + job.ID, code: exitFailure, stderr: "not found"}
+	selectProfile(t, unrelated, apitest.Engineer)
+	runCommandCases(t, show, commandCase{line: push})
+	selectCluster(restored, apitest.OtherCustomer)
+	runCommandCases(t, show, commandCase{line: push})
+
+	selectCluster(restored, apitest.Engineer)
+	refusal := commandCase{line: push, code: exitFailure, stderr: "job show " + job.ID}
+	runCommandCases(t, refusal, refusal, commandCase{line: "job list --json", stdout: `"jobs": []`}, show)
+	runForJob(t, push, "queued")
+}
+
+func TestRejectedPushWithACommandCanBeCorrected(t *testing.T) {
+	startTransferFixture(t)
+	writeRandomFile("table", 10, 1)
+	const push = "push table sat-001: --then 9001=run"
+	if code := Run(t.Context(), strings.Fields(push+" --after invalid"), nil, io.Discard, io.Discard); code == 0 {
+		t.Fatal("the push with an invalid --after succeeded")
+	}
+	runForJob(t, push, "queued")
+}
+
+func TestInterruptedPushOfAJobInDoubtGetsNoSecondJob(t *testing.T) {
+	f := startTransferFixture(t)
+	id := interruptPushWithCommand(t, f).ID
+	record := requireResult(shard.GetRecord(t.Context(), f.Ground, "transfer", custody.RecordScope{Customer: 1, Spacecraft: 1}, id+"/10.128.1.2/"))
+	var transfer job.Transfer
+	requireResult(wire.DecodeStored(record.Value, &transfer))
+	transfer.State, transfer.IsInDoubt = api.JobFailed, true // As after a restore or an override.
+	record.Value, record.IsPending = wire.Encode(transfer), false
+	requireSuccess(f.Ground.PutRecord(t.Context(), custody.PutRecord{Record: record, LimitBytes: 1 << 20}))
+	const push = "push table sat-001: --then 9001=run --priority expedited"
+	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job show " + id}, commandCase{line: "job show --json " + id, stdout: `"is_in_doubt": true`})
 	runForJob(t, push, "queued")
 }

@@ -230,3 +230,26 @@ func TestBlobUploadContinuesOnAnotherGateway(t *testing.T) {
 		t.Errorf("an upload under another digest gave %v, expected content_mismatch", err)
 	}
 }
+
+func TestJobIDOfAnotherPushIsRejected(t *testing.T) {
+	f := startTransferFixture(t)
+	engineer := f.NewClient(apitest.Engineer)
+	first := api.CreateJobRequest{ID: "job-1", Targets: []string{"sat-001"}, Path: "main", Content: &api.JobContent{Blob: uploadBlob(t, engineer, []byte("first"))}}
+	requireResult(engineer.CreateJob(t.Context(), first))
+	for name, change := range map[string]func(*api.CreateJobRequest){
+		"content": func(request *api.CreateJobRequest) {
+			request.Content = &api.JobContent{Blob: uploadBlob(t, engineer, []byte("other"))}
+		},
+		"path":    func(request *api.CreateJobRequest) { request.Path = "other" },
+		"command": func(request *api.CreateJobRequest) { request.Command = &api.JobCommand{Port: 7, Text: "run"} },
+	} {
+		request := first
+		change(&request)
+		if _, err := engineer.CreateJob(t.Context(), request); !client.HasCode(err, api.CodeContentMismatch) {
+			t.Errorf("the request with another %s gave %v, expected content_mismatch", name, err)
+		}
+	}
+	if job := requireResult(engineer.CreateJob(t.Context(), first)); len(job.Targets) != 1 || job.SHA256 != first.Content.Blob || job.Targets[0].Attempt != 0 {
+		t.Errorf("the repeat gave %+v, expected the first job unchanged", job)
+	}
+}

@@ -110,6 +110,9 @@ func (c *Client) StartPush(ctx context.Context, push *Push) (api.Job, error) {
 		return api.Job{}, err
 	}
 	job, err := c.api.CreateJob(ctx, request)
+	if client.HasCode(err, api.CodeInvalidRequest) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeBlobMissing) { // No job was created.
+		_ = c.state.Remove(getUnreportedName(request.ID))
+	}
 	job.ID, job.UploadedBytes = request.ID, &uploadedBytes
 	return job, err
 }

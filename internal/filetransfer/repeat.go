@@ -30,6 +30,9 @@ type unreportedJob struct {
 	ID      string
 	File    protocol.File
 	Command protocol.Command
+	// ClusterID and Targets, which release 0.3 lacks, tell a lost job from one of another cluster or customer.
+	ClusterID string   `cbor:",omitempty"`
+	Targets   []string `cbor:",omitempty"`
 }
 
 // findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its
@@ -133,7 +136,7 @@ func (c *Client) markUnreported(jobID string, push *Push) error {
 		return nil
 	}
 	protocol.PruneDirectory(c.state, unreportedDirectory, 0, fleet.MaxLifetime)
-	return c.saveRecord(getUnreportedName(jobID), unreportedJob{jobID, request.File, request.Command})
+	return c.saveRecord(getUnreportedName(jobID), unreportedJob{jobID, request.File, request.Command, c.ClusterID, push.Targets})
 }
 
 func getUnreportedName(jobID string) string {
@@ -142,9 +145,10 @@ func getUnreportedName(jobID string) string {
 
 // findUnreportedJob returns an unreported job with the file and command of push, whose command has run or may run on one of its targets, or the zero job.
 // It reads the records of all tokens: job IDs are random, so the gateways find no job of another customer or cluster.
+// It fails for such a job that they lack, because a restore, an override or the limit of their history may have lost it.
 func (c *Client) findUnreportedJob(ctx context.Context, push *Push) (api.Job, error) {
 	for tokenState := range c.iterateTokenStates {
-		if job, err := tokenState.findOwnUnreportedJob(ctx, push.Targets, push.getRequest()); job.ID != "" || err != nil {
+		if job, err := tokenState.findOwnUnreportedJob(ctx, c.ClusterID, push.Targets, push.getRequest()); job.ID != "" || err != nil {
 			return job, err
 		}
 	}
@@ -152,7 +156,7 @@ func (c *Client) findUnreportedJob(ctx context.Context, push *Push) (api.Job, er
 }
 
 // findOwnUnreportedJob is findUnreportedJob for the state directory of c only.
-func (c *Client) findOwnUnreportedJob(ctx context.Context, targets []string, request protocol.Request) (api.Job, error) {
+func (c *Client) findOwnUnreportedJob(ctx context.Context, clusterID string, targets []string, request protocol.Request) (api.Job, error) {
 	entries, err := fs.ReadDir(c.state.FS(), unreportedDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return api.Job{}, err
@@ -163,8 +167,12 @@ func (c *Client) findOwnUnreportedJob(ctx context.Context, targets []string, req
 			continue
 		}
 		job, err := c.api.GetJob(ctx, record.ID)
+		if client.HasCode(err, api.CodeNotFound) && record.ClusterID == clusterID && slices.ContainsFunc(record.Targets, func(name string) bool { return slices.Contains(targets, name) }) {
+			return api.Job{}, fmt.Errorf("nothing was sent: job %[1]s had the same content and command, and its push stopped without a result; the gateways never had that job, or have lost it, "+
+				"so its command may have run; check the payload, and run: passvpn job show %[1]s; after that, this push sends the file and the command again", record.ID)
+		}
 		if err != nil && !client.HasCode(err, api.CodeNotFound) || slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
-			return slices.Contains(targets, target.Target) && (target.State.IsInstalled() || !target.State.IsFinal())
+			return slices.Contains(targets, target.Target) && (target.State.IsInstalled() || target.IsInDoubt || !target.State.IsFinal())
 		}) {
 			return job, err
 		}
@@ -180,6 +188,19 @@ func (c *Client) MarkReported(job api.Job) {
 	}
 	for tokenState := range c.iterateTokenStates {
 		_ = tokenState.state.Remove(getUnreportedName(job.ID))
+	}
+}
+
+// MarkMissingReported is MarkReported for a job that the gateways did not find. It ignores one of another cluster or customer.
+func (c *Client) MarkMissingReported(ctx context.Context, jobID string) {
+	for tokenState := range c.iterateTokenStates {
+		record, err := loadRecord[unreportedJob](tokenState, getUnreportedName(jobID))
+		if err == nil && record.ClusterID == c.ClusterID && slices.ContainsFunc(record.Targets, func(name string) bool {
+			_, err := c.api.ResolveTarget(ctx, name)
+			return err == nil
+		}) {
+			_ = tokenState.state.Remove(getUnreportedName(jobID))
+		}
 	}
 }
 

@@ -47,6 +47,7 @@ var codesByCause = []struct {
 	{job.ErrJobNotFound, api.CodeNotFound},
 	{job.ErrJobTooLarge, api.CodeInvalidRequest},
 	{job.ErrContentMissing, api.CodeBlobMissing},
+	{job.ErrJobIDInUse, api.CodeContentMismatch},
 	{blob.ErrOffset, api.CodeConflict},
 	{blob.ErrDigestMismatch, api.CodeContentMismatch},
 	{blob.ErrDerivation, api.CodeConflict},

@@ -21,6 +21,7 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 	progress, err := r.Jobs.GetProgress(r.ctx, t)
 	target := r.nameTarget(t)
 	target.State, target.Message, target.Attempt, target.IsDelta = progress.State, progress.Message, t.Attempt, !t.Request.Base.IsZero()
+	target.IsInDoubt = t.IsInDoubt && progress.State == api.JobFailed
 	target.UplinkBytes = t.EarlierUplinkBytes + t.Request.CountStreamBytes()
 	target.SavedBytes, target.DeliveredBytes = t.EarlierUplinkBytes+int64(progress.SavedBytes), t.EarlierUplinkBytes+int64(progress.DeliveredBytes)
 	if t.Stream != 0 {

@@ -233,3 +233,30 @@ func TestJobsOfRelease03ContinueFromTheirRetainedStreams(t *testing.T) {
 		}
 	}
 }
+
+func TestJobIDWithOtherTargetsIsRejected(t *testing.T) {
+	f, content := startGapFixture(t), generateContent(1000, 1)
+	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", content, f.payloads[:2]...)))
+	for _, payloads := range [][]*fleet.Payload{f.payloads[:1], f.payloads[2:3], f.payloads[1:3], f.payloads[:3]} {
+		if err := f.CreateJob(t.Context(), f.newPush("job", content, payloads...)); !errors.Is(err, ErrJobIDInUse) {
+			t.Errorf("%d targets from %s on gave %v, expected ErrJobIDInUse", len(payloads), payloads[0].Address, err)
+		}
+	}
+	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", content, f.payloads[:2]...)))
+	if transfers := requireResult(f.LoadJob(t.Context(), 1, "job")); len(transfers) != 2 {
+		t.Errorf("the job has %d targets, expected 2", len(transfers))
+	}
+}
+
+func TestCancelledRetryOfARestoredJobStaysInDoubt(t *testing.T) {
+	f := startGapFixture(t)
+	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", generateContent(1000, 1), f.payloads[0])))
+	restored := requireResult(decodeTransfer(requireResult(f.ExportJobs(t.Context()))[0].Job.Record))
+	restored.JobID = "restored"
+	requireSuccess(f.saveTransfer(t.Context(), restored))
+	requireSuccess(f.RetryJob(t.Context(), requireResult(f.LoadJob(t.Context(), 1, restored.JobID)), Retry{Sender: testSender}))
+	requireSuccess(f.CancelJob(t.Context(), restored, false))
+	if progress := requireResult(f.GetProgress(t.Context(), requireResult(f.loadTransfer(t.Context(), restored)))); progress.State != api.JobFailed {
+		t.Errorf("the job is %+v, expected it to fail, because it may have been installed since the backup", progress)
+	}
+}

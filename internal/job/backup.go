@@ -44,7 +44,7 @@ func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, 
 			return nil, err
 		}
 		if t.State == "" {
-			t.Outcome, t.EndedAt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now()
+			t.Outcome, t.EndedAt, t.IsInDoubt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now(), true
 			put.Events = []custody.Event{t.buildOutcomeEvent()}
 		}
 		t.Stream, t.Body, t.ObsoleteStreams = 0, bodyLocation{}, nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,14 +25,20 @@ const (
 	recordTimeout = 5 * time.Second
 )
 
-// ErrJobNotFound reports that a job lacks a target.
-var ErrJobNotFound = errors.New("the job has no such record")
+var (
+	// ErrJobNotFound reports that a job lacks a target.
+	ErrJobNotFound = errors.New("the job has no such record")
+	// ErrJobIDInUse reports a new job with the ID of a different one.
+	ErrJobIDInUse = errors.New("the job_id belongs to a job with another content, path, command or targets; use a new job_id")
+)
 
 // CreateJob stores results of NewTransfer, which are all the targets of one job, and waits for their admission. A repeat changes nothing.
 func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
 	first := transfers[0]
-	if _, err := s.loadTransfer(ctx, first); !errors.Is(err, ErrJobNotFound) {
-		return cmp.Or(err, s.admitTransfers(ctx, transfers))
+	if isStored, err := s.findEqualJob(ctx, transfers); err != nil {
+		return err
+	} else if isStored {
+		return s.admitTransfers(ctx, transfers)
 	}
 	if err := s.assignVersion(ctx, transfers); err != nil {
 		return err
@@ -47,7 +55,36 @@ func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
 	} else if err := s.StoreTransfers(ctx, transfers); err != nil {
 		return err
 	}
+	if _, err := s.findEqualJob(ctx, transfers); err != nil { // A concurrent request may have had the same ID.
+		return err
+	}
 	return s.admitTransfers(ctx, transfers)
+}
+
+// findEqualJob reports whether the job of transfers is stored. It fails with ErrJobIDInUse if another push has its ID.
+func (s *Service) findEqualJob(ctx context.Context, transfers []*Transfer) (isStored bool, _ error) {
+	first := transfers[0]
+	if !first.Request.Operation.IsPush() { // The gateways choose its ID, so only its own shard must answer.
+		_, err := s.loadTransfer(ctx, first)
+		if errors.Is(err, ErrJobNotFound) {
+			return false, nil
+		}
+		return err == nil, err
+	}
+	stored, err := s.LoadJob(ctx, first.scope.Customer, first.JobID)
+	if err != nil || len(stored) == 0 {
+		return false, err
+	}
+	isTarget := map[netip.Addr]bool{}
+	for _, t := range transfers {
+		isTarget[t.PayloadAddress] = true
+	}
+	if max(stored[0].TargetCount, len(stored)) != len(transfers) || slices.ContainsFunc(stored, func(t *Transfer) bool {
+		return !isTarget[t.PayloadAddress] || t.Request.Operation != first.Request.Operation || t.Request.File != first.Request.File || t.Request.Command != first.Request.Command
+	}) {
+		return false, ErrJobIDInUse
+	}
+	return true, nil
 }
 
 // createDeletion stores t only once it has a stream, so that a full queue refuses the request, and leaves no job.
