@@ -260,3 +260,49 @@ func TestCancelledRetryOfARestoredJobStaysInDoubt(t *testing.T) {
 		t.Errorf("the job is %+v, expected it to fail, because it may have been installed since the backup", progress)
 	}
 }
+
+func TestFallbackKeepsTheDeadlineThatOnlyARetryRenews(t *testing.T) {
+	f := startGapFixture(t)
+	transfer := f.newPush("job", generateContent(1000, 1), f.payloads[0])[0]
+	transfer.Request.Command = protocol.Command{Port: 7, Text: "run"}
+	requireSuccess(f.CreateJob(t.Context(), []*Transfer{transfer}))
+	getSentDeadline := func() fleet.Time {
+		transfer = f.takeSteps(transfer)
+		return requireResult(protocol.ReadMessage[protocol.Request](bytes.NewReader(f.readStream(transfer)))).Deadline
+	}
+	first := getSentDeadline()
+	time.Sleep(2 * time.Millisecond)
+	requireSuccess(f.replaceBody(t.Context(), transfer, protocol.Receipt{Status: protocol.StatusBaseMissing}))
+	if actual := getSentDeadline(); first == 0 || actual != first || transfer.Deadline != first || transfer.Attempt != 1 {
+		t.Errorf("attempt %d has the deadline %s, and sends %s; expected attempt 1 with %s", transfer.Attempt, transfer.Deadline, actual, first)
+	}
+	requireSuccess(f.CancelJob(t.Context(), transfer, false))
+	requireSuccess(f.RetryJob(t.Context(), requireResult(f.LoadJob(t.Context(), 1, "job")), Retry{Sender: testSender}))
+	if actual := getSentDeadline(); actual <= first {
+		t.Errorf("the retry sends the deadline %s, expected one after %s", actual, first)
+	}
+}
+
+func TestColleagueCannotTakeOverARunningPush(t *testing.T) {
+	f := startGapFixture(t)
+	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", generateContent(1000, 1), f.payloads[0])))
+	before := requireResult(f.LoadJob(t.Context(), 1, "job"))[0]
+	retry := Retry{Sender: Sender{Engineer: 2}, Content: f.newPush("other", generateContent(1000, 2), f.payloads[0])[0].Content}
+	requireSuccess(f.RetryJob(t.Context(), requireResult(f.LoadJob(t.Context(), 1, "job")), retry))
+	if after := requireResult(f.loadTransfer(t.Context(), before)); after.version != before.version {
+		t.Errorf("the retry changed the transfer to %+v, expected %+v", after, before)
+	}
+}
+
+type estimatingShards struct{ Shards }
+
+func (estimatingShards) GetStream(context.Context, fleet.StreamID) (custody.StreamInfo, error) {
+	return custody.StreamInfo{State: custody.StateQueued, End: custody.EndFIN, EstimatedDelivery: 7}, nil
+}
+
+func TestQueuedTargetHasTheEstimateOfItsStream(t *testing.T) {
+	service := &Service{Config: Config{Shards: estimatingShards{}}}
+	if progress := requireResult(service.GetProgress(t.Context(), &Transfer{Stream: 1})); progress.EstimatedDelivery != 7 {
+		t.Errorf("the progress is %+v, expected the estimate 7", progress)
+	}
+}
