@@ -46,6 +46,21 @@ Once the upload was a single copy, the client's compression was most of the time
 
 The choice costs 1.3 % of the airtime of a whole file, and none of a delta. Concurrency alone gained little, because each encoder takes four windows at a time, and this file has only two such parts at 8 MiB.
 
+## An absent record is no proof
+
+A model tester used the unchanged programs through restores, overrides and a mixed load with faults. It found no lost or shared blob, and no wrong version. Its four wrong answers all took a missing fact for a negative one.
+
+| Trigger | Effect | Now |
+|---|---|---|
+| A restore or an override loses the job of an interrupted `push --then` | The repeat ran the command again | The machine's record of that job names its cluster and targets, so `not_found` refuses the repeat until `job show` has said so |
+| Such a job is failed in doubt, and the repeat has other options | The same | A target has `is_in_doubt`, which refuses it likewise |
+| `job retry` and `job cancel` after a restore | `cancelled`, although the file was installed | A backup marks its pending jobs as in doubt, as an override does |
+| A second push with a used `job_id` | It returned the first job. On another target it joined that job, which then reported the first file as installed there | `content_mismatch` |
+
+Refusing only after a known restore was rejected: an override of one shard, the limit of the history and a request that is still in flight also give `not_found`.
+The cost is one refusal after a push that stopped just before its job was created. The check of the ID reads every shard before a job is stored, as the response already did afterwards.
+Two concurrent requests with one ID and different targets can still both be stored, and at least one of them gets the error.
+
 ## Not done
 
 - A second version uploads its whole compressed content. Only the uplink is spared.

@@ -322,3 +322,24 @@ By a model that wrote none of them.
 - `apitest` gives each gateway a random loopback address. No assertion changed, and the certificate is still verified, by name. It needs all of 127.0.0.0/8, which Linux has and macOS lacks by default.
 - The simulator's exemption for lost commits no longer applies to seeds that lose none, which is stricter.
 - `connect`'s token check, the ignored markers of 0.2, and a waiting sole voter's exit when a later gateway dials it are accepted. The tests of the first two were run.
+
+## Second reading of 51bdf44f, pushes from the blob store
+
+By a model tester that wrote none of it. It wrote the three restoring tests, which have had no second reader.
+
+| Test | Verdict |
+|---|---|
+| `TestOnlyARetryGivesAJobANewLifetime` | Weaker. The job now expires in the gap, so it reaches no fallback, and it reads the API's deadline instead of the one sent to the agent. `TestFallbackKeepsTheDeadlineThatOnlyARetryRenews` restores both |
+| `TestColleagueCannotReplaceAnUpload`, removed | Weaker. Its successor checks other content for a finished job, but no colleague and no running job. `TestColleagueCannotTakeOverARunningPush` restores that |
+| `TestOnlyASavedUploadHasAnEstimate`, removed | Weaker. `TestTargetIsSavingUntilItsStreamIsFilled` never requires an estimate. `TestQueuedTargetHasTheEstimateOfItsStream` does |
+| `TestFilesOfADirectoryAreNotBases`, replaced | Weaker, as the design requires: a second attempt is now allowed, which can cost a pass. It bounds the extra bytes, and still checks the links and the content |
+| `TestRetrySavesTheBodyOfACutUpload`, removed | As strict. No client uploads into a stream now. Its successors cover a cut upload of a blob, and one of release 0.3 |
+| `TestOnlyTheSignaturesOfReplacedVersionsAreFreed` and the tests of signatures in `delta`, removed | Obsolete with their code. `TestJobsAndConfirmedVersionsPinTheirContent` has exact sizes, and `TestMachineWithoutStateSendsADeltaFromAnyPinnedVersion` shows that another path keeps its base |
+| `TestShortestKnownBaseIsUsed`, replaced | As strict. No choice between a signature and a copy remains. The bound is now absolute, and the content is checked |
+| `TestRunningPushDoesNotReviveACancelledTarget`, replaced | As strict, with `TestCancellationBeforeAnyStepSavesNoByte` for a first attempt |
+| `TestInterruptedRequestRecordsItsStream`, now for deletions only | As strict. A push's record now precedes its stream, and the leader repeats the open with the same key |
+| `TestJobsAfterAClockCorrectionSupersedeEarlierOnes` | As strict. Only the set-up changed |
+| `TestPushOfAnEarlierClientIsRefusedByName` | As strict for the refusal. The accepted request is in `TestProgramPushesAnUncompressedBlob` |
+| `TestNoInterfaceReachesAnotherCustomer` | As strict. The new blob paths are exempt from the generic check, and have their own for a read and a push. None checks an upload under the other customer's digest |
+| `TestReportRoundTrip` (32c07db1) | Stricter. The added field gets random values |
+| `TestFailedJobShowsItsFileButNoStreamData`, and the tests of intents | As strict. They follow the moved field and the split function |
