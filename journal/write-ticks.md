@@ -36,7 +36,7 @@ B would be a second store of saved bytes, which every status, cancellation, expi
 
 ## Results
 
-All of these runs were stopped before the drain, so their histories are unchecked. The first row is from before the edge paced its reads, and before `f430c06b`.
+All of these runs were stopped before the drain, so their histories are unchecked. The first row is from before the edge paced its reads, and before `f430c06b`. With [the edge's later changes](edge-loop.md), it is 67 µs.
 
 | Load, on three gateways of one core | Before | After | Target |
 |---|---|---|---|
