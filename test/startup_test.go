@@ -93,6 +93,14 @@ func TestRestartedSingleGatewayServesOnlyAfterItsStationHasConfirmedItsDisk(t *t
 }
 
 func TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride(t *testing.T) {
+	checkOverrideOfLostTraffic(t, false)
+}
+
+func TestStationThatReturnsAfterASingleGatewayHasResumedRevealsItsRollback(t *testing.T) {
+	checkOverrideOfLostTraffic(t, true)
+}
+
+func checkOverrideOfLostTraffic(t *testing.T, isStationLate bool) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 1)
 	d.startNodes("radio", "radio-1")
@@ -115,7 +123,10 @@ func TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride(t *testing.T) {
 	lost := d.sendStream("sat-001:7", []byte("lost"))
 	waitUntil(d.ctx, t, "the station has stored a later mark", func() bool { return !bytes.Equal(readFile(t, markPath), earlierMark) })
 	d.stopNodes(syscall.SIGKILL, "gs-01")
-	restartOnSnapshot()
+	if restartOnSnapshot(); isStationLate {
+		d.waitForProblem("stations_awaited")
+		d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
+	}
 	d.startNodes("station", "gs-01")
 	d.waitForProblem("gateway_rolled_back")
 	requireText(t, d.runAsOperator(1, "cluster", "resume-access", "gateway-1").stderr.String(), "override-recovery gateway-1")

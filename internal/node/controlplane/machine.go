@@ -220,7 +220,8 @@ func (m *machine) serveIfCurrent() {
 	}
 	if m.state.IsSeeded() && fence.Epoch > m.state.GetOverrideEpoch() { // No change may reuse a revision that the override has lost.
 		if !m.isOverrideProposed {
-			m.isOverrideProposed, m.service.stationReports = true, nil // The override has its own read quorum.
+			m.isOverrideProposed = true
+			m.service.forgetStationReports() // The override has its own read quorum.
 			m.group.Propose(wire.Encode(m.buildOverrideCommand(fence.Epoch)), nil, nil)
 		}
 		return

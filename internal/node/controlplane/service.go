@@ -64,6 +64,8 @@ type Service struct {
 	// stationReports has the last subscription of each station since the start. It is nil if no report is needed.
 	stationReports map[string]message
 	stationWait    atomic.Pointer[fleet.StationWait]
+	// unheardStations has, after the wait, each station that has not reported, with the traffic mark that the disk had then.
+	unheardStations map[string]fleet.Time
 }
 
 // New starts a gateway's control plane, which handles transport.ProtocolControl.

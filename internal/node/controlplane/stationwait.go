@@ -20,18 +20,22 @@ func (s *Service) EnableStationWait(countShardCommits func() uint64) {
 			s.notifyTimer.Reset(0)
 		}
 		if wait != nil && len(wait.LaterStations) > 0 && (previous == nil || len(previous.LaterStations) == 0) {
-			s.config.Logger.Error("stations know of commits that this gateway's disk lacks, so it serves nothing; see `passvpn status`", "stations", wait.LaterStations)
+			s.logRollback(wait)
+		}
+		if wait == nil {
+			s.noteUnheardStations()
 		}
 		return wait == nil
 	}
 }
 
-// GetStationWait returns nil unless EnableStationWait keeps the view from becoming current. OnChange reports the start of a wait. It is safe for concurrent use.
+// GetStationWait returns nil unless EnableStationWait keeps the view from becoming current, or a late station has proved a rollback. OnChange reports the start of a wait. It is safe for concurrent use.
 func (s *Service) GetStationWait() *fleet.StationWait { return s.stationWait.Load() }
 
 // EndStationWait makes the view current without the stations' reports. It is safe for concurrent use.
 func (s *Service) EndStationWait() {
 	s.config.Loop.Post(func() {
+		s.noteUnheardStations()
 		s.stationReports = nil
 		s.confirmRevision(0)
 	})
@@ -50,7 +54,37 @@ func (s *Service) recordStationReport(station string, subscription message) {
 	if s.needsStationReports() {
 		s.stationReports[station] = subscription
 		s.confirmRevision(0)
+	} else if diskMark, isUnheard := s.unheardStations[station]; isUnheard {
+		// A mark has no write quorum, so the read quorum can miss it. Only the first report counts, since later ones have this process's marks.
+		if delete(s.unheardStations, station); subscription.TrafficMark > diskMark {
+			wait := &fleet.StationWait{LaterStations: []string{station}, IsServing: true}
+			s.stationWait.Store(wait)
+			s.logRollback(wait)
+		}
 	}
+}
+
+// noteUnheardStations is called as the wait ends.
+func (s *Service) noteUnheardStations() {
+	if !s.needsStationReports() || s.machine == nil {
+		return
+	}
+	s.unheardStations = map[string]fleet.Time{}
+	for _, station := range s.GetRegistry().Stations {
+		if _, hasReported := s.stationReports[station.Name]; !hasReported {
+			s.unheardStations[station.Name] = s.machine.state.GetTrafficMark()
+		}
+	}
+}
+
+func (s *Service) forgetStationReports() {
+	if s.stationReports, s.unheardStations = nil, nil; s.IsCurrent() {
+		s.stationWait.Store(nil)
+	}
+}
+
+func (s *Service) logRollback(wait *fleet.StationWait) {
+	s.config.Logger.Error("stations know of commits that this gateway's disk lacks; see `passvpn status`", "stations", wait.LaterStations, "is_serving", wait.IsServing)
 }
 
 func (s *Service) computeStationWait() *fleet.StationWait {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 // restartLeader starts the only voter again from snapshot, with EnableStationWait.
@@ -56,6 +57,43 @@ func TestRestartedSoleVoterIsCurrentOnlyAfterAReadQuorumOfStations(t *testing.T)
 				t.Error("the wait continues after EndStationWait")
 			}
 		})
+	}
+}
+
+func TestStationThatReportsAfterTheWaitRevealsARollbackUntilAnOverride(t *testing.T) {
+	for _, isRollback := range []bool{false, true} {
+		cluster := newTestCluster(t)
+		otherLoop := cluster.NewLoop()
+		otherNetwork := cluster.memory.AddNode(transport.Peer{Name: "gs-1", Role: fleet.RoleStation}, otherLoop)
+		NewFollower(FollowerConfig{Name: "gs-1", Loop: otherLoop, Network: otherNetwork, Store: &memoryStore{}, Gateways: []string{leaderName}, Logger: discardLogger})
+		cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 2})
+		cluster.RunFor(5 * time.Second)
+		cluster.markTraffic()
+		snapshot := cluster.leader.machine.Snapshot()()
+		cluster.memory.Route = func(_, to transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
+			return time.Millisecond, to.Name != "gs-1"
+		}
+		if isRollback {
+			cluster.markTraffic()
+		}
+		cluster.stationLoop.Kill()
+		cluster.memory.Route = func(_, _ transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
+			return time.Millisecond, true
+		}
+		if cluster.restartLeader(snapshot); !cluster.leader.IsCurrent() {
+			t.Fatalf("with isRollback %t, the report of gs-1 leaves the wait %+v, expected none", isRollback, cluster.leader.GetStationWait())
+		}
+		cluster.markTraffic()
+		cluster.markTraffic()
+		cluster.restartStation()
+		cluster.RunFor(time.Minute)
+		if wait := cluster.leader.GetStationWait(); (wait != nil) != isRollback || isRollback && !wait.IsServing {
+			t.Errorf("with isRollback %t, the wait is %+v", isRollback, wait)
+		}
+		cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 2, Term: 1})
+		if cluster.RunFor(time.Minute); cluster.leader.GetStationWait() != nil {
+			t.Errorf("with isRollback %t, the override leaves the wait %+v, expected none", isRollback, cluster.leader.GetStationWait())
+		}
 	}
 }
 
