@@ -60,6 +60,12 @@ func TestRecordersAndBuckets(t *testing.T) {
 			f.addContact(testStation, 120, 180)
 			f.addIdleSite(9e6)
 		}},
+		"recording of an earlier file": {"waited from 120.000 s to 180.000 s", func(f *fixture) {
+			f.storeFile(9e6, interval{10, 110}).sendReply(210, 211)
+			f.startRow(history.KindFile, 5e6, 115).transferBytes(history.TypeStored, interval{190, 199}, 0, 5e6).addObservation(history.TypePayloadFIN, 199, 0).sendReply(210, 211)
+			f.addContact(testStation, 120, 180)
+			f.addIdleSite(9e6)
+		}},
 		"recording does not serve a reply": {"downlink bytes of row 1 (pull", func(f *fixture) {
 			f.saveRow(history.KindPull, 1e6, 1).deliverBytes(11, 11).sendReply(190, 191)
 			f.addIdleSite(9e6)

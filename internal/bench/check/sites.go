@@ -46,14 +46,18 @@ func (r *run) countRecordedBytes(craft *spacecraft, window interval) (total int6
 // hasRecordedAllFiles reports whether the recorders can hold all that the ground lacks at time of the files of craft, so that a pass has nothing to carry.
 func (r *run) hasRecordedAllFiles(craft *spacecraft, time float64) bool {
 	heldBytes, gaps := r.countRecordedBytes(craft, interval{0, time}), craft.passes.computeComplement().clipToWindow(interval{0, time})
-	var missingBytes int64
+	missingBytes, missingSince := int64(0), time
 	for _, file := range craft.files {
-		if file.startedAt < time {
-			missingBytes += file.Bytes - file.stored.getValueAt(time)
+		if byteCount := file.Bytes - file.stored.getValueAt(time); file.startedAt < time && byteCount > 0 {
+			missingBytes, missingSince = missingBytes+byteCount, min(missingSince, file.startedAt)
 		}
 		for _, gap := range gaps { // What is saved between passes has left a recorder.
 			heldBytes -= file.stored.computeGrowth(gap)
 		}
+	}
+	// A pass that ended before the oldest of those files was written has recorded none of them.
+	if passes := craft.passes.selectEndingAfter(missingSince); len(passes) > 0 {
+		heldBytes = min(heldBytes, r.countRecordedBytes(craft, interval{min(passes[0].start, time), time}))
 	}
 	return heldBytes > 0 && heldBytes >= missingBytes
 }

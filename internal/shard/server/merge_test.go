@@ -70,7 +70,7 @@ func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
 		q.receiver.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
 		scheduler.RunFor(5 * time.Millisecond)
 	}
-	scheduler.RunFor(3 * maxCollectionTime)
+	scheduler.RunFor(maxCollectionTime + 3*mergeDelay)
 	for _, isInbound := range []bool{false, true} {
 		var stored []byte
 		extents := stream.GetBuffer(isInbound).Extents

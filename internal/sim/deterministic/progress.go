@@ -27,7 +27,11 @@ func (s *simulation) checkRecovery() {
 	for _, spacecraft := range s.spacecraft {
 		spacecraft.disk.ClearUnreadable()
 	}
-	s.requireProgress(PropertyOutcomes, s.settleTimeout, func() string {
+	timeout := s.settleTimeout
+	if slices.ContainsFunc(s.spacecraft, func(member *node) bool { return len(member.damageTimes) > 0 }) {
+		timeout += s.gapTimeout
+	}
+	s.requireProgress(PropertyOutcomes, timeout, func() string {
 		s.collectAbandonedStreams()
 		return s.findUnsettledTraffic()
 	})

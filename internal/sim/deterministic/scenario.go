@@ -72,6 +72,8 @@ type scenario struct {
 	recorderLimitBytes uint64
 	// usesAllFaultKinds is false if a run draws a subset, which makes rare combinations likelier.
 	usesAllFaultKinds bool
+	// gapTimeout extends settleTimeout if a spacecraft's disk has lost bytes, for which its edge waits.
+	gapTimeout time.Duration
 	// All traffic must have settled settleTimeout after faultDuration.
 	faultDuration, settleTimeout, monitorInterval time.Duration
 }
@@ -103,9 +105,9 @@ func drawSmallScenario(random randomSource, seed uint64) *scenario {
 		faultDuration: time.Duration(random.drawInt(30, 80)) * time.Second, monitorInterval: time.Second,
 	}
 	// One last pass has several times the volume of the whole workload, so it is usable for every byte.
-	// It also lasts while an edge waits for bytes that a disk has lost.
+	// It also lasts for gapTimeout.
 	const lastGap, lastPassDuration = 10 * time.Second, 100 * time.Second
-	s.settleTimeout = lastGap + lastPassDuration + edge.NewTiming().GapTimeout
+	s.settleTimeout, s.gapTimeout = lastGap+lastPassDuration, edge.NewTiming().GapTimeout
 	for spacecraft := range size.spacecraftCount {
 		for station := range size.stationCount {
 			for start := random.drawDuration(0, 20*time.Second); start < s.faultDuration-2*time.Second; {
@@ -118,7 +120,7 @@ func drawSmallScenario(random randomSource, seed uint64) *scenario {
 				start = end + random.drawDuration(3*time.Second, 30*time.Second)
 			}
 		}
-		s.addExactPass(s.addContact(random.IntN(size.stationCount), spacecraft, s.faultDuration+lastGap, s.faultDuration+s.settleTimeout))
+		s.addExactPass(s.addContact(random.IntN(size.stationCount), spacecraft, s.faultDuration+lastGap, s.faultDuration+s.settleTimeout+s.gapTimeout))
 	}
 	s.prepareSeed(random, size)
 	s.demotionDelay = []time.Duration{0, time.Second, 3 * time.Second}[s.datagramBurstCount%3]
