@@ -343,3 +343,25 @@ By a model tester that wrote none of it. It wrote the three restoring tests, whi
 | `TestNoInterfaceReachesAnotherCustomer` | As strict. The new blob paths are exempt from the generic check, and have their own for a read and a push. None checks an upload under the other customer's digest |
 | `TestReportRoundTrip` (32c07db1) | Stricter. The added field gets random values |
 | `TestFailedJobShowsItsFileButNoStreamData`, and the tests of intents | As strict. They follow the moved field and the split function |
+
+## From 60afb575: data segments, recorders, the edge's loop and overload
+
+By a model that wrote none of them. Tests of pushes and jobs, and whether each closed known issue is really fixed, are not covered.
+
+| Tests | Verdict |
+|---|---|
+| P2's tests | No assertion changed, and the planted late write is still detected. The station's waiting segments pass the gate for each batch, and end with the pass. A recorder checks only the planned LOS, which is now a stated limit |
+| edge | As strict. The timeouts keep their values, and a small write may allocate nothing. The pause of a gateway stops its monitor, as before. The input queue's test went with it; package overload tests the shares |
+| tcp, tunnel, custody, shard, history, agent, fileservice, sim/ground | As strict; mostly signatures. `TestEveryFieldOfEveryCommandSurvivesItsEncoding` replaces the test of the compact encoding |
+| shard/server/merge_test.go | Weaker: 90 s instead of 6 s until merging is idle. Now 36 s, since a merge collects for 30 s |
+| link/direct_test.go, inherited_test.go | Obsolete with direct segments. recorded_test.go has the lost middle and last segment, the new leader and the fuzzer; custody/partialreport_test.go has the old report |
+| `TestStaleHintKeepsWorkingSession` | Narrower: it fails with its earlier 100 kB, since data segments are not the session's. A false hint beside a download now costs a handshake, as the protocol's page allows |
+| linkdriver/oneway_test.go, stall_test.go, drain_test.go | Obsolete with yielding; standby_test.go has the new order. Less is promised: a faster uplink-only station waits (in the changelog), also for a dead station (now a stated limit) |
+| Other tests of linkdriver | As strict or stricter. Two repairs must now come one pass earlier. Two fixtures set the unheard bytes that custody would count |
+| The simulator | Every check's message remains. Weaker: each seed had 130 s more to settle. Now only one whose disk on board has lost bytes does; 200 seeds pass. The exemption of an abort before the handshake needs no acknowledged byte and no connection. Old regression seeds run other schedules, so they are only further seeds |
+| bench/check, `overloaded` | Accepted. It needs the event, saturated CPUs or a gateway fault, and a customer at 0.75 of its share; a planted wrongful refusal is still detected. Any one saturated gateway excuses all |
+| bench/check, P5 with recording | Weaker: bytes handed over within their pass counted as held for ever, and excused later unused passes. Now only passes since the oldest missing file count, with a case that failed before. A recorder's lost disk still counts as held |
+| bench/check, `downlink_yield` | A figure, not a promise. With recorders it covers few passes, so `downlink_radio_yield` must be read instead |
+| Makefile | Package delta had left the 32-bit tests when it moved, and segment was never in them. Both pass as 386 |
+
+The fix of the missing `delayed` event is right: a leader that loses its term before the commit does not reply.

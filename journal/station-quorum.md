@@ -114,3 +114,12 @@ In one more run both sends exited 0, the revoked device's command never ran, `st
 
 The mark follows traffic by up to 0.25 s, so the new numbers cover a disk that lacks only that moment, as an asynchronous mirror may. `resume-access` is now refused once a station has proved a rollback,
 and `override-recovery` works on a sole voter that waits. A cluster of several gateways commits no marks. With the mark's comparison disabled, `TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride` fails.
+
+### Second reading of the traffic mark
+
+By a model that wrote none of it. A mark has no write quorum, so the read quorum can miss it: of two stations, the one that had been cut off ended the wait. The other's later mark was ignored, and then overwritten.
+Waiting for all stations would let one dead station block each restart. An automatic override would let one station fail all pending streams. So a late station's first report now raises `gateway_rolled_back`, and the operator decides.
+The problem is only in memory and in the log. This fix has had no second reader.
+
+Commits that no station has heard of are lost without a trace, so that is no limit with an explicit outcome. It is accepted as an assumption about the disk, like that about a spacecraft's counter:
+the only remedy is to wait for a station before each acknowledgement, which would refuse all traffic while the stations are cut off.
