@@ -32,7 +32,7 @@ test-race:
 	go test -race -vet off -count 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # Flight computers are often 32-bit. The packages that count bytes run natively as 386, and the ARM executable runs under qemu-arm.
-ONBOARD_PACKAGES := link hop segmentcache custody admission shard history wal replication tcp filetransfer agent node/modem
+ONBOARD_PACKAGES := link hop segment segmentcache custody admission shard history wal replication tcp filetransfer agent delta node/modem
 
 test-32bit:
 	GOARCH=386 go test -p $(PARALLELISM) $(TEST_FLAGS) $(ONBOARD_PACKAGES:%=./internal/%/...)
