@@ -66,7 +66,7 @@ type scenario struct {
 	targetsSpacecraft bool
 	// roamsDevices selects roamingFaultKinds, and has payloads open most streams.
 	roamsDevices bool
-	// hasLargeDownloads makes every download long enough for direct segments.
+	// hasLargeDownloads makes every download long enough for its client's gateway to fetch it.
 	hasLargeDownloads bool
 	// recorderLimitBytes is the setting of every recorder.
 	recorderLimitBytes uint64
