@@ -362,6 +362,9 @@ By a model that wrote none of them. Tests of pushes and jobs, and whether each c
 | bench/check, `overloaded` | Accepted. It needs the event, saturated CPUs or a gateway fault, and a customer at 0.75 of its share; a planted wrongful refusal is still detected. Any one saturated gateway excuses all |
 | bench/check, P5 with recording | Weaker: bytes handed over within their pass counted as held for ever, and excused later unused passes. Now only passes since the oldest missing file count, with a case that failed before. A recorder's lost disk still counts as held |
 | bench/check, `downlink_yield` | A figure, not a promise. With recorders it covers few passes, so `downlink_radio_yield` must be read instead |
+| tunnel's repeated initiation, tcp/pause_test.go | The first allows another gateway to answer the latest initiation for 2 s, which the edge's page now says. The second is stricter |
 | Makefile | Package delta had left the 32-bit tests when it moved, and segment was never in them. Both pass as 386 |
 
 The fix of the missing `delayed` event is right: a leader that loses its term before the commit does not reply.
+Accepted as limits, since each is explicit or only a delay, and loses no saved byte: [history-3](bugs/history-3.md), the rate of ICMP errors under overload, the silence until a rebuild,
+a site without a recorder, a bucket's remaining parts, and the agent's reported backlog. The repeats of a restarted agent are avoidable, so they are the bug `outbox-1`.

@@ -1,6 +1,6 @@
 # history-3 = link-15: a stream that is not staged blocked later staged ones
 
-Status: open. It is fixed for a predecessor that expires. Behind a `--no-staging` stream that has not expired, staged streams still wait for a backhaul, and must: they may be connected only after it, and nothing of it may reach a station before the pass.
+Status: a limit, by a second reader. It is fixed for a predecessor that expires. Behind a `--no-staging` stream that has not expired, staged streams still wait for a backhaul, and must: they may be connected only after it, and nothing of it may reach a station before the pass.
 
 Found by model testers of recorded histories and of the link. A pass without a backhaul delivered nothing.
 
