@@ -35,7 +35,8 @@ One loop bounds a gateway's TCP and encryption to one core. Decryption runs on t
 The simulator then found a fault that its model could not have. A gateway that was slow to hear of its successor kept repeating a SYN. The device answered from the
 successor's established connection, and TCP's rule for a half-open connection reset that. This happened in 1 of 200 seeds that roam devices between slow gateways.
 
-- That RST now follows a commit that confirms the ownership. A SYN-ACK for another ISN is still reset at once, since a successor dials again until its peer has accepted.
+- That RST now follows a commit that confirms the ownership. Resetting a SYN-ACK for another ISN at once seemed safe, since a successor dials again until its peer has accepted.
+  In 1 of 1,100 further seeds that RST waited a second for a WireGuard handshake, and arrived after the acceptance. It now needs the commit too.
 - Both owners had also restarted their handshakes at the same ISN. The step now depends on the clock.
 - The client's TCP let such a SYN end its TIME-WAIT, after which the successor could not learn that its last bytes had arrived. It now answers an earlier ISN with an ACK.
   A former owner's later ISN can still do that. The stream then stays readable, although it was delivered.

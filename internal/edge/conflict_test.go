@@ -26,19 +26,26 @@ func (s lateFence) Attach(id fleet.StreamID, epoch uint64, done func(shard.EdgeA
 
 func TestOnlyTheOwnerResetsAConnectionThatBlocksItsDial(t *testing.T) {
 	const conflict = 12345
-	for name, hasSuccessor := range map[string]bool{"owner": false, "former owner": true} {
+	for name, test := range map[string]struct {
+		hasSuccessor bool
+		flags        header.TCPFlags
+	}{
+		"owner": {false, header.TCPFlagAck}, "former owner": {true, header.TCPFlagAck},
+		"owner, half-open": {false, header.TCPFlagAck | header.TCPFlagSyn}, "former owner, half-open": {true, header.TCPFlagAck | header.TCPFlagSyn},
+	} {
+		hasSuccessor := test.hasSuccessor
 		t.Run(name, func(t *testing.T) {
 			var isFenced, wasReset atomic.Bool
 			f, _ := startLossyFixture(t, func(service testService) testService { return lateFence{service, &isFenced} })
 			f.startPayload()
 			f.connectPair()
-			f.client.SetReceiver(func(packets [][]byte) { // The device has an established connection on every flow to alertService.
+			f.client.SetReceiver(func(packets [][]byte) { // The device has a connection on every flow to alertService.
 				for _, packet := range packets {
 					switch segment := header.TCP(header.IPv4(packet).Payload()); {
 					case len(segment) < header.TCPMinimumSize || segment.DestinationPort() != alertService.Port():
 					case segment.Flags() == header.TCPFlagSyn:
 						isFenced.Store(hasSuccessor)
-						f.client.Send([][]byte{buildACK(packet, conflict)})
+						f.client.Send([][]byte{buildACK(packet, conflict, test.flags)})
 					case segment.Flags() == header.TCPFlagRst && segment.SequenceNumber() == conflict:
 						wasReset.Store(true)
 					}
@@ -54,11 +61,11 @@ func TestOnlyTheOwnerResetsAConnectionThatBlocksItsDial(t *testing.T) {
 }
 
 // buildACK returns an empty answer to a TCP packet.
-func buildACK(packet header.IPv4, ack uint32) []byte {
+func buildACK(packet header.IPv4, ack uint32, flags header.TCPFlags) []byte {
 	answer, segment := header.IPv4(buildPacket(getDestination(packet), getSource(packet), header.IPv4MinimumSize+header.TCPMinimumSize, 0)), header.TCP(packet.Payload())
 	answer[9] = uint8(header.TCPProtocolNumber) // A gateway verifies no checksum.
 	header.TCP(answer.Payload()).Encode(&header.TCPFields{
-		SrcPort: segment.DestinationPort(), DstPort: segment.SourcePort(), AckNum: ack, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagAck,
+		SrcPort: segment.DestinationPort(), DstPort: segment.SourcePort(), AckNum: ack, DataOffset: header.TCPMinimumSize, Flags: flags,
 	})
 	return answer
 }

@@ -91,7 +91,7 @@ func (c *Conn) RestartHandshake() { c.runStep((*machine).restartHandshake) }
 // ResetHalfOpen frees the peer's entry for an answered SYN. RestartHandshake must precede Establish.
 func (c *Conn) ResetHalfOpen() { c.runStep((*machine).resetHalfOpen) }
 
-// TakeConflict reports, once for each answer, that the peer has answered a SYN from an established connection of this flow.
+// TakeConflict reports, once for each answer, that the peer has answered a SYN from another connection or handshake of this flow.
 func (c *Conn) TakeConflict() (sequence uint32, hasConflict bool) {
 	hasConflict, c.machine.hasConflict = c.machine.hasConflict, false
 	return c.machine.conflict, hasConflict

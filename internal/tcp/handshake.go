@@ -37,6 +37,7 @@ func (m *machine) resetHalfOpen() {
 // The step depends on the clock, so that two owners that start from one record get different ISNs.
 func (m *machine) resetHandshake() {
 	m.sendReset(0)
+	m.abandonedISN = m.record.LocalISN
 	step := math.MaxUint16 + m.now.Microseconds()%math.MaxUint16
 	m.record = Record{Flow: m.record.Flow, IsActive: true, LocalISN: toSequence(m.record.LocalISN, step), LocalTimestamp: m.getTimestamp()}
 	m.setPhase(phaseSYNSent)
@@ -77,7 +78,8 @@ func (m *machine) handleInSYNSent(inbound *segment) {
 		m.rejectedSegments++
 	case inbound.ack != toSequence(m.record.LocalISN, 0):
 		m.rejectedSegments++
-		if m.config.DefersConflicts && !inbound.hasFlag(flagRST|flagSYN) {
+		isAbandoned := inbound.hasFlag(flagSYN) && inbound.ack == toSequence(m.abandonedISN, 0)
+		if m.config.DefersConflicts && !inbound.hasFlag(flagRST) && !isAbandoned {
 			m.conflict, m.hasConflict = inbound.ack, true
 			m.events |= EventStateChanged
 		} else if !inbound.hasFlag(flagRST) {

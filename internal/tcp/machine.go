@@ -87,6 +87,7 @@ type machine struct {
 	isProbeAnOldByte, hasRepeatedSYNACK bool
 	// mayBeHalfOpen says that the peer may still hold the handshake that restartHandshake abandoned.
 	mayBeHalfOpen bool
+	abandonedISN  uint32
 	// conflict is the result of Conn.TakeConflict, if hasConflict is set.
 	hasConflict        bool
 	conflict           uint32
