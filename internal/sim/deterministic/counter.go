@@ -3,8 +3,8 @@ package deterministic
 import (
 	"math"
 	"slices"
-	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -36,13 +36,35 @@ func (s *simulation) eraseCounter(target *node) {
 
 func (s *simulation) recordCounterLoss(target *node) {
 	s.result.Counts["lost counter"]++
+	target.dialledBoot = 0
 	target.counterLosses = append(target.counterLosses, outage{start: s.scheduler.Now(), end: math.MaxInt64})
 }
 
-// endCounterLosses follows a dial, which needs a session with the ground.
-func (n *node) endCounterLosses(now time.Duration) {
-	for index := range n.counterLosses {
-		n.counterLosses[index].end = min(n.counterLosses[index].end, now)
+// recordDial notes the boot that has connected a stream. That needs a session with the ground, but no commit there if the stream is empty.
+func (s *simulation) recordDial(dialler *process, id fleet.StreamID) {
+	if len(dialler.node.counterLosses) == 0 {
+		return
+	}
+	if stream := dialler.shards.GetReplicaMachine(onboardShard).GetStream(id); stream != nil && stream.ConnectBoot != 0 {
+		dialler.node.dialledBoot = stream.ConnectBoot
+	}
+	s.endCounterLosses()
+}
+
+// endCounterLosses ends the losses of each spacecraft whose dialledBoot the ground has committed.
+func (s *simulation) endCounterLosses() {
+	for index, record := range s.seed.Records.Spacecraft {
+		target := s.spacecraft[index]
+		if target.dialledBoot == 0 {
+			continue
+		}
+		if ground := s.findLeadingMachine(record.Shard); ground == nil || ground.GetQueue(record.ID).GetLastBoot().ID != target.dialledBoot {
+			continue
+		}
+		target.dialledBoot = 0
+		for index := range target.counterLosses {
+			target.counterLosses[index].end = min(target.counterLosses[index].end, s.scheduler.Now())
+		}
 	}
 }
 

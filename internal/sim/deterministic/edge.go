@@ -168,7 +168,7 @@ func (a *observedAttachment) PeekStatus() shard.Status {
 func (a *observedAttachment) SaveConnection(request custody.Attach, done func(error)) {
 	a.EdgeAttachment.SaveConnection(request, func(err error) {
 		if err == nil && request.IsEstablished {
-			a.service.process.node.endCounterLosses(a.service.simulation.scheduler.Now())
+			a.service.simulation.recordDial(a.service.process, a.GetInfo().ID)
 		}
 		done(err)
 	})

@@ -65,8 +65,9 @@ type node struct {
 	lostStateAt time.Duration
 	// damageTimes has every value of lostStateAt.
 	damageTimes []time.Duration
-	// counterLosses last from a start without the counter until the ground has met a later process.
+	// counterLosses last from a start without the counter until the ground has committed dialledBoot, a later boot that has connected a stream.
 	counterLosses      []outage
+	dialledBoot        uint64
 	wasCounterUnusable bool
 }
 

@@ -57,6 +57,7 @@ func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
 
 // checkLeaders checks the queue limits, and that outcomes are not early, late or revised.
 func (s *simulation) checkLeaders() {
+	s.endCounterLosses()
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
 			deadline := machine.FindNextDeadline(machine.GetQueue(id))
