@@ -57,6 +57,8 @@ A model tester used the unchanged programs through restores, overrides and a mix
 | `job retry` and `job cancel` after a restore | `cancelled`, although the file was installed | A backup marks its pending jobs as in doubt, as an override does |
 | A second push with a used `job_id` | It returned the first job. On another target it joined that job, which then reported the first file as installed there | `content_mismatch` |
 
+The mixed load also showed a retry without an effect. A delivered delta was cancelled and retried, the payload lacked its base, and the cancellation stopped the fallback. A retry now revokes that cancellation.
+
 Refusing only after a known restore was rejected: an override of one shard, the limit of the history and a request that is still in flight also give `not_found`.
 The cost is one refusal after a push that stopped just before its job was created. The check of the ID reads every shard before a job is stored, as the response already did afterwards.
 Two concurrent requests with one ID and different targets can still both be stored, and at least one of them gets the error.

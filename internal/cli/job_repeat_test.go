@@ -239,3 +239,19 @@ func TestInterruptedPushOfAJobInDoubtGetsNoSecondJob(t *testing.T) {
 	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job show " + id}, commandCase{line: "job show --json " + id, stdout: `"is_in_doubt": true`})
 	runForJob(t, push, "queued")
 }
+
+func TestRepeatedPushRevokesTheCancellationOfADeliveredDelta(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("base", 10_000, 1)
+	content := writeRandomFile("firmware", 10_001, 1)
+	const push = "push firmware sat-001: --base base" // The payload lacks that base.
+	id := runForJob(t, push, "queued").ID
+	f.agentPause.Lock()
+	f.SetContact(true)
+	waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State == api.JobDelivered })
+	runForJob(t, "job cancel "+id, "delivered")
+	runForJob(t, push, "delivered")
+	f.agentPause.Unlock()
+	runForJob(t, "job show --wait "+id, "installed")
+	expectFileContent(t, "payload/firmware", content)
+}

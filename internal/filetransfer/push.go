@@ -128,7 +128,7 @@ func isSaving(target api.JobTarget) bool { return target.State == api.JobSaving 
 func (c *Client) RetryJob(ctx context.Context, job api.Job, isAttended bool) (api.Job, error) {
 	request := api.RetryJobRequest{Attempts: map[string]int{}, IsAttended: isAttended}
 	for _, target := range job.Targets {
-		if NeedsRetry(target) {
+		if NeedsRetry(target) || target.State == api.JobDelivered { // A delivered one may have a cancellation to revoke.
 			request.Attempts[target.Target] = target.Attempt
 		}
 	}

@@ -164,9 +164,13 @@ func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Ret
 	return s.admitTransfers(ctx, retried)
 }
 
-// prepareRetry changes t to its next attempt, if it needs one.
+// prepareRetry changes t to its next attempt, if it needs one, or revokes the cancellation of a delivered one.
 func (s *Service) prepareRetry(ctx context.Context, t *Transfer, retry Retry) (isDue bool, _ error) {
 	progress, err := s.GetProgress(ctx, t)
+	if err == nil && t.IsCancelled && progress.State == api.JobDelivered { // The cancellation would stop the fallback from a rejected delta.
+		t.Attempt, t.IsCancelled, t.IsDiscarded = t.Attempt+1, false, false
+		return true, nil
+	}
 	isUnconfirmed := progress.State == api.JobUnconfirmed // The agent installs one version once, so an attempt may follow it.
 	if err != nil || !progress.State.IsRetryable() && !isUnconfirmed {
 		return false, err
