@@ -29,3 +29,8 @@
 | 23 | disk | A gateway kept a segment for ever (seed 743635, one of 50,000). | A snapshot omitted the unapplied entries but listed their payloads. The next leader replaced two of those entries, and nothing freed their payloads on the receiver. | A snapshot lists only the payloads of applied entries. |
 
 Five of these (1, 3, 6, 7, 8) need a damaged disk on a spacecraft, the one place without a second copy.
+
+## Held segments of an earlier pass (seed 2590)
+
+A station deleted a spacecraft's held segments only once it tracked no contact of that spacecraft. One that was paused from one pass into the next therefore forwarded the first pass's segments 13 s after its LOS, against P2.
+It now deletes them when the pass that carried them ends.

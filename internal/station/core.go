@@ -217,6 +217,9 @@ func (c *Core) selectPasses(now fleet.Time) {
 		if !slices.Contains(passes, previous) {
 			previous.gate.SetWindow(0, 0)
 			previous.pacer.Stop()
+			if len(previous.data.customers) > 0 { // The next pass must not forward this one's segments.
+				c.holder.LimitSpacecraft(previous.spacecraft, 0)
+			}
 			for _, next := range passes {
 				if next.contact.Spacecraft == previous.contact.Spacecraft && next.contact.Start >= previous.contact.End && next.cache != previous.cache {
 					next.cache.AdoptBroadcast(previous.cache.Relay)

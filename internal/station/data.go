@@ -62,16 +62,11 @@ func (c *Core) startHolder() {
 // CountHeldBytes returns the memory that downlink segments take.
 func (c *Core) CountHeldBytes() int { return c.store.CountMemoryBytes() }
 
-// followPasses offers the tracked spacecraft to the gateways, and deletes the segments of all others.
+// followPasses offers the tracked spacecraft to the gateways.
 func (c *Core) followPasses() {
 	var tracked []fleet.SpacecraftID
 	for _, current := range c.passes {
 		tracked = append(tracked, current.spacecraft)
-	}
-	for _, id := range c.store.ListSpacecraft() {
-		if !slices.Contains(tracked, id) {
-			c.holder.LimitSpacecraft(id, 0)
-		}
 	}
 	c.holder.SetExpected(tracked)
 	var recorder string
