@@ -157,6 +157,9 @@ func (r *request) addPassRecordings(reports []api.PassReport) {
 	})
 	for index, report := range reports {
 		reports[index].Recordings = recordings[passKey{report.Spacecraft, report.ContactID}]
+		if report.State == api.PassMissed && len(reports[index].Recordings) > 0 {
+			reports[index].State = api.PassCompleted
+		}
 	}
 }
 

@@ -69,12 +69,15 @@ func getPassState(record *custody.PassRecord, now fleet.Time) api.PassState {
 		return api.PassInProgress
 	case record.IsUnheard:
 		return api.PassUnconfirmed
-	case len(record.Locks) == 0 && !record.IsAutonomous:
+	case len(record.Locks) == 0 && !record.IsAutonomous && !slices.ContainsFunc(record.Traffic, hasDownlinkBytes):
 		return api.PassMissed
 	default:
 		return api.PassCompleted
 	}
 }
+
+// hasDownlinkBytes is the only evidence of lock in a pass that a site recorded without its backhaul.
+func hasDownlinkBytes(traffic custody.Traffic) bool { return traffic.DownlinkBytes > 0 }
 
 // listLockShortfalls explains the parts of a contact that had no lock.
 func listLockShortfalls(record *custody.PassRecord) []api.Shortfall {

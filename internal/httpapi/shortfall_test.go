@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
 )
 
 func getPassTime(seconds time.Duration) fleet.Time {
@@ -69,5 +71,37 @@ func TestUplinkOnlyPassIsNoFault(t *testing.T) {
 	report := (&request{registry: &fleet.Registry{}}).buildPassReport(record, 0, getPassTime(200))
 	if expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"uplink_only": 15000}); report.Shortfalls[0].IsFault {
 		t.Error("the shortfall is a fault")
+	}
+}
+
+func TestRecordedPassIsNotMissed(t *testing.T) {
+	record := newEndedPass()
+	record.IsStationReachable, record.Traffic = false, []custody.Traffic{{Customer: 1, DownlinkBytes: 5000}}
+	for _, customer := range []fleet.CustomerID{0, 1, 2} {
+		report := (&request{registry: &fleet.Registry{}}).buildPassReport(record, customer, getPassTime(200))
+		expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"station_unreachable": 15_000})
+	}
+}
+
+type recorderMonitor struct {
+	Monitor
+	held []segment.Held
+}
+
+func (m recorderMonitor) ListRecorders() map[string]backhaul.RecorderState {
+	return map[string]backhaul.RecorderState{"site": {Report: segment.Report{Held: m.held}}}
+}
+
+func TestPassThatARecorderStillHoldsIsNotMissed(t *testing.T) {
+	r := &request{
+		handler: &handler{Config: Config{Monitor: recorderMonitor{held: []segment.Held{{Spacecraft: 1, Customer: 1, Contact: "recorded", ByteCount: 5000}}}}},
+		account: &fleet.Engineer{Role: fleet.AccessOperator},
+		registry: fleet.NewRegistry(fleet.Records{
+			Spacecraft: []fleet.Spacecraft{{ID: 1, Name: "sat-001"}}, Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1}}, Recorders: []fleet.Recorder{{Name: "site"}},
+		}),
+	}
+	reports := []api.PassReport{{Spacecraft: "sat-001", ContactID: "recorded", State: api.PassMissed}, {Spacecraft: "sat-001", ContactID: "other", State: api.PassMissed}}
+	if r.addPassRecordings(reports); reports[0].State != api.PassCompleted || reports[1].State != api.PassMissed {
+		t.Errorf("the states are %s and %s, expected completed and missed", reports[0].State, reports[1].State)
 	}
 }
