@@ -37,6 +37,8 @@ It hands over only complete streams. An upload then runs at the store's speed an
   A buffer now starts at any offset, and the exporter reads the start from the log. That left 28 % in the same run with files of 1 MiB, of which over half were expedited files and first segments.
 - On a busy machine, a pass without a backhaul left gaps at its recorder. While the modem's report of lock was overdue, the station dropped segments that its hop had acknowledged; while the recorder's receipt was overdue, it kept them in its own memory.
   Nothing repeats them before a pass with a backhaul. They now wait for the gate and for the recorder (`TestPausesAtASiteWithoutABackhaulLeaveNoGapInItsRecording`).
+- A file whose lifetime ended during a slow upload was reported `expired` with no byte in doubt, and then appeared in the bucket. A cancellation did the same. The read limit was committed only after the upload,
+  which saved a commit's delay and broke the rule that no byte leaves above that limit. The offer now waits for it. A cut from the spacecraft also stores the buffer first, so a file that arrived in time does not expire.
 
 ## Speed
 

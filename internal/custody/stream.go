@@ -188,7 +188,8 @@ func (s *Stream) countInboundInDoubt() uint64 {
 	if s.MayHaveDeliveredMore {
 		return s.countOverriddenInDoubt()
 	}
-	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !s.IsEstablished {
+	hasReceiver := s.IsEstablished || s.In.ReadLimit > 0 // A direct export has no connection.
+	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !hasReceiver {
 		return 0
 	}
 	if s.ID.IsFromSpace() && s.Reason == reasonRestored {

@@ -54,8 +54,12 @@ func newExportBuffers(r *receiver) *exportBuffers {
 	return &exportBuffers{receiver: r, memory: credit.NewAccounts(r.host.budgets.exportMemory), streams: map[uint64]*exportBuffer{}, openings: map[uint64]*custody.Spec{}}
 }
 
-// observeOpening precedes the commit of a report, which a stream's first bytes can overtake.
-func (e *exportBuffers) observeOpening(report *custody.PeerReport) {
+// observeReport precedes the commit of a report. A stream's first bytes can overtake its opening, and a cut spares only bytes that are saved before it.
+func (e *exportBuffers) observeReport(report *custody.PeerReport) {
+	if report.IsCut && e.streams[report.Number] != nil {
+		e.storeBuffer(report.Number)
+		e.bulk.proposeAll()
+	}
 	if report.Spec != nil && report.Device == fleet.InboxDevice && e.queue.GetStream(report.Number) == nil {
 		e.openings[report.Number] = report.Spec
 	}
@@ -125,6 +129,11 @@ func (e *exportBuffers) offerIfComplete(number uint64, stream *custody.Stream) {
 		e.storeBuffer(number)
 		return
 	}
+	// The store may keep the bytes whatever happens to this leader, so every later outcome must count them as in doubt. The commit calls observeStream.
+	if stream.In.GetReadLimit() < buffer.end {
+		e.proposeCommand(number, custody.Command{Operation: &custody.RaiseReadLimit{Limit: buffer.end}}, nil, nil)
+		return
+	}
 	buffer.isOffered = true
 	buffer.timer.Reset(buffer.chunks[0].receivedAt + exportTimeout - e.loop.Now())
 	offered := shard.BufferedStream{Info: stream.BuildInfo(), Offset: buffer.start, Finish: func(isExported bool) {
@@ -144,7 +153,6 @@ func (e *exportBuffers) finishExport(number uint64, buffer *exportBuffer, isExpo
 	}
 	e.memory.ChargeBytes(buffer.customer, -buffer.countBytes())
 	if stream := e.queue.GetStream(number); isExported && stream != nil {
-		e.proposeCommand(number, custody.Command{Operation: &custody.RaiseReadLimit{Limit: buffer.end}}, nil, nil)
 		e.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: buffer.end}}, nil, nil)
 		if !buffer.isStored {
 			e.host.Counters.PassedThroughBytes.Add(uint64(buffer.countBytes()))

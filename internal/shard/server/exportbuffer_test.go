@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,5 +99,32 @@ func TestFormerLeaderConfirmsNoExport(t *testing.T) {
 	f.leader.shard.StartLeading(fleet.Fence{Term: 2})
 	f.offered[0].Finish(true)
 	f.requireState(t, 0, 0)
+	f.requireFreeMemory(t)
+}
+
+func TestBytesOfAnUnconfirmedExportAreInDoubt(t *testing.T) {
+	f := startExport(t, fleet.PriorityNormal)
+	var readLimits []uint64
+	f.leader.host.SetExportHandler(func(shard.BufferedStream) {
+		readLimits = append(readLimits, f.leader.queue.GetStream(1).In.GetReadLimit())
+	})
+	if f.receiveChunk(1); !slices.Equal(readLimits, []uint64{2 * exportChunkBytes}) {
+		t.Errorf("the committed read limits at the offers are %v, expected one of %d", readLimits, 2*exportChunkBytes)
+	}
+	f.leader.proposeCommand(1, custody.Command{Operation: &custody.Cancel{}}, nil, nil)
+	f.RunFor(time.Second)
+	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.buildID(1))
+	if event := stream.BuildEvent(custody.EventKind(stream.State)); stream.State != custody.StateCancelled || event.InDoubtBytes != 2*exportChunkBytes {
+		t.Errorf("the outcome is %+v, expected a cancellation with %d bytes in doubt", event, 2*exportChunkBytes)
+	}
+}
+
+func TestStreamThatArrivedInTimeDoesNotExpireDuringItsExport(t *testing.T) {
+	f := startExport(t, fleet.PriorityNormal)
+	f.receiveChunk(1)
+	f.leader.store.SaveReports([]custody.Report{{Number: 1, Saved: 2 * exportChunkBytes, End: custody.EndFIN, IsCut: true, ExpiredEnd: 2 * exportChunkBytes}})
+	f.requireState(t, 2*exportChunkBytes, 2*exportChunkBytes)
+	f.offered[0].Finish(true)
+	f.requireState(t, 2*exportChunkBytes, 0)
 	f.requireFreeMemory(t)
 }

@@ -149,7 +149,7 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 	s.tallies = nil
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)
-		s.exports.observeOpening(&command.Reports[index])
+		s.exports.observeReport(&command.Reports[index])
 	}
 	s.proposeCommand(0, custody.Command{Operation: command}, nil, nil)
 }
