@@ -1,5 +1,7 @@
 # console-9: a drained two-way station keeps the uplink beside an active uplink-only one
 
+Closed by [the assignment of the uplink](../uplink-assignment.md). The rest of this page predates that.
+
 Status: open.
 
 - **Found by:** a model tester of the operator's tools.

@@ -1,5 +1,7 @@
 # costs-1: a gateway takes more memory than its sizing
 
+Closed by [overload control](../overload.md). The rest of this page predates that.
+
 This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
 
 Status: open. No fix was attempted.

@@ -1,5 +1,7 @@
 # handover-6: a lossy station keeps the uplink from a staged one without a backhaul
 
+Closed by [the assignment of the uplink](../uplink-assignment.md). The rest of this page predates that.
+
 Status: open. No byte is lost or delivered twice.
 
 **Found by** a model tester of handovers.

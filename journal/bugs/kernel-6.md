@@ -1,5 +1,7 @@
 # kernel-6: two overlapping uplink-only stations halve the uplink
 
+Closed by [the assignment of the uplink](../uplink-assignment.md). The rest of this page predates that.
+
 Status: open. **Found by** a model tester of the core.
 
 **Symptom.** Without a fault, 3.3 of 5 admitted MB arrived. One station alone delivers all.

@@ -1,5 +1,7 @@
 # link-22: an overlapping uplink-only station halves the uplink
 
+Closed by [the assignment of the uplink](../uplink-assignment.md). The rest of this page predates that.
+
 Status: open without a backhaul. In the expected failure `link-22`, a two-way pass of 7.3 MB carried 3.7 MB beside an uplink-only station that was cut off. Such a station cannot know whether the other one works, and its silence would waste the pass if that has failed.
 
 Found by a model tester of the link. A pass of 9.7 MB carried 5.1 MB.

@@ -1,5 +1,7 @@
 # old-1: gateways that lack CPU time leave connections without an ACK
 
+Closed by [overload control](../overload.md). The rest of this page predates that.
+
 This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
 
 Status: open. Waiting connections now get a zero window and an event, but can still wait over 10 s for an ACK, and a device that changes gateway under such overload can get no answer for that long.

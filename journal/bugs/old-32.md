@@ -1,5 +1,7 @@
 # A returning gateway that needed 251 snapshots made the cluster lose its groups
 
+Closed by [overload control](../overload.md). The rest of this page predates that.
+
 This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
 
 Status: open. The likely causes are fixed, but gateways that lack CPU time still lose their leaders in that benchmark.

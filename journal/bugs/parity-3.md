@@ -1,5 +1,7 @@
 # parity-3: a fade at one uplink-only station wastes the next one's pass (open)
 
+Closed by [the table of bytes in flight](../uplink-in-flight.md). The rest of this page predates that.
+
 **Found by** a model tester of the fix of [streams-2](streams-2.md), which extended it to handovers.
 
 **Symptom.** After a fade of 1 s at the first station, 2.69 of 5 MB arrived, although the second pass alone has 6 MB.

@@ -1,5 +1,7 @@
 # parity-4: each uplink-only pass started a live upload from its first byte (partly open)
 
+Closed by [the table of bytes in flight](../uplink-in-flight.md). The rest of this page predates that.
+
 **Found by** a model tester of the fix of [streams-2](streams-2.md).
 
 **Symptom.** Without a counter, or with `--no-staging`, 4.4 to 4.7 of 6.5 admitted MB arrived in two faultless passes.

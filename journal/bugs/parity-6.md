@@ -1,5 +1,7 @@
 # parity-6: consecutive uplink-only passes delivered every byte of an upload, but not its FIN
 
+Closed by [the table of bytes in flight](../uplink-in-flight.md). The rest of this page predates that.
+
 Status: open. **Found by** a model tester of the fix of [streams-2](streams-2.md).
 
 **Symptom.** An upload was finished during the first pass, and the second was staged afterwards. Behind a bulk backlog, its FIN waited for a two-way pass.

@@ -1,5 +1,7 @@
 # parity-7: repeats delayed commands and recalls on a slow uplink-only pass
 
+Closed by [the table of bytes in flight](../uplink-in-flight.md). The rest of this page predates that.
+
 Status: fixed, with an open cost. A regression of the idle repeats of [kernel-5](kernel-5.md).
 
 **Found by** a model tester of uplink-only passes.

@@ -1,5 +1,7 @@
 # passes-3: a command that the fast uplink-only station loses waits behind an upload
 
+Closed by [the assignment of the uplink](../uplink-assignment.md). The rest of this page predates that.
+
 Status: fixed for commands. A stream above 4 KiB, or of bulk priority, still has the delay under Cost, which the expected failure `passes-3` shows.
 
 **Found by** a model tester of the link. It and five later commands arrived only when the fast pass ended. This was a regression of the fix of record-2.

@@ -1,5 +1,7 @@
 # stress-14: a device's datagram flood delayed other customers' commands
 
+Closed by [overload control](../overload.md). The rest of this page predates that.
+
 This page describes release 0.3. [A later decision](../overload.md) closes what it leaves open.
 
 Status: open. On a busy machine, a flood can still delay the devices that share its socket by about 3 s.
