@@ -350,19 +350,22 @@ By a model that wrote none of them. Tests of pushes and jobs, and whether each c
 
 | Tests | Verdict |
 |---|---|
-| P2's tests | No assertion changed, and the planted late write is still detected. The station's waiting segments pass the gate for each batch, and end with the pass. A recorder checks only the planned LOS, which is now a stated limit |
+| P2's tests | No assertion changed, and the planted late write is still detected. The station's waiting segments pass the gate for each batch, and end with the pass. A recorder checks only the planned LOS, which is now a stated limit. This reading missed that held segments outlived their pass if the next was tracked; the simulator found that (14c98881) |
 | edge | As strict. The timeouts keep their values, and a small write may allocate nothing. The pause of a gateway stops its monitor, as before. The input queue's test went with it; package overload tests the shares |
 | tcp, tunnel, custody, shard, history, agent, fileservice, sim/ground | As strict; mostly signatures. `TestEveryFieldOfEveryCommandSurvivesItsEncoding` replaces the test of the compact encoding |
 | shard/server/merge_test.go | Weaker: 90 s instead of 6 s until merging is idle. Now 36 s, since a merge collects for 30 s |
 | link/direct_test.go, inherited_test.go | Obsolete with direct segments. recorded_test.go has the lost middle and last segment, the new leader and the fuzzer; custody/partialreport_test.go has the old report |
 | `TestStaleHintKeepsWorkingSession` | Narrower: it fails with its earlier 100 kB, since data segments are not the session's. A false hint beside a download now costs a handshake, as the protocol's page allows |
 | linkdriver/oneway_test.go, stall_test.go, drain_test.go | Obsolete with yielding; standby_test.go has the new order. Less is promised: a faster uplink-only station waits (in the changelog), also for a dead station (now a stated limit) |
-| Other tests of linkdriver | As strict or stricter. Two repairs must now come one pass earlier. Two fixtures set the unheard bytes that custody would count |
+| Other tests of linkdriver | As strict or stricter. Two repairs must now come one pass earlier. Two fixtures set the unheard bytes that custody would count, so no test joins the two with a full spool |
 | The simulator | Every check's message remains. Weaker: each seed had 130 s more to settle. Now only one whose disk on board has lost bytes does; 200 seeds pass. The exemption of an abort before the handshake needs no acknowledged byte and no connection. Old regression seeds run other schedules, so they are only further seeds |
 | bench/check, `overloaded` | Accepted. It needs the event, saturated CPUs or a gateway fault, and a customer at 0.75 of its share; a planted wrongful refusal is still detected. Any one saturated gateway excuses all |
 | bench/check, P5 with recording | Weaker: bytes handed over within their pass counted as held for ever, and excused later unused passes. Now only passes since the oldest missing file count, with a case that failed before. A recorder's lost disk still counts as held |
 | bench/check, `downlink_yield` | A figure, not a promise. With recorders it covers few passes, so `downlink_radio_yield` must be read instead |
 | tunnel's repeated initiation, tcp/pause_test.go | The first allows another gateway to answer the latest initiation for 2 s, which the edge's page now says. The second is stricter |
+| The simulator's counter losses | Looser by exactly the stated limit: a loss ends once the ground has committed the boot that dialled, not at the dial |
+| The simulator's roaming seeds | Not confirmed. Their log segments were raised to 256 KiB after 4 of 700 seeds kept a full one of 64 KiB. That history filled it is plausible, but unproven. The other seeds keep their sizes |
+| edge/conflict_test.go, overload/limiter_test.go | Two more cases; the second follows the controller's new threshold |
 | Makefile | Package delta had left the 32-bit tests when it moved, and segment was never in them. Both pass as 386 |
 
 The fix of the missing `delayed` event is right: a leader that loses its term before the commit does not reply.
