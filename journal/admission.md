@@ -1,6 +1,6 @@
 # Admission and credit
 
-Written after the fact. Only the chosen design was built; the other options are reasoning. [The manual](../docs/custody.md#admission) has the rules.
+Written after the fact. Only the chosen design was built; the other options are reasoning. [The manual](../docs/internals/custody.md#admission) has the rules.
 
 ## Problem
 

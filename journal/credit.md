@@ -8,7 +8,7 @@ and another for reads. None knew the customer, and each belonged to one loop. Sa
 ## Design
 
 An account may hold twice what its budget has free. That needs one atomic counter for all loops, and no count of the active customers. `Accounts` serve memory, where
-a holder is slowed at its source, and a `Window` queues transfers for the network. [docs/custody.md](../docs/custody.md#overload) lists the budgets.
+a holder is slowed at its source, and a `Window` queues transfers for the network. [docs/internals/custody.md](../docs/internals/custody.md#overload) lists the budgets.
 
 - **Equal fixed shares** were rejected on paper: a single customer could not use an idle gateway.
 - **One budget for both directions** was too: a paused download overshoots by what is in transit, and would take the credit of uploads.

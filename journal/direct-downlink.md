@@ -9,7 +9,7 @@ with sixteen. Each crossing costs an encryption, a decryption, two system calls 
 
 ## Design
 
-[docs/custody.md](../docs/custody.md#direct-downlink) has the rules. Three questions decided it.
+[docs/internals/custody.md](../docs/internals/custody.md#direct-downlink) has the rules. Three questions decided it.
 
 **Who repairs what a client's gateway loses?** Only the last option was built.
 

@@ -14,7 +14,7 @@ A temporary log gave each gateway's rates and commit times every 3 s.
 - **Storing.** A chunk that timed out crossed the same connection again. The one pause for all streams also stopped those whose clients kept up, and ended so late that the connection went idle.
 - **The uplink** idled when a commit outlasted the 600 ms of released bytes, when the loop ran late, or when an upload was saved more slowly than the radio sent it.
 
-[docs/custody.md](../docs/custody.md#overload) has the resulting rules. A wrong guess: that the edge discarded reads at its memory limit. It discarded none.
+[docs/internals/custody.md](../docs/internals/custody.md#overload) has the resulting rules. A wrong guess: that the edge discarded reads at its memory limit. It discarded none.
 
 ## Changes
 

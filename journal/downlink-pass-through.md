@@ -10,7 +10,7 @@ and a gateway that came back had to fetch gigabytes that no client needed any mo
 
 There is one path. The leader keeps each received chunk in memory until the stream's saved offset passes it. That offset advances
 either because the chunk was stored, or because the client's ACK was committed. The spacecraft cannot tell which, so it and the link are unchanged.
-[docs/custody.md](../docs/custody.md#downlink-pass-through) says when a chunk is stored. The 1 s timeout also covers LOS, which needs no rule of its own.
+[docs/internals/custody.md](../docs/internals/custody.md#downlink-pass-through) says when a chunk is stored. The 1 s timeout also covers LOS, which needs no rule of its own.
 
 - **True outcomes.** A client can now have bytes that no replica knows of. So the leader serves only below a committed read limit, the counterpart of the
   uplink's send limit, and events count up to it as in doubt. The spacecraft's reported length would need no command, but would put the whole rest of a file in doubt.

@@ -3,7 +3,7 @@
 These predate the node transport, the TCP sender and staging. [Performance](../docs/performance.md) and [Scaling](../docs/scaling.md) have those that were measured again.
 The checker then left time without a backhaul out of the yield.
 
-Figures come from what clients, payloads and the radio observed in a [benchmark run](../docs/benchmark.md) of real processes, through WireGuard
+Figures come from what clients, payloads and the radio observed in a [benchmark run](../docs/internals/benchmark.md) of real processes, through WireGuard
 and TCP. Each list of numbers gives every run. Unless a row says otherwise, all nodes and clients shared one virtual machine with
 8 AMD EPYC cores and one ext4 virtual disk. Its host was shared too, so speeds vary by about 25 %: compare only within a table.
 
@@ -162,10 +162,10 @@ under any load, so the live heap shows the growth. It includes a payload cache o
 | 2.6 million writes of one byte | 21, 23, 35, 34, 34 | 364 |
 | A million datagrams, of which 194,662 were admitted | 77, 78, 78, 78, 79 | 417 |
 
-The [index](../docs/custody.md#index-memory) grows by 0.4 to 0.9 MiB for each GB of streams; larger backlogs were not measured. In the last step of the first row the disk was nearly full, which suspends the merging of extents.
+The [index](../docs/internals/custody.md#index-memory) grows by 0.4 to 0.9 MiB for each GB of streams; larger backlogs were not measured. In the last step of the first row the disk was nearly full, which suspends the merging of extents.
 Repeat with `go test ./test -run '^$' -bench BacklogMemory -v -timeout 0`, which needs 25 GB of disk.
 
-A [full history](../docs/custody.md#events-and-history) of 26 shards, which is 426,000 finished streams and as many events, adds 170 MiB of live heap
+A [full history](../docs/internals/custody.md#events-and-history) of 26 shards, which is 426,000 finished streams and as many events, adds 170 MiB of live heap
 (`go test ./internal/custody -run '^$' -bench FullHistory`).
 
 ## A long gap
@@ -186,7 +186,7 @@ A killed process closes its connections, which starts the election at once. A pa
 ### Failover stall
 
 The target is 1.5 s. A *dense* schedule has ten gateway faults of mixed kinds in 180 s, beside 15 new connections a second. Each value is one run.
-The clients [retransmit as `passvpn connect` does](../docs/edge.md#when-a-gateway-fails); a stock client that loses a SYN waits at least 1 s.
+The clients [retransmit as `passvpn connect` does](../docs/internals/edge.md#when-a-gateway-fails); a stock client that loses a SYN waits at least 1 s.
 
 | Workload | Machines | Longest stall, s |
 |---|---|---|
@@ -212,14 +212,14 @@ A gateway's failure does not stall the traffic that it does not serve. Longest h
 The exception is a tunnel's first connection at a gateway, which also needs the leader of the shard that records the device.
 
 A shard with two of its three replicas down saves nothing. With one gateway dead, a 2 s pause of a second stalled traffic for 3.3 s. A restart of the
-second stalled it until 3.3 s after the first had returned, as [recovery](../docs/storage.md#recovery) needs both. See [journal/failover-stalls.md](failover-stalls.md).
+second stalled it until 3.3 s after the first had returned, as [recovery](../docs/internals/storage.md#recovery) needs both. See [journal/failover-stalls.md](failover-stalls.md).
 
 [journal/storage-speed.md](storage-speed.md) has each change's gain, and the trade-offs.
 
 ## Scaling
 
 Unless stated, each gateway had a virtual machine of 8 cores (AMD EPYC), and the load ran on others, as in
-[Separate machines](../docs/benchmark.md#separate-machines). These machines differ in speed by up to two times. Their network is a tunnel in which plain TCP
+[Separate machines](../docs/internals/benchmark.md#separate-machines). These machines differ in speed by up to two times. Their network is a tunnel in which plain TCP
 carried 0.4 to 1.3 Gbit/s each way, so real hardware should carry more. Every row is one run. Yields are means of all passes, with the worst pass in brackets.
 
 ### Ten times the fleet
@@ -237,7 +237,7 @@ carry 10.7 Gbit/s, and 10.2 after the mass LOS. From second 70 on, 100,000 to 16
 | `6f908b7` | 0.982 (0.972) | 0.980 (0.93) | 4.0 s | 0.64 s | 36 | 838; 1,035 in the drain | 0 |
 
 **No run was valid on every slice.** In the first row, one timer of one runner fired 0.256 s late. In the second, the cluster was ready 9 to 13 s after the start time, and one slice was stopped in its drain, unchecked.
-No checked slice had a violation. Each run had one reset connection: a command that was [in flight when its spacecraft was killed](../docs/custody.md#spacecraft-restarts).
+No checked slice had a violation. Each run had one reset connection: a command that was [in flight when its spacecraft was killed](../docs/internals/custody.md#spacecraft-restarts).
 
 Times are those of the worst slice; in the first row the median slice had 1.0 s and 0.37 s. The offered load was the limit. A plan of 250,000 contacts was
 merged and then shifted during each run, and each change was in force within 2.8 s. [journal/scaling.md](scaling.md) has all earlier and aborted runs.

@@ -8,7 +8,7 @@ only after the slower one had caught up. That took 9 s [with a slow disk](downli
 
 ## Design
 
-Large payloads already wait outside the log, so the throttle is one more condition there. [docs/storage.md](../docs/storage.md#follower-lag) has the rules.
+Large payloads already wait outside the log, so the throttle is one more condition there. [docs/internals/storage.md](../docs/internals/storage.md#follower-lag) has the rules.
 These simpler rules were rejected on paper:
 
 - **A limit in seconds.** The stall is the time to catch up, not the age of the oldest missing entry. In 0.3 s at 300 MB/s, a disk of 45 MB/s falls 2 s behind.

@@ -4,7 +4,7 @@
 
 The promises are about what clients and payloads experience, but several depend on state that only a gateway has: the bytes in a
 queue, the credit outstanding, the moment a byte was saved. A checker that read those from the nodes would share their mistakes.
-This one was written from `docs/guarantees.md` and `docs/custody.md`, without reading the implementation.
+This one was written from `docs/guarantees.md` and `docs/internals/custody.md`, without reading the implementation.
 
 ## Choices
 

@@ -70,7 +70,7 @@ Whole clusters with 12 passes, on an otherwise idle machine. The first run of ea
 
 ## One call for many writes
 
-At `5e3f4a6` an append cost about 24 µs on three gateways, four times the roofline, and a new stream 190 µs. [Several loops](../docs/architecture.md#concurrency) and [credit](credit.md) were built beside these changes:
+At `5e3f4a6` an append cost about 24 µs on three gateways, four times the roofline, and a new stream 190 µs. [Several loops](../docs/internals/architecture.md#concurrency) and [credit](credit.md) were built beside these changes:
 
 | Commit | Change | By itself |
 |---|---|---|

@@ -31,5 +31,5 @@ One run against an in-process API and an endpoint on loopback, with a backlog of
 ## Costs
 
 - Posts to one endpoint are sequential, which keeps their order and limits their rate to one for each round trip.
-- An event that the endpoint always refuses blocks its later ones. An outage longer than the [retention](../docs/custody.md#events-and-history) loses events.
+- An event that the endpoint always refuses blocks its later ones. An outage longer than the [retention](../docs/internals/custody.md#events-and-history) loses events.
 - Each endpoint reads all customers' events and discards the others, so the API's load grows with endpoints times events. That was not measured.

@@ -1,6 +1,6 @@
 // Package backhaul is a gateway's side of its sessions with stations: the route
 // table, subscriptions, and segments in both directions. It also defines the
-// messages, which docs/routing.md describes.
+// messages, which docs/internals/routing.md describes.
 //
 // Stations are not trusted: a route or a downlink frame is accepted only within
 // a planned contact of the station that sent it.

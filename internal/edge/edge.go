@@ -114,7 +114,7 @@ var counterNames = [counterCount]string{
 // Counters describes an edge's load and history.
 type Counters struct {
 	OpenConnections, BufferedBytes int64
-	// Totals counts drops and other events by name. docs/edge.md lists the names.
+	// Totals counts drops and other events by name. docs/internals/edge.md lists the names.
 	Totals map[string]uint64
 }
 

@@ -111,7 +111,7 @@ type Timing struct {
 	MoveTimeout, MoveRetryInterval time.Duration
 }
 
-// NewTiming returns the timing that docs/edge.md describes.
+// NewTiming returns the timing that docs/internals/edge.md describes.
 func NewTiming() *Timing {
 	const ms, s, minute = time.Millisecond, time.Second, time.Minute
 	return &Timing{

@@ -6,7 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// This file encodes the chunks of a frame's plaintext. docs/link-protocol.md has the layout.
+// This file encodes the chunks of a frame's plaintext. docs/internals/link-protocol.md has the layout.
 
 // A chunk starts with the varint kind*LaneCount + lane. From kindBlock on, the
 // kind holds a block's number, and the block fills the rest of the frame. Every

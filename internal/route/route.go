@@ -1,5 +1,5 @@
 // Package route holds routes as leases: the Announcer of a station, and the
-// Table of a gateway. docs/routing.md describes the protocol.
+// Table of a gateway. docs/internals/routing.md describes the protocol.
 //
 // A lease is keyed by contact ID, station and station incarnation. An
 // announcement changes only its own lease, and only if its sequence number is

@@ -4,7 +4,7 @@
 // is written once and read back by Location. Records are group-committed: one
 // batch is written and synced while the next collects. Records of one stream
 // keep their order. Small records go first, with their predecessors, so a small
-// commit is in the next batch. docs/storage.md has the format.
+// commit is in the next batch. docs/internals/storage.md has the format.
 //
 // A Log is used on the node's loop, and does its I/O in the background.
 package wal

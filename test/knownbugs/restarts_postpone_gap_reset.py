@@ -1,4 +1,4 @@
-"""docs/edge.md: a connection whose acknowledged bytes a spacecraft's disk has lost is reset within 130 s.
+"""docs/internals/edge.md: a connection whose acknowledged bytes a spacecraft's disk has lost is reset within 130 s.
 
 After the rollback, the spacecraft restarts every 10 s, and each start begins the timeout again. --control restarts it only once.
 """

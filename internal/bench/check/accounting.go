@@ -2,7 +2,7 @@ package check
 
 import "slices"
 
-// The admission rules of docs/custody.md.
+// The admission rules of docs/internals/custody.md.
 const (
 	defaultQueueLimitBytes = 2 << 30
 	reserveDivisor         = 32

@@ -1,7 +1,7 @@
 // Package check judges a benchmark history: it finds broken promises and
-// computes the figures of report.json, as docs/benchmark.md defines them.
+// computes the figures of report.json, as docs/internals/benchmark.md defines them.
 //
-// It is written from docs/guarantees.md and docs/custody.md, and imports none
+// It is written from docs/guarantees.md and docs/internals/custody.md, and imports none
 // of the code that it judges, so that one mistake cannot appear on both sides.
 // Events are claims to be compared with what clients, payloads and the radio
 // saw. The report depends only on the history, and costs O(n log n) in its

@@ -30,7 +30,7 @@ const (
 	worstCount = 10
 )
 
-// Report is the content of report.json. docs/benchmark.md defines each figure.
+// Report is the content of report.json. docs/internals/benchmark.md defines each figure.
 // A nil figure had nothing to measure. Times are in seconds.
 type Report struct {
 	// IsValid says that the run counts: it has no violation and no invalid reason.

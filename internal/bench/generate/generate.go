@@ -1,4 +1,4 @@
-// Package generate builds the benchmark scenarios of docs/benchmark.md, and
+// Package generate builds the benchmark scenarios of docs/internals/benchmark.md, and
 // writes them as workload directories.
 //
 // A workload depends only on its scenario's name and Options. The functions

@@ -82,7 +82,7 @@ func GetSampleInterval(row *Traffic) float64 {
 	return SampleInterval
 }
 
-// Fault actions, as docs/benchmark.md defines them.
+// Fault actions, as docs/internals/benchmark.md defines them.
 const (
 	ActionKill               = "kill"
 	ActionPowerLoss          = "power_loss"

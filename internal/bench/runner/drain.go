@@ -34,7 +34,7 @@ const (
 	drainPollInterval = 250 * time.Millisecond
 	drainStallTimeout = 30 * time.Second
 	maxLateRoundCount = 20
-	// rollbackResetDelay is the longest time from a spacecraft's rollback until it resets the connections that lost bytes (docs/edge.md).
+	// rollbackResetDelay is the longest time from a spacecraft's rollback until it resets the connections that lost bytes (docs/internals/edge.md).
 	rollbackResetDelay = 200 * time.Second
 	// drainSettleTime lets the last datagrams, events and any duplicates arrive.
 	drainSettleTime = 3 * time.Second

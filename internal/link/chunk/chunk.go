@@ -1,4 +1,4 @@
-// Package chunk encodes the plaintext of the link's segments. docs/link-protocol.md has the layout.
+// Package chunk encodes the plaintext of the link's segments. docs/internals/link-protocol.md has the layout.
 package chunk
 
 import (

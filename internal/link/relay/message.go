@@ -11,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// This file encodes the messages of a hop. docs/link-protocol.md has the layout.
+// This file encodes the messages of a hop. docs/internals/link-protocol.md has the layout.
 
 // The kinds of message. A receiver ignores the kinds, and the trailing fields, that it does not know.
 const (

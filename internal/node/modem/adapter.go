@@ -1,5 +1,5 @@
 // Package modem adapts the modem interface of package radio to a real modem that
-// takes frames over UDP or KISS over TCP. docs/modem-adapter.md describes it.
+// takes frames over UDP or KISS over TCP. docs/internals/modem-adapter.md describes it.
 //
 // Neither protocol reports carrier. A station's adapter therefore has lock during
 // the tracked interval, and a spacecraft's while it hears a station.

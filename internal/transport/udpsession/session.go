@@ -2,7 +2,7 @@
 // the caller passes in packets and the time, and transmits what AppendPacket and AppendSizeProbe return.
 //
 // Streams share one congestion controller, but loss in one never delays another. The peers have
-// authenticated each other beforehand, and share a fresh secret. docs/node-connections.md gives the format.
+// authenticated each other beforehand, and share a fresh secret. docs/internals/node-connections.md gives the format.
 //
 // A Session is not safe for concurrent use.
 package udpsession
