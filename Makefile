@@ -83,7 +83,7 @@ tools:
 
 # The macOS and Windows executables are for the client commands; nodes run on Linux.
 PLATFORMS := linux-amd64 linux-arm64 linux-arm darwin-amd64 darwin-arm64 windows-amd64
-DIST_FILES := README.md CHANGELOG.md docs journal deploy api/openapi.json client/example_test.go
+DIST_FILES := README.md CHANGELOG.md docs deploy api/openapi.json client/example_test.go
 
 dist: $(PLATFORMS:%=dist-%)
 	cd dist && sha256sum *.tar.gz > SHA256SUMS

@@ -4,6 +4,21 @@ Each page records one decision: the problem, the options with their numbers, and
 below is that page's, under its conditions. [The manual](../README.md#documentation) describes the present, and [performance](../docs/performance.md) has the current figures.
 [bugs](bugs) has one page for each bug that was fixed or attempted: its finder, cause, fix, test and cost. [Changed tests](changed-tests.md) reviews the tests that those fixes changed.
 
+## Start here
+
+These decisions shape everything else.
+
+1. [TCP termination](tcp-termination.md): a byte is acknowledged only once it is replicated.
+2. [Consensus](consensus.md): spacecraft share Raft groups, and all groups share one log.
+3. [Scheduled routing](scheduled-routing.md): a route is a lease for one contact.
+4. [Station staging](station-staging.md): a station runs the uplink from sealed segments, without the gateways.
+5. [Downlink segments](downlink-segments.md) and the [recorder](recorder.md): a site caches the downlink, and only the gateways free it.
+6. [One restart mechanism](one-restart-mechanism.md) and [one clock](one-clock.md): what keeps a command from running twice.
+7. [Overload](overload.md) and [write ticks](write-ticks.md): a gateway shares its commits, and refuses what would wait.
+8. [Blob store](blob-store.md): content is uploaded once, and the gateways do the rest.
+9. [Frozen migration](frozen-migration.md): old data opens, although the live rules have one behaviour.
+10. [Simulator](simulator.md): the production code runs in virtual time.
+
 ## The radio link
 
 | Page | Decision | Main number |

@@ -26,6 +26,17 @@ drawbacks, each with one remedy:
 
 The simulator uses a B-tree in memory behind the same interface. It loses it at each crash, so every seed with a crash exercises the rebuild.
 
+### Pebble, a second time
+
+The row checksums [missed a stale page](bugs/ops-6.md), and their replacement parses bbolt's private format in 216 lines. So Pebble 2.1.7 was tried as a dependency, but no table was built on it.
+
+| Finding | Consequence |
+|---|---|
+| A program that only opens it has 24 MB and 30 further modules, one of them in C | 140 CPU-seconds more for a first `go run ./cmd/passvpn demo` |
+| From its source, not run: a failed write of its log or manifest is fatal, and opening a database writes | A gateway with a full disk would exit or list no history. Today it refuses traffic, and still answers |
+
+The parser stays until a library has checksums, and only reads on a full disk.
+
 ## Keeping `Apply` free of reads
 
 | `Apply` needs | How it gets it |
