@@ -55,6 +55,8 @@ type Config struct {
 	OutboxSettleTime time.Duration
 	// OutboxRules must be valid.
 	OutboxRules []OutboxRule
+	// IsExecutionAllowed lets jobs execute programs, with the agent's user and environment.
+	IsExecutionAllowed bool
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
 	// Dial connects to the inbox, or to the listener's address for a command. The connection must have

@@ -25,6 +25,7 @@ type agentConfig struct {
 	// OutboxSettleSeconds is agent.Config.OutboxSettleTime.
 	OutboxSettleSeconds uint32             `json:"outbox_settle_s"`
 	OutboxRules         []outboxRuleConfig `json:"outbox_rules"`
+	IsExecutionAllowed  bool               `json:"allow_exec"`
 }
 
 // outboxRuleConfig is an agent.OutboxRule in JSON.
@@ -81,7 +82,7 @@ func newAgentCommand() *cobra.Command {
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
-			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second, OutboxRules: rules,
+			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second, OutboxRules: rules, IsExecutionAllowed: config.IsExecutionAllowed,
 			DialUDP: func(address netip.AddrPort) (net.Conn, error) {
 				return net.DialUDP("udp", &net.UDPAddr{IP: config.Address.AsSlice()}, net.UDPAddrFromAddrPort(address))
 			},

@@ -31,7 +31,7 @@ func (c *Cluster) startFileAgent(host *tunnel.Host, directory string) (io.Closer
 	go func() {
 		defer close(running.result)
 		config := agent.Config{
-			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
+			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP, IsExecutionAllowed: true,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
 				if err == nil {
