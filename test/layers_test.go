@@ -18,14 +18,14 @@ var layers = [][]string{
 	{"deploy"},
 	{"gateway", "station", "recorder", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
 	{"edge", "shard", "history", "fileservice", "blob", "job", "delta"},
-	{"custody", "admission", "link", "hop", "segment", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
+	{"custody", "admission", "link", "hop", "segment", "segmentcache", "route", "forwarder", "control", "grant", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "overload", "tunnel", "tcp", "radio", "transport", "clock"},
 	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},
 	{"api"},
 }
 
 // deterministicPackages take time, disk, network and randomness as parameters.
-var deterministicPackages = []string{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "replication", "rpc", "wal", "clock", "credit", "overload", "congestion", "transport/udpsession"}
+var deterministicPackages = []string{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "grant", "plan", "replication", "rpc", "wal", "clock", "credit", "overload", "congestion", "transport/udpsession"}
 
 var (
 	ioImports        = []string{"os", "os/exec", "net", "net/http", "crypto/rand", "golang.org/x/sys/unix"}

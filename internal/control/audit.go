@@ -99,7 +99,11 @@ func describeRecords(registry *fleet.Registry, records *fleet.Records, report fu
 			row.Bucket.URL != "", "bucket "+row.Bucket.URL+" at "+row.Bucket.Endpoint))
 	}
 	for _, row := range records.Engineers {
-		report(string(row.Role), row.Customer, row.Name)
+		subject := addFlag(row.Name, row.Groups != "", fmt.Sprintf("in groups %.1000s", fmt.Sprintf("%q", row.Groups.ListNames())))
+		report(string(row.Role), row.Customer, addFlag(addFlag(subject, row.IsRestricted, "restricted"), !row.IsRestricted && getAccount(row.ID).IsRestricted, "no longer restricted"))
+	}
+	for _, row := range records.Grants {
+		report("grant", row.Customer, describeGrant(registry, &row))
 	}
 	for _, row := range records.Devices {
 		account := getAccount(row.Engineer)

@@ -20,10 +20,11 @@ type RegistryChange struct {
 	// Add creates records. A zero ID, Prefix, Shard, Address or Epoch is
 	// allocated. A zero reference (Payload.Spacecraft, Payload.Customer,
 	// Engineer.Customer, Device.Engineer, Token.Engineer, Token.Device) means the
-	// record of that kind in Add, if there is exactly one.
+	// record of that kind in Add, if there is exactly one. A grant is from grant.Normalize, and restricts its accounts.
 	Add fleet.Records
 	// Update replaces whole records. Addresses, shards and owners cannot change,
 	// and a revoked device stays revoked. Revoking a device removes its tokens.
+	// Updating an engineer without IsRestricted removes their grants.
 	// Updating a placement raises its epoch.
 	Update fleet.Records
 	// Remove deletes records; only their keys are read. Removing an engineer
@@ -70,6 +71,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		change.Update.Tokens = append(change.Update.Tokens, listRenewedTokens(current, change.RenewedTokenHash, now)...)
 	}
 	cascadeChange(current, &change)
+	cascadeGrants(current, &change)
 	records, err := applyToTables(current.Records, &change)
 	if err != nil {
 		return added, err
@@ -83,7 +85,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	if change.PrunesTokens {
 		pruneTokens(current, &records, change.Add.Tokens, now)
 	}
-	next := current.DeriveRegistry(records)
+	next := restrictAccounts(current, current.DeriveRegistry(records), &change)
 	if err := validateRegistry(current, next); err != nil {
 		return added, err
 	}
@@ -103,11 +105,15 @@ func cloneRecords(r fleet.Records) fleet.Records {
 		Spacecraft: slices.Clone(r.Spacecraft), Payloads: slices.Clone(r.Payloads), Customers: slices.Clone(r.Customers),
 		Engineers: slices.Clone(r.Engineers), Devices: slices.Clone(r.Devices), Tokens: slices.Clone(r.Tokens),
 		Recorders: slices.Clone(r.Recorders), RetiredNames: slices.Clone(r.RetiredNames), Tombstones: slices.Clone(r.Tombstones),
+		Grants: slices.Clone(r.Grants),
 	}
 }
 
 // checkUpdates rejects a change of a field on which queued traffic depends.
 func checkUpdates(current *fleet.Registry, update fleet.Records) error {
+	if len(update.Grants) > 0 {
+		return fmt.Errorf("%w: grant %s cannot change", ErrInvalid, update.Grants[0].ID)
+	}
 	for _, row := range update.Spacecraft {
 		if old := current.GetSpacecraft(row.ID); old != nil && (old.Name != row.Name || old.Prefix != row.Prefix || old.Shard != row.Shard) {
 			return fmt.Errorf("%w: the name, prefix and shard of spacecraft %q cannot change", ErrInvalid, old.Name)

@@ -39,6 +39,7 @@ var tables = []table{
 	newTable("engineer", func(r *fleet.Records) *[]fleet.Engineer { return &r.Engineers }, func(row *fleet.Engineer) fleet.EngineerID { return row.ID }, isShallowEqual),
 	newTable("device", func(r *fleet.Records) *[]fleet.Device { return &r.Devices }, func(row *fleet.Device) fleet.DeviceID { return row.ID }, isShallowEqual),
 	newTable("token", func(r *fleet.Records) *[]fleet.Token { return &r.Tokens }, func(row *fleet.Token) string { return row.Hash }, isShallowEqual),
+	newTable("grant", func(r *fleet.Records) *[]fleet.Grant { return &r.Grants }, getGrantID, isSameGrant),
 	newTable("retired name", func(r *fleet.Records) *[]string { return &r.RetiredNames }, func(name *string) string { return *name }, isShallowEqual),
 	newTable("tombstone", func(r *fleet.Records) *[]fleet.Tombstone { return &r.Tombstones }, func(row *fleet.Tombstone) fleet.TombstoneKey { return row.Key }, isShallowEqual),
 	newTable("logged change", func(r *fleet.Records) *[]fleet.SealedChange { return &r.ChangeLog }, func(row *fleet.SealedChange) uint64 { return row.Version },

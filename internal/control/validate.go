@@ -60,6 +60,9 @@ func validateRegistry(previous, registry *fleet.Registry) error {
 	v.checkEngineers(listChangedRows(previous.Engineers, registry.Engineers, func(row *fleet.Engineer) fleet.EngineerID { return row.ID }))
 	v.checkDevices(listChangedRows(previous.Devices, registry.Devices, func(row *fleet.Device) fleet.DeviceID { return row.ID }))
 	v.checkTokens(listChangedRows(previous.Tokens, registry.Tokens, func(row *fleet.Token) string { return row.Hash }))
+	if !fleet.IsSameSlice(previous.Grants, registry.Grants) {
+		v.checkGrants(previous.Grants)
+	}
 	return v.err
 }
 
@@ -253,6 +256,10 @@ func (v *validator) checkEngineers(rows []*fleet.Engineer) {
 		switch {
 		case v.registry.GetEngineerByName(row.Name).ID != row.ID:
 			v.reportError(ErrConflict, "already exists")
+		case len(row.Groups) > maxGroupSetBytes || !utf8.ValidString(string(row.Groups)):
+			v.reportError(ErrInvalid, "its groups have %d bytes, expected UTF-8 of at most %d", len(row.Groups), maxGroupSetBytes)
+		case row.Role == fleet.AccessOperator && row.IsRestricted:
+			v.reportError(ErrInvalid, "an operator cannot be restricted")
 		case row.Role == fleet.AccessOperator:
 			if row.Customer != 0 {
 				v.reportError(ErrInvalid, "an operator cannot belong to customer %d", row.Customer)

@@ -48,6 +48,7 @@ type Records struct {
 	Devices    []Device     `json:"devices"`
 	Tokens     []Token      `json:"tokens"`
 	Recorders  []Recorder   `json:"recorders,omitempty"`
+	Grants     []Grant      `json:"grants,omitempty"`
 	// RetiredNames belonged to removed nodes. Their certificates still hold them, so they are never used again.
 	RetiredNames []string `json:"retired_names,omitempty"`
 	// ChangeLog holds the latest changes, oldest first.
@@ -194,6 +195,9 @@ type Engineer struct {
 	Name     string     `json:"name"`
 	Customer CustomerID `json:"customer,omitempty"`
 	Role     AccessRole `json:"role"`
+	// IsRestricted limits the account to its grants and those of its Groups. It outlasts their removal.
+	IsRestricted bool     `json:"is_restricted,omitempty"`
+	Groups       GroupSet `json:"groups,omitempty"`
 }
 
 // Device is one WireGuard key of an engineer, with its VPN address.

@@ -27,6 +27,7 @@ type Registry struct {
 	tombstoneByKey       layeredIndex[TombstoneKey, Tombstone]
 	payloadsBySpacecraft map[SpacecraftID][]*Payload
 	payloadsByCustomer   map[CustomerID][]*Payload
+	grantsBySubject      map[grantSubject][]*Grant
 	shardCount           int
 	originalShardCount   int
 	compromisedCount     int
@@ -55,6 +56,9 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	}
 	if !IsSameSlice(r.Payloads, records.Payloads) {
 		next.indexPayloads()
+	}
+	if !IsSameSlice(r.Grants, records.Grants) {
+		next.indexGrants()
 	}
 	next.engineerByID.updateRows(r.Engineers, records.Engineers, func(record *Engineer) EngineerID { return record.ID })
 	next.engineerByName.updateRows(r.Engineers, records.Engineers, func(record *Engineer) string { return record.Name })

@@ -21,6 +21,8 @@ type Tombstone struct {
 	Shard GroupID `json:"shard,omitempty"`
 	// RemovedAt limits the leases that the gateway has signed.
 	RemovedAt Time `json:"removed_at,omitempty"`
+	// IsRestricted is that of the account.
+	IsRestricted bool `json:"is_restricted,omitempty"`
 }
 
 // GetTombstone returns the zero Tombstone for an unknown key.
@@ -61,7 +63,7 @@ func (r *Records) BuildTombstones(now Time) (tombstones []Tombstone) {
 		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Customer: row.ID}, Name: row.Name})
 	}
 	for _, row := range r.Engineers {
-		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Engineer: row.ID}, Name: row.Name, Customer: row.Customer})
+		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Engineer: row.ID}, Name: row.Name, Customer: row.Customer, IsRestricted: row.IsRestricted})
 	}
 	return tombstones
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -55,6 +56,8 @@ func (r *request) authorizeRequest(required access) error {
 		return r.newNotCurrentError()
 	case r.account == nil:
 		return newError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
+	case r.account.IsRestricted && required != accessGranted && required != accessDiagnostic:
+		return r.checkGrant(grant.Access{})
 	case (required == accessOperator || required == accessRecovery) && !r.isOperator():
 		return newError(api.CodeForbidden, "account %q has the role %s, expected operator", r.account.Name, r.account.Role)
 	case required == accessAdministrator && !r.isAdministrator():
@@ -111,7 +114,7 @@ func (r *request) checkRevocation() error {
 func (r *request) isOperator() bool { return r.account.Role == fleet.AccessOperator }
 
 func (r *request) isAdministrator() bool {
-	return r.isOperator() || r.account.Role == fleet.AccessAdministrator
+	return r.isOperator() || r.account.Role == fleet.AccessAdministrator && !r.account.IsRestricted
 }
 
 func (r *request) canSeeCustomer(customer fleet.CustomerID) bool {

@@ -16,6 +16,8 @@ const (
 	accessPublic access = iota
 	// accessDiagnostic accepts a token even if the registry may be out of date.
 	accessDiagnostic
+	// accessGranted is the only level besides those above that admits a restricted account. The handler calls checkGrant, or filters by it.
+	accessGranted
 	accessEngineer
 	accessAdministrator
 	accessOperator

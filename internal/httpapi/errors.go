@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -54,6 +55,7 @@ var codesByCause = []struct {
 	{shard.ErrRecordLimit, api.CodeRefused},
 	{shard.ErrRevoked, api.CodeUnauthenticated},
 	{shard.ErrForbidden, api.CodeForbidden},
+	{grant.ErrDenied, api.CodeForbidden},
 	{shard.ErrFenced, api.CodeConflict},
 	{shard.ErrConflict, api.CodeConflict},
 	{shard.ErrUnavailable, api.CodeUnavailable},

@@ -1,0 +1,229 @@
+// Package grant decides what a restricted account may do within its customer.
+//
+// Check is the only decision, for the tunnel, the API, jobs and the OCI registry. It fails closed: an unknown
+// account, payload or action is denied. It does not replace the isolation of customers, or the check of a
+// credential. The package has no I/O and no state.
+package grant
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// The ports of the agent. No grant opens them, because a client of theirs chooses its own paths.
+const (
+	AgentPort         = 7070
+	AgentRegistryPort = 5000
+)
+
+// RootPath is the agent's directory, as an Access's path and as a pattern.
+const RootPath = "."
+
+// RepositoryPrefix starts a pattern for repositories of the OCI registry.
+const RepositoryPrefix = "registry://"
+
+// ErrDenied matches each error of Check.
+var ErrDenied = errors.New("no grant allows it")
+
+type action uint8
+
+const (
+	actionView action = iota + 1
+	actionConnect
+	actionRead
+	actionList
+	actionWrite
+	actionExec
+	actionPullImage
+	actionPushImage
+	actionUpload
+)
+
+// Access is one thing that an account asks to do. No grant allows the zero value.
+type Access struct {
+	action  action
+	payload *fleet.Payload
+	port    uint16
+	path    string
+}
+
+// View is to ping a payload, resolve its name, and see its passes and queue. Any grant for the payload allows it.
+func View(payload *fleet.Payload) Access { return Access{action: actionView, payload: payload} }
+
+// Connect is to exchange TCP or UDP traffic with a payload. port is that of the server, at either end.
+func Connect(payload *fleet.Payload, port uint16) Access {
+	return Access{action: actionConnect, payload: payload, port: port}
+}
+
+// Read is to fetch remotePath and all below it. remotePath is RootPath or a result of protocol.CleanPath.
+func Read(payload *fleet.Payload, remotePath string) Access {
+	return Access{action: actionRead, payload: payload, path: remotePath}
+}
+
+// List is to have a payload list its files for the gateways. Any path of a grant for the payload allows it.
+func List(payload *fleet.Payload) Access { return Access{action: actionList, payload: payload} }
+
+// Write is to replace or delete remotePath and all below it. remotePath is as for Read.
+func Write(payload *fleet.Payload, remotePath string) Access {
+	return Access{action: actionWrite, payload: payload, path: remotePath}
+}
+
+// Exec is to run a command on a payload.
+func Exec(payload *fleet.Payload) Access { return Access{action: actionExec, payload: payload} }
+
+// PullImage is to read a repository of the OCI registry.
+func PullImage(repository string) Access { return Access{action: actionPullImage, path: repository} }
+
+// PushImage is to change a repository of the OCI registry. It implies PullImage, as container tools expect.
+func PushImage(repository string) Access { return Access{action: actionPushImage, path: repository} }
+
+// Upload is to add to the customer's blob store. Any grant to write allows it.
+func Upload() Access { return Access{action: actionUpload} }
+
+// GetPayload returns nil for an access to the gateways' stores.
+func (a Access) GetPayload() *fleet.Payload { return a.payload }
+
+// GetPort returns 0 unless a is from Connect.
+func (a Access) GetPort() uint16 { return a.port }
+
+// String completes "may not".
+func (a Access) String() string {
+	target := "an unknown payload"
+	if a.payload != nil {
+		target = a.payload.Name
+	}
+	switch a.action {
+	case actionView:
+		return "reach " + target
+	case actionConnect:
+		return fmt.Sprintf("use port %d with %s", a.port, target)
+	case actionRead:
+		return fmt.Sprintf("read %q on %s", a.path, target)
+	case actionList:
+		return "list the files of " + target
+	case actionWrite:
+		return fmt.Sprintf("write %q on %s", a.path, target)
+	case actionExec:
+		return "run commands on " + target
+	case actionPullImage:
+		return fmt.Sprintf("read %q", RepositoryPrefix+a.path)
+	case actionPushImage:
+		return fmt.Sprintf("write %q", RepositoryPrefix+a.path)
+	case actionUpload:
+		return "upload files"
+	default:
+		return "make this request"
+	}
+}
+
+// DenialError names the first access that Check has denied.
+type DenialError struct {
+	// Account is empty if the account is unknown.
+	Account string
+	Access  Access
+}
+
+func (e *DenialError) Error() string {
+	return fmt.Sprintf("account %q may not %s: %s", e.Account, e.Access, ErrDenied)
+}
+
+func (*DenialError) Unwrap() error { return ErrDenied }
+
+// Check returns a *DenialError unless the account is unrestricted, or its grants allow each of accesses.
+// A removed account keeps what it had if it was unrestricted, because its saved streams may still be delivered.
+func Check(registry *fleet.Registry, id fleet.EngineerID, accesses ...Access) error {
+	account := registry.GetEngineer(id)
+	if account != nil && !account.IsRestricted {
+		return nil
+	}
+	for _, access := range accesses {
+		if account == nil {
+			if removed := registry.GetTombstone(fleet.TombstoneKey{Engineer: id}); id == 0 || removed.Key.Engineer != id || removed.IsRestricted {
+				return &DenialError{removed.Name, access}
+			}
+		} else if !hasGrant(registry, account, access) {
+			return &DenialError{account.Name, access}
+		}
+	}
+	return nil
+}
+
+func hasGrant(registry *fleet.Registry, account *fleet.Engineer, access Access) bool {
+	for row := range registry.IterateGrants(account) {
+		if allowsAction(row, access) && (access.action >= actionPullImage || allowsPayload(registry, row, access.payload)) {
+			return true
+		}
+	}
+	return false
+}
+
+func allowsAction(row *fleet.Grant, access Access) bool {
+	switch access.action {
+	case actionView:
+		return true
+	case actionConnect:
+		return !IsAgentPort(access.port) && slices.ContainsFunc(row.Ports, func(ports fleet.PortRange) bool { return ports.First <= access.port && access.port <= ports.Last })
+	case actionRead:
+		return coversPath(row.ReadPaths, false, access.path)
+	case actionList:
+		return slices.ContainsFunc(row.ReadPaths, isFilePattern) || slices.ContainsFunc(row.WritePaths, isFilePattern)
+	case actionWrite:
+		return coversPath(row.WritePaths, false, access.path)
+	case actionExec:
+		return row.AllowsExec
+	case actionPullImage:
+		return coversPath(row.ReadPaths, true, access.path) || coversPath(row.WritePaths, true, access.path)
+	case actionPushImage:
+		return coversPath(row.WritePaths, true, access.path)
+	case actionUpload:
+		return len(row.WritePaths) > 0
+	default:
+		return false
+	}
+}
+
+// IsAgentPort reports whether port is closed to restricted accounts.
+func IsAgentPort(port uint16) bool { return port == AgentPort || port == AgentRegistryPort }
+
+func isFilePattern(pattern string) bool { return !strings.HasPrefix(pattern, RepositoryPrefix) }
+
+func allowsPayload(registry *fleet.Registry, row *fleet.Grant, payload *fleet.Payload) bool {
+	if payload == nil || payload.Customer != row.Customer {
+		return false
+	}
+	spacecraft := registry.GetSpacecraft(payload.Spacecraft)
+	var buffer [len("255.255.255.255")]byte
+	return slices.ContainsFunc(row.Targets, func(pattern string) bool {
+		return matchPattern(pattern, payload.Name) || spacecraft != nil && matchPattern(pattern, spacecraft.Name) || pattern == string(payload.Address.AppendTo(buffer[:0]))
+	})
+}
+
+func matchPattern(pattern, name string) bool {
+	isMatch, _ := path.Match(pattern, name) // An invalid pattern matches nothing.
+	return isMatch
+}
+
+// coversPath reports whether name, or a directory above it, matches one of the patterns for repositories or for files.
+func coversPath(patterns []string, isRepository bool, name string) bool {
+	return fs.ValidPath(name) && slices.ContainsFunc(patterns, func(pattern string) bool {
+		pattern, hasPrefix := strings.CutPrefix(pattern, RepositoryPrefix)
+		return hasPrefix == isRepository && (pattern == RootPath || name != RootPath && matchLeadingElements(pattern, name))
+	})
+}
+
+// matchLeadingElements compares one element at a time, because a character class of path.Match can match a slash.
+func matchLeadingElements(pattern, name string) bool {
+	for patternElement := range strings.SplitSeq(pattern, "/") {
+		var element string
+		if element, name, _ = strings.Cut(name, "/"); element == "" || !matchPattern(patternElement, element) {
+			return false
+		}
+	}
+	return true
+}
