@@ -67,7 +67,8 @@ func (t *transaction) settleStream(stream *Stream) {
 		return
 	}
 	out.freeBytesBelow(out.Delivered, t.result)
-	if out.Stop == StopComplete || stream.State == StateExpired {
+	// Nobody reads or retries the inbox's answer, so it is kept only while it can be delivered.
+	if out.Stop == StopComplete || stream.State == StateExpired || stream.isForInbox() && !out.MaySend() {
 		out.freeAllBytes(t.result)
 	}
 	if len(out.Extents) == 0 {
@@ -146,7 +147,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && out.Stop == StopComplete:
 		t.setDelivered(stream, out.DeferredStop != StopNone)
 	case out.Stop == StopStateLost:
-		t.setState(stream, StateFailed, stopReasons[out.Stop])
+		t.setState(stream, StateFailed, stream.getLossReason())
 	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !stream.mayHaveSentFIN() && (!stream.MayHaveSentMore || stream.IsLinkDone)):
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
@@ -169,7 +170,7 @@ func (t *transaction) settleDownlinkState(stream *Stream) {
 	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setDelivered(stream, in.IsFINUnconfirmed)
 	case stream.Out.Stop == StopStateLost:
-		t.setState(stream, StateFailed, stopReasons[StopStateLost])
+		t.setState(stream, StateFailed, stream.getLossReason())
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])
 	}

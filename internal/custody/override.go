@@ -104,6 +104,15 @@ func (t *transaction) overrideStream(stream *Stream) {
 	}
 }
 
+// getLossReason explains a contradiction between the records on the ground and on board.
+// For a stream that was pending at an override, the ground's record is known to be the old one.
+func (s *Stream) getLossReason() string {
+	if s.IsOverridden || s.MayHaveDeliveredMore {
+		return ReasonOverridden
+	}
+	return stopReasons[StopStateLost]
+}
+
 // markOverridden sets Record.IsOverridden in every pending record. The new version refuses a write that was prepared without it.
 func (t *recordTable) markOverridden() {
 	for _, record := range collectRecords(t.pending.byAge) {

@@ -163,3 +163,23 @@ func TestRestartOnADiskThatLacksStreamsRepeatsNoNumber(t *testing.T) {
 		t.Errorf("the new stream has number %d, expected more than %d", number, lostNumber)
 	}
 }
+
+func TestStreamThatLostCommandsHaveFinishedDoesNotBlameTheSpacecraft(t *testing.T) {
+	for expectedKind, prepareStream := range map[EventKind]func(*testPair, uint64){
+		EventFailed: func(pair *testPair, number uint64) { pair.ground.apply(number, Command{Operation: &Cancel{}}, 0) },
+		EventReplyExpired: func(pair *testPair, number uint64) {
+			pair.ground.saveReport(Report{Number: number, Durable: 100, Delivered: 100, Stop: StopComplete})
+		},
+	} {
+		pair := newTestPair(t)
+		number := pair.saveUpload(100)
+		pair.ground.release(number, 100)
+		prepareStream(pair, number)
+		pair.overrideFrom(pair.ground.Snapshot()())
+		pair.ground.saveReport(Report{Number: number, IsUnknown: true})
+		events := pair.ground.GetRecentHistory().Events
+		if last := events[len(events)-1]; last.Kind != expectedKind || last.Reason != ReasonOverridden {
+			t.Errorf("the last event is %s with the reason %s, expected %s with %s", last.Kind, last.Reason, expectedKind, ReasonOverridden)
+		}
+	}
+}

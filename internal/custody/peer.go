@@ -228,7 +228,7 @@ func (t *transaction) failLostStream(stream *Stream) {
 	} else if stream.State == StateDelivered && stream.In.IsReceiving() {
 		// The outcome is final, so only this event reports the loss of the reply.
 		event := stream.BuildEvent(EventReplyExpired)
-		event.Reason = stopReasons[StopStateLost]
+		event.Reason = stream.getLossReason()
 		t.addEvent(event)
 	}
 	stream.In.endEarly()

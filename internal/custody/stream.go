@@ -188,7 +188,8 @@ func (s *Stream) countInboundInDoubt() uint64 {
 	if s.MayHaveDeliveredMore {
 		return s.countOverriddenInDoubt()
 	}
-	hasReceiver := s.IsEstablished || s.In.ReadLimit > 0 // A direct export has no connection.
+	// The inbox's collectors have no connection. They copy a stream once it is complete, or from the leader's memory below its read limit.
+	hasReceiver := s.IsEstablished || s.In.ReadLimit > 0 || s.isForInbox() && s.In.End == EndFIN
 	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !hasReceiver {
 		return 0
 	}
