@@ -1,5 +1,5 @@
 // Package agent is the file agent that runs on a payload. It serves push, pull,
-// list and delete, and sends the files of its outbox to the customer's inbox.
+// list, delete and run, and sends the files of its outbox to the customer's inbox.
 //
 // Every file access goes through an os.Root, so no path or symbolic link leaves
 // the agent's directory. A pushed file appears only by rename, after its SHA-256
@@ -85,6 +85,8 @@ type agent struct {
 	// pendingCommands has the pushes whose command is being redialled. installMutex guards it.
 	pendingCommands map[protocol.Request]bool
 
+	runs runState
+
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
 	pushes map[string]*activePush
@@ -101,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer root.Close()
-	for _, directory := range []string{outboxDirectory, partialDirectory, baseDirectory, versionDirectory} {
+	for _, directory := range []string{outboxDirectory, partialDirectory, baseDirectory, versionDirectory, runDirectory} {
 		if err := root.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}
@@ -110,6 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots, a.pullSlots = make(chan struct{}, maxConnectionCount), make(chan struct{}, maxConnectionCount)
+	a.runs.slots = make(chan struct{}, maxConcurrentRunCount)
 	lock, err := root.Open(partialDirectory)
 	if err != nil {
 		return err
@@ -173,6 +176,11 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 		return a.sendListing(connection)
 	case request.Operation == protocol.OperationDelete:
 		receipt, err = a.deletePath(request)
+	case request.Operation == protocol.OperationRun:
+		releaseSlot()
+		if receipt, err = a.serveRun(ctx, request); ctx.Err() != nil {
+			return ctx.Err() // Without a receipt, the gateways repeat the request.
+		}
 	case request.Operation.IsPush():
 		if receipt, err = a.receivePush(ctx, connection, request); err == nil && receipt.Status == protocol.StatusCommandPending {
 			releaseSlot()

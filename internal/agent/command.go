@@ -33,7 +33,7 @@ const (
 var (
 	errDeadlinePassed = errors.New("the job's lifetime has ended")
 	errNoClock        = errors.New("the spacecraft has no clock")
-	errTimeQuery      = errors.New("the file is installed, but its command was not sent, because the spacecraft did not answer a time query")
+	errTimeQuery      = errors.New("the spacecraft did not answer a time query")
 )
 
 func closeWrite(connection net.Conn) error {
@@ -84,7 +84,7 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redial
 	case ctx.Err() != nil, errors.Is(err, errNoClock), !errors.Is(err, errDeadlinePassed) && request.Deadline != 0 && time.Now().Before(redialDeadline):
 		return receipt, nil
 	case errors.Is(err, errTimeQuery): // The record stays pending, so that a retry sends the command.
-		return protocol.Receipt{Offset: request.BodyBytes}, err
+		return protocol.Receipt{Offset: request.BodyBytes}, fmt.Errorf("the file is installed, but its command was not sent, because %w", err)
 	default:
 		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d was not sent: %v", request.Command.Port, err)})
 	}
@@ -98,18 +98,29 @@ func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.
 	}
 	timeout := dialTimeout
 	if request.Deadline != 0 {
-		now, err := a.queryClusterTime()
+		remaining, err := a.getRemainingTime(request.Deadline)
 		if err != nil {
-			return nil, fmt.Errorf("%w at %s: %w", errTimeQuery, fleet.TimeAddress, err)
-		} else if now == 0 {
-			return nil, errNoClock
-		} else if timeout = min(timeout, request.Deadline.Sub(now)); timeout <= 0 {
-			return nil, errDeadlinePassed
+			return nil, err
 		}
+		timeout = min(timeout, remaining)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), request.Command.Port))
+}
+
+// getRemainingTime fails with errTimeQuery, errNoClock or errDeadlinePassed unless deadline is in the future.
+func (a *agent) getRemainingTime(deadline fleet.Time) (time.Duration, error) {
+	switch now, err := a.queryClusterTime(); {
+	case err != nil:
+		return 0, fmt.Errorf("%w at %s: %w", errTimeQuery, fleet.TimeAddress, err)
+	case now == 0:
+		return 0, errNoClock
+	case now >= deadline:
+		return 0, errDeadlinePassed
+	default:
+		return deadline.Sub(now), nil
+	}
 }
 
 // queryClusterTime asks the spacecraft, because the payload's own clock may be wrong. It returns 0 until a restarted spacecraft's next pass.
@@ -181,6 +192,9 @@ func (a *agent) isNewestVersion(request protocol.Request, directories directoryV
 func (a *agent) hasFinishedJob(job protocol.JobKey) bool {
 	if job.Version == 0 {
 		return true
+	} else if job.Operation == protocol.OperationRun {
+		_, receipt, _ := a.findRunReceipt(job.Digest, job.Version)
+		return receipt.Status == protocol.StatusOK
 	}
 	a.installMutex.Lock()
 	defer a.installMutex.Unlock()

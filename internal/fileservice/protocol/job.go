@@ -20,6 +20,8 @@ func (r Request) Validate() error {
 		return fmt.Errorf("invalid request: offset %d, body length %d, version %d", r.Offset, r.BodyBytes, r.Version)
 	case len(r.Command.Text) > MaxCommandBytes:
 		return fmt.Errorf("the command has %d bytes, expected at most %d", len(r.Command.Text), MaxCommandBytes)
+	case r.Operation == OperationRun:
+		return r.Program.validate()
 	case err == nil && cleaned == r.Path, r.Path == RootPath && (r.Operation == OperationPushDirectory || r.Operation == OperationList):
 		return nil
 	default:

@@ -6,6 +6,7 @@
 //	pull    Request, then a PullRequest; the agent answers with a Receipt, then frames of PullEntry values
 //	list    Request; the agent answers with a Receipt, then zstd of a batch without contents
 //	delete  Request; the agent answers with a Receipt
+//	run     Request; the agent answers with a Receipt, once the program has ended
 //	outbox  the agent connects to the inbox, and sends a Receipt, then zstd of a file, a part of one, or a batch
 //
 // A batch is a Receipt and the content for each file, then a Receipt with StatusEnd.
@@ -74,10 +75,12 @@ const (
 	OperationDelete
 	OperationList
 	OperationPull
+	OperationRun
 )
 
 var operationNames = map[Operation]string{
 	OperationPush: "push", OperationPushImage: "push_image", OperationPushDirectory: "push_directory", OperationDelete: "delete", OperationList: "list",
+	OperationRun: "run",
 }
 
 // GetName returns "" for an operation that cannot be a job.
@@ -108,6 +111,7 @@ type Request struct {
 	// Version is the job's creation in cluster time, or above that of every earlier job for its targets. A push never replaces a higher version of its path.
 	Version int64   `cbor:",omitempty"`
 	Command Command `cbor:",omitzero"`
+	Program Program `cbor:",omitzero"`
 	// Cursor and CursorDigest have no effect. A stored job record may have them.
 	Cursor       string `cbor:",omitempty"`
 	CursorDigest Digest `cbor:",omitzero"`
@@ -120,7 +124,7 @@ type Request struct {
 type Conditions struct {
 	// ProtocolVersion is CurrentVersion, or 0 in a job of release 0.3.
 	ProtocolVersion uint8 `cbor:",omitempty"`
-	// Deadline is the cluster time from which Command is not sent. A job of release 0.3 has none.
+	// Deadline is the cluster time from which Command is not sent, and Program is not started. A job of release 0.3 has none.
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
 	After JobKey `cbor:",omitzero"`
@@ -156,6 +160,7 @@ const (
 	StatusPart           // Receipt.PartBytes of the file follow, from Receipt.Offset
 	StatusEnd            // a batch has no more files
 	StatusCommandPending // the file is installed, and its command is still to be sent; only the agent's records have it
+	StatusExpired        // the program was not started, because its deadline had passed
 )
 
 // Receipt answers a Request.
