@@ -17,7 +17,7 @@ type RecorderStatus struct {
 	LimitBytes uint64 `json:"limit_bytes"`
 	// RateBPS is that at which it last handed a backlog over.
 	RateBPS uint64 `json:"rate_bps"`
-	// EstimatedHandover is when it will be empty if it records nothing more. It is absent while the recorder is cut off, or has no rate.
+	// EstimatedHandover is when it will be empty if it records nothing more. It is absent while the recorder is cut off, has no rate, or has bytes that no gateway fetches.
 	EstimatedHandover time.Time `json:"estimated_handover,omitzero"`
 }
 

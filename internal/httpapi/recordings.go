@@ -23,6 +23,7 @@ const recorderQueryTimeout = 2 * time.Second
 type recorderView struct {
 	*fleet.Recorder
 	backhaul.RecorderState
+	// customerBytes counts only what a leader fetches.
 	customerBytes map[fleet.CustomerID]uint64
 }
 
@@ -31,7 +32,9 @@ func (r *request) listRecorderViews() (views []recorderView) {
 	for index, record := range r.registry.Recorders {
 		view := recorderView{&r.registry.Recorders[index], states[record.Name], map[fleet.CustomerID]uint64{}}
 		for _, held := range view.Held {
-			view.customerBytes[held.Customer] += held.ByteCount
+			if !held.LacksLeader {
+				view.customerBytes[held.Customer] += held.ByteCount
+			}
 		}
 		views = append(views, view)
 	}
@@ -51,8 +54,12 @@ func (r *request) estimateHandover(view *recorderView, byteCount uint64) time.Ti
 	return r.convertTime(view.ReportedAt.Add(time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)))
 }
 
-func (r *request) buildRecording(view *recorderView, customer fleet.CustomerID, byteCount uint64) api.Recording {
-	return api.Recording{Recorder: view.Name, Bytes: byteCount, IsCutOff: !view.IsReachable, EstimatedHandover: r.estimateHandover(view, view.customerBytes[customer])}
+func (r *request) buildRecording(view *recorderView, held segment.Held) api.Recording {
+	recording := api.Recording{Recorder: view.Name, Bytes: held.ByteCount, IsCutOff: !view.IsReachable}
+	if !held.LacksLeader {
+		recording.EstimatedHandover = r.estimateHandover(view, view.customerBytes[held.Customer])
+	}
+	return recording
 }
 
 // addRecording joins the recordings of one recorder, which are adjacent.
@@ -73,7 +80,7 @@ func (r *request) visitRecordings(visit func(segment.Held, api.Recording)) {
 		for _, held := range view.Held {
 			hasCustomer := func(payload *fleet.Payload) bool { return payload.Customer == held.Customer }
 			if r.canSeeCustomer(held.Customer) && slices.ContainsFunc(r.registry.ListSpacecraftPayloads(held.Spacecraft), hasCustomer) {
-				visit(held, r.buildRecording(&view, held.Customer, held.ByteCount))
+				visit(held, r.buildRecording(&view, held))
 			}
 		}
 	}
@@ -89,10 +96,12 @@ func (r *request) describeRecorders(status *api.Status) {
 			Name: view.Name, Stations: convertRecorder(*view.Recorder).Stations, IsReachable: view.IsReachable, Version: r.Control.GetNodeVersion(view.Name),
 			ReportedAt: r.convertTime(view.ReportedAt), UsedBytes: view.UsedBytes, LimitBytes: view.LimitBytes, RateBPS: 8 * view.RateBytesPerSecond,
 		}
-		for _, byteCount := range view.customerBytes {
-			described.HeldBytes += byteCount
+		for _, held := range view.Held {
+			described.HeldBytes += held.ByteCount
 		}
-		described.EstimatedHandover = r.estimateHandover(&view, described.HeldBytes)
+		if !slices.ContainsFunc(view.Held, func(held segment.Held) bool { return held.LacksLeader }) {
+			described.EstimatedHandover = r.estimateHandover(&view, described.HeldBytes)
+		}
 		switch status.Recorders = append(status.Recorders, described); {
 		case !view.IsReachable:
 			addWarning("recorder_unreachable", "start it, or repair its network; the spacecraft keep what it holds", "%s does not answer", view.Name)
@@ -165,9 +174,8 @@ func (r *request) addPassRecordings(reports []api.PassReport) {
 
 // fetchStreamRecordings asks the recorders only if one has reported bytes of the stream's customer and spacecraft.
 func (r *request) fetchStreamRecordings(stream fleet.StreamID, customer fleet.CustomerID) (recordings []api.Recording) {
-	views := slices.DeleteFunc(r.listRecorderViews(), func(view recorderView) bool {
-		return !slices.ContainsFunc(view.Held, func(held segment.Held) bool { return held.Spacecraft == stream.Spacecraft && held.Customer == customer })
-	})
+	isRelevant := func(held segment.Held) bool { return held.Spacecraft == stream.Spacecraft && held.Customer == customer }
+	views := slices.DeleteFunc(r.listRecorderViews(), func(view recorderView) bool { return !slices.ContainsFunc(view.Held, isRelevant) })
 	if len(views) == 0 {
 		return nil
 	}
@@ -175,8 +183,9 @@ func (r *request) fetchStreamRecordings(stream fleet.StreamID, customer fleet.Cu
 	defer cancel()
 	heldBytes := r.Monitor.FetchRecordedBytes(ctx, stream)
 	for _, view := range views {
-		if byteCount := heldBytes[view.Name]; byteCount > 0 {
-			recordings = append(recordings, r.buildRecording(&view, customer, byteCount))
+		held := view.Held[slices.IndexFunc(view.Held, isRelevant)]
+		if held.ByteCount = heldBytes[view.Name]; held.ByteCount > 0 {
+			recordings = append(recordings, r.buildRecording(&view, held))
 		}
 	}
 	return recordings

@@ -76,8 +76,9 @@ type Core struct {
 	config CoreConfig
 	// expectedUntil has the spacecraft that the stations track.
 	expectedUntil map[fleet.SpacecraftID]time.Duration
-	// The last measurement found backlogBytes, after the holder had sent sentBytes.
+	// The last measurement found backlogBytes, after the holder had sent sentBytes. isFetching says that a leader subscribed to some of them.
 	backlogBytes, sentBytes uint64
+	isFetching              bool
 	rateBytesPerSecond      float64
 }
 
@@ -167,15 +168,15 @@ func (c *Core) updateExpected() {
 
 func (c *Core) measureBacklog() {
 	c.updateExpected()
-	rate, hadBacklog := float64(c.Holder.Counters.SentBytes-c.sentBytes)/measureInterval.Seconds(), c.backlogBytes > 0
-	c.backlogBytes, c.sentBytes = 0, c.Holder.Counters.SentBytes
-	hasLeader := false
+	rate, wasFetching := float64(c.Holder.Counters.SentBytes-c.sentBytes)/measureInterval.Seconds(), c.isFetching
+	c.backlogBytes, c.sentBytes, c.isFetching = 0, c.Holder.Counters.SentBytes, false
 	for _, id := range c.Store.ListSpacecraft() {
 		backlog := c.Holder.GetBacklog(id)
-		c.backlogBytes, hasLeader = c.backlogBytes+backlog.LeaderBytes+backlog.ClientBytes, hasLeader || backlog.HasLeader
+		byteCount := backlog.LeaderBytes + backlog.ClientBytes
+		c.backlogBytes, c.isFetching = c.backlogBytes+byteCount, c.isFetching || backlog.HasLeader && byteCount > 0
 	}
 	// The rate from before an outage predicts the one after it.
-	if hadBacklog && c.backlogBytes > 0 && hasLeader {
+	if wasFetching && c.isFetching {
 		c.rateBytesPerSecond = cmp.Or(c.rateBytesPerSecond, rate)
 		c.rateBytesPerSecond += (rate - c.rateBytesPerSecond) * float64(measureInterval) / float64(rateAverageTime)
 	}
@@ -191,12 +192,7 @@ func (c *Core) BuildReport() *segment.Report {
 		IsFull: len(space.RefusedCustomers) > 0, IsFailing: space.IsRefusingAll,
 	}
 	for _, id := range c.Store.ListSpacecraft() {
-		heldBytes := c.Store.GetSpacecraft(id).HeldBytes
-		for _, origin := range slices.SortedFunc(maps.Keys(heldBytes), func(a, b store.Origin) int {
-			return cmp.Or(cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Contact, b.Contact))
-		}) {
-			report.Held = append(report.Held, segment.Held{Spacecraft: id, Customer: origin.Customer, Contact: origin.Contact, ByteCount: heldBytes[origin]})
-		}
+		report.Held = append(report.Held, c.Holder.ListHeld(id)...)
 	}
 	if len(report.Held) > maxReportedCount {
 		slices.SortStableFunc(report.Held, func(a, b segment.Held) int { return cmp.Compare(b.ByteCount, a.ByteCount) })

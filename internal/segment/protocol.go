@@ -45,13 +45,15 @@ type Report struct {
 	Held            []Held
 }
 
-// Held is what a recorder has of one customer from one pass.
+// Held is what a recorder has of one customer from one pass, under one key. A report omits the keys that the leader cannot open.
 type Held struct {
 	_          struct{} `cbor:",toarray"`
 	Spacecraft fleet.SpacecraftID
 	Customer   fleet.CustomerID
 	Contact    fleet.ContactID
 	ByteCount  uint64
+	// LacksLeader says that no leader fetches the spacecraft's segments, as after a restore or an override. They may never be used.
+	LacksLeader bool
 }
 
 // Request starts, renews and changes a gateway's subscription to one spacecraft's segments at one holder.

@@ -261,6 +261,22 @@ func (h *Holder) GetBacklog(id fleet.SpacecraftID) (backlog Backlog) {
 	return backlog
 }
 
+// ListHeld describes the segments of a spacecraft, by customer and contact. It omits those under another key than its leader's.
+func (h *Holder) ListHeld(id fleet.SpacecraftID) (list []segment.Held) {
+	target, held := h.spacecraft[id], h.store.GetSpacecraft(id)
+	if target == nil || held == nil {
+		return nil
+	}
+	for _, origin := range slices.SortedFunc(maps.Keys(held.HeldBytes), func(a, b store.Origin) int {
+		return cmp.Or(cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Contact, b.Contact), cmp.Compare(a.KeyID, b.KeyID))
+	}) {
+		if target.leader == nil || target.leader.keyID == origin.KeyID {
+			list = append(list, segment.Held{Spacecraft: id, Customer: origin.Customer, Contact: origin.Contact, ByteCount: held.HeldBytes[origin], LacksLeader: target.leader == nil})
+		}
+	}
+	return list
+}
+
 func (h *Holder) countHeldBytes(id fleet.SpacecraftID) (heldBytes uint64) {
 	if held := h.store.GetSpacecraft(id); held != nil {
 		for _, byteCount := range held.HeldBytes {

@@ -266,6 +266,21 @@ func TestSegmentsUnderAnotherKeyAreDeletedOnlyBesideALeader(t *testing.T) {
 	f.requireBetween("the held and the sent bytes", f.countHeldBytes(1)+f.Counters.SentBytes, 0, 0)
 }
 
+func TestReportPromisesOnlySegmentsUnderTheKeyOfALeader(t *testing.T) {
+	f, stale := newFixture(t), newLabel(1, 0, 100_000)
+	stale.KeyID, f.isClosed = testKeyID+1, true
+	f.addRange(1, stale)
+	f.addRange(1, newLabel(2, 0, 40_000))
+	if list := f.ListHeld(1); len(list) != 2 || !list[0].LacksLeader || !list[1].LacksLeader {
+		t.Errorf("without a leader the list is %+v, expected both keys with LacksLeader", list)
+	}
+	f.startGateway(1, 1)
+	f.scheduler.RunFor(2 * time.Second)
+	if list := f.ListHeld(1); len(list) != 1 || list[0].ByteCount != 40_000 || list[0].LacksLeader {
+		t.Errorf("with a leader the list is %+v, expected only the 40,000 bytes under its key", list)
+	}
+}
+
 func TestLimitDropsBlockedBytesBeforeSendableOnes(t *testing.T) {
 	f := newFixture(t)
 	f.addRange(1, newLabel(1, 100_000, 4_100_000))

@@ -77,8 +77,9 @@ type Spacecraft struct {
 	HeldBytes map[Origin]uint64
 }
 
-// Origin is one customer's part of a pass.
+// Origin is one customer's part of a pass, under one key.
 type Origin struct {
+	KeyID    uint32
 	Customer fleet.CustomerID
 	Contact  fleet.ContactID
 }

@@ -132,7 +132,7 @@ func (s *Store) replaceExtents(stream *Stream, first, last int, replacements ...
 
 // countExtent adds an extent to the totals if sign is 1, and removes it if sign is -1.
 func (s *Store) countExtent(stream *Stream, counted *extent, sign int) {
-	change, origin, heldBytes := uint64(sign)*(counted.end-counted.start), Origin{Customer: stream.Customer}, s.spacecraft[stream.Spacecraft].HeldBytes
+	change, origin, heldBytes := uint64(sign)*(counted.end-counted.start), Origin{KeyID: stream.Key.KeyID, Customer: stream.Customer}, s.spacecraft[stream.Spacecraft].HeldBytes
 	if s.extentCount, stream.heldBytes = s.extentCount+sign, stream.heldBytes+change; counted.buffered != nil {
 		s.memoryBytes, origin.Contact = s.memoryBytes+sign*len(counted.buffered.sealed), counted.buffered.carrier.Contact
 	} else {
