@@ -16,13 +16,13 @@ const RepeatWindow = time.Second
 
 // RepeatKey is what the repeats of an event have in common.
 type RepeatKey struct {
-	kind       EventKind
-	customer   fleet.CustomerID
-	engineer   fleet.EngineerID
-	stream     fleet.StreamID
-	payload    netip.AddrPort
-	reason     string
-	isDatagram bool
+	kind         EventKind
+	customer     fleet.CustomerID
+	engineer     fleet.EngineerID
+	stream       fleet.StreamID
+	payload      netip.AddrPort
+	reason, path string
+	isDatagram   bool
 }
 
 // repeatWindow has one event for each key that was published since StartedAt. Its Count is that of the unpublished repeats.
@@ -55,7 +55,7 @@ func (s *Stream) BuildEvent(kind EventKind) Event {
 
 // BuildRepeatKey returns the key that the event shares with its repeats.
 func (e *Event) BuildRepeatKey() RepeatKey {
-	return RepeatKey{e.Kind, e.Customer, e.Engineer, e.Stream, e.PayloadAddress, e.Reason, e.IsDatagram}
+	return RepeatKey{e.Kind, e.Customer, e.Engineer, e.Stream, e.PayloadAddress, e.Reason, e.Path, e.IsDatagram}
 }
 
 // CountRepeat adds event to e, and reports true, if it is a repeat of e. No reader may have seen e.

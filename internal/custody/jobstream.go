@@ -11,5 +11,10 @@ const (
 
 // belongsToJob reports whether a job follows the stream. That job could neither follow nor cancel a retry of it.
 func (s *Stream) belongsToJob() bool {
-	return s.IsRetained || strings.HasPrefix(strings.TrimPrefix(s.Key, ResumptionKeyPrefix), JobKeyPrefix)
+	return s.IsRetained || IsJobKey(s.Key)
+}
+
+// IsJobKey reports whether the gateways have opened the stream with key for a job.
+func IsJobKey(key string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(key, ResumptionKeyPrefix), JobKeyPrefix)
 }

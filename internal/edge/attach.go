@@ -96,7 +96,7 @@ func (s *stream) rebuildConnection() error {
 	if !s.info.AwaitsAcceptance {
 		progress.Sent, progress.IsFINSent = status.ReadLimit, status.ReadEnd == custody.EndFIN
 	}
-	if s.info.IsRefused || !p.edge.side.isAllowed(p.address, record.Flow.Local.Addr()) {
+	if s.info.IsRefused || s.isDenied || !p.edge.side.isAllowed(p.address, record.Flow.Local.Addr()) {
 		if !p.isPayload() {
 			// If the flow is in use, the peer has replaced this connection.
 			if s.resetting, err = p.network.stack.Reset(record, progress, s.info.IsRefused); err == nil {

@@ -25,6 +25,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
@@ -72,6 +73,8 @@ type Edge struct {
 type side interface {
 	// isAllowed reports whether a peer may exchange traffic with a remote address.
 	isAllowed(peer, remote netip.Addr) bool
+	// isDenied reports whether the grants of its account exclude a stream.
+	isDenied(info *custody.StreamInfo) bool
 	// mayTransmitTo reports whether a packet for a peer would be transmitted now.
 	mayTransmitTo(peer netip.Addr) bool
 	// runWhenTransmitting calls callback as soon as that holds, unless the peer ends first.

@@ -56,8 +56,11 @@ func (g *Gateway) monitorOwnership() {
 	if current := g.config.Registry(); current == nil {
 		return
 	} else if current != m.registry {
-		m.registry = current
 		g.removeRevokedDevices(current)
+		if m.registry == nil || m.registry.GetGrantRevision() != current.GetGrantRevision() {
+			g.resetDeniedStreams(current)
+		}
+		m.registry = current
 		for _, record := range current.Gateways {
 			m.known[record.Name] = true
 		}

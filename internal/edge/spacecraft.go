@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -86,6 +87,8 @@ func (s *Spacecraft) handleNotice(notice shard.Notice) {
 
 // isAllowed leaves the remote address to the ground, which alone knows the devices.
 func (s *Spacecraft) isAllowed(_, remote netip.Addr) bool { return s.payloads[remote] == nil }
+
+func (*Spacecraft) isDenied(*custody.StreamInfo) bool { return false }
 
 func (*Spacecraft) mayTransmitTo(netip.Addr) bool                { return true }
 func (*Spacecraft) runWhenTransmitting(_ *peer, callback func()) { callback() }

@@ -59,6 +59,8 @@ type stream struct {
 	startOffset uint64
 	// isProvisional says that the attachment preceded the claim, so it fences no other gateway.
 	isProvisional bool
+	// isDenied ends the connection with shard.ErrForbidden.
+	isDenied bool
 
 	// stop is set once the connection is ending. resetting, if not nil, repeats its RST.
 	stop        custody.Stop
@@ -69,6 +71,7 @@ type stream struct {
 // setAttachment starts the state machine.
 func (s *stream) setAttachment(attachment shard.EdgeAttachment, epoch uint64, first state) {
 	s.attachment, s.info, s.state, s.isProvisional = attachment, attachment.GetInfo(), first, epoch == 0 && !s.peer.isPayload()
+	s.isDenied = s.peer.edge.side.isDenied(s.info)
 	attachment.SetObserver(s.queueStep)
 	s.queueStep()
 }
@@ -101,6 +104,9 @@ func (s *stream) runStep() {
 		return
 	}
 	s.now, s.status, s.wakeAt = s.peer.edge.getTime(), s.attachment.PeekStatus(), time.Time{}
+	if s.isDenied && s.status.Err == nil {
+		s.status.Err = shard.ErrForbidden
+	}
 	for !s.isEnded && !s.isCalling {
 		next := s.endCutDial()
 		if next == nil {

@@ -5,6 +5,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -66,6 +67,11 @@ type StreamID struct {
 
 // IsFromSpace reports whether a payload opened the stream.
 func (id StreamID) IsFromSpace() bool { return id.Number&1 == 1 }
+
+// Compare orders by spacecraft, and then by number.
+func (id StreamID) Compare(other StreamID) int {
+	return cmp.Or(cmp.Compare(id.Spacecraft, other.Spacecraft), cmp.Compare(id.Number, other.Number))
+}
 
 func (id StreamID) String() string { return fmt.Sprintf("%d-%x", id.Spacecraft, id.Number) }
 

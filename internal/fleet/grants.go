@@ -55,12 +55,27 @@ type grantSubject struct {
 	group    string
 }
 
-func (r *Registry) indexGrants() {
-	r.grantsBySubject = map[grantSubject][]*Grant{}
-	for index := range r.Grants {
-		row := &r.Grants[index]
-		subject := grantSubject{row.Customer, row.Engineer, row.Group}
-		r.grantsBySubject[subject] = append(r.grantsBySubject[subject], row)
+// GrantRevision is equal in two registries only if they have the same grants and restricted accounts.
+type GrantRevision struct{ identity *byte }
+
+// GetGrantRevision lets a caller skip the check of all its streams after other changes.
+func (r *Registry) GetGrantRevision() GrantRevision { return r.grantRevision }
+
+func (r *Registry) indexGrants(previous *Registry) {
+	hasChanged := !IsSameSlice(previous.Grants, r.Grants)
+	if hasChanged {
+		r.grantsBySubject = map[grantSubject][]*Grant{}
+		for index := range r.Grants {
+			row := &r.Grants[index]
+			subject := grantSubject{row.Customer, row.Engineer, row.Group}
+			r.grantsBySubject[subject] = append(r.grantsBySubject[subject], row)
+		}
+	}
+	VisitChangedRows(previous.Engineers, r.Engineers, func(row *Engineer) EngineerID { return row.ID }, func(a, b *Engineer) bool { return *a == *b }, func(old, next *Engineer) {
+		hasChanged = hasChanged || old != nil && old.IsRestricted || next != nil && next.IsRestricted
+	})
+	if hasChanged {
+		r.grantRevision = GrantRevision{new(byte)}
 	}
 }
 

@@ -28,6 +28,7 @@ type Registry struct {
 	payloadsBySpacecraft map[SpacecraftID][]*Payload
 	payloadsByCustomer   map[CustomerID][]*Payload
 	grantsBySubject      map[grantSubject][]*Grant
+	grantRevision        GrantRevision
 	shardCount           int
 	originalShardCount   int
 	compromisedCount     int
@@ -57,9 +58,7 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	if !IsSameSlice(r.Payloads, records.Payloads) {
 		next.indexPayloads()
 	}
-	if !IsSameSlice(r.Grants, records.Grants) {
-		next.indexGrants()
-	}
+	next.indexGrants(r)
 	next.engineerByID.updateRows(r.Engineers, records.Engineers, func(record *Engineer) EngineerID { return record.ID })
 	next.engineerByName.updateRows(r.Engineers, records.Engineers, func(record *Engineer) string { return record.Name })
 	next.deviceByID.updateRows(r.Devices, records.Devices, func(record *Device) DeviceID { return record.ID })

@@ -2,7 +2,7 @@
 //
 // Check is the only decision, for the tunnel, the API, jobs and the OCI registry. It fails closed: an unknown
 // account, payload or action is denied. It does not replace the isolation of customers, or the check of a
-// credential. The package has no I/O and no state.
+// credential. The package has no I/O.
 package grant
 
 import (
@@ -102,6 +102,9 @@ func (a Access) String() string {
 	case actionView:
 		return "reach " + target
 	case actionConnect:
+		if a.port == 0 {
+			return "use this protocol with " + target
+		}
 		return fmt.Sprintf("use port %d with %s", a.port, target)
 	case actionRead:
 		return fmt.Sprintf("read %q on %s", a.path, target)
@@ -124,7 +127,8 @@ func (a Access) String() string {
 
 // DenialError names the first access that Check has denied.
 type DenialError struct {
-	// Account is empty if the account is unknown.
+	Engineer fleet.EngineerID
+	// Account is the name of Engineer, or empty if that is unknown.
 	Account string
 	Access  Access
 }
@@ -145,13 +149,22 @@ func Check(registry *fleet.Registry, id fleet.EngineerID, accesses ...Access) er
 	for _, access := range accesses {
 		if account == nil {
 			if removed := registry.GetTombstone(fleet.TombstoneKey{Engineer: id}); id == 0 || removed.Key.Engineer != id || removed.IsRestricted {
-				return &DenialError{removed.Name, access}
+				return &DenialError{id, removed.Name, access}
 			}
 		} else if !hasGrant(registry, account, access) {
-			return &DenialError{account.Name, access}
+			return &DenialError{id, account.Name, access}
 		}
 	}
 	return nil
+}
+
+// IsRestricted reports whether an account, which may have been removed, is known to be restricted.
+// Traffic that is already saved continues unless it is.
+func IsRestricted(registry *fleet.Registry, id fleet.EngineerID) bool {
+	if account := registry.GetEngineer(id); account != nil {
+		return account.IsRestricted
+	}
+	return id != 0 && registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).IsRestricted
 }
 
 func hasGrant(registry *fleet.Registry, account *fleet.Engineer, access Access) bool {
@@ -168,7 +181,7 @@ func allowsAction(row *fleet.Grant, access Access) bool {
 	case actionView:
 		return true
 	case actionConnect:
-		return !IsAgentPort(access.port) && slices.ContainsFunc(row.Ports, func(ports fleet.PortRange) bool { return ports.First <= access.port && access.port <= ports.Last })
+		return access.port != 0 && !IsAgentPort(access.port) && slices.ContainsFunc(row.Ports, func(ports fleet.PortRange) bool { return ports.First <= access.port && access.port <= ports.Last })
 	case actionRead:
 		return coversPath(row.ReadPaths, false, access.path)
 	case actionList:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
@@ -81,6 +82,8 @@ type Service interface {
 	SendDatagram(datagram Datagram, done func(err error))
 	// ReportRefusal adds the event of traffic that the edge has refused by itself. It does not block.
 	ReportRefusal(refusal Refusal)
+	// ReportDenial adds the event of a request that grant.Check has denied, within the limits of grant.EventLimiter. It does not block.
+	ReportDenial(denial *grant.DenialError, deviceAddress netip.AddrPort)
 	// SetNoticeHandler sets the edge's receiver of notices. It runs on several loops at once, so it must not block.
 	SetNoticeHandler(handler func(Notice))
 

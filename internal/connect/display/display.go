@@ -43,6 +43,9 @@ func FormatEvent(event api.Event) string {
 		return FormatTime(event.Time) + " restored: the gateways were restored from a backup, so traffic saved earlier, and jobs created after the backup, may be lost"
 	}
 	line := fmt.Sprintf("%s %s %s:%d", FormatTime(event.Time), event.Kind, event.Payload, event.Port)
+	if event.Payload == "" && event.Port == 0 {
+		line = strings.TrimSuffix(line, " :0")
+	}
 	if event.Reason != "" {
 		line += " (" + event.Reason + ")"
 	} else if event.IsFINUnconfirmed {
@@ -51,6 +54,8 @@ func FormatEvent(event api.Event) string {
 	switch {
 	case event.JobID != "":
 		line += fmt.Sprintf(", %s, %s", event.JobID, event.Path)
+	case event.Kind == "refused" && event.Path != "":
+		line += fmt.Sprintf(", %s may not %s", event.Engineer, event.Path)
 	case event.Kind == "file_expired":
 		line += fmt.Sprintf(", %s, %s, age %.1f s; it stays in the outbox", event.Path, humanize.IBytes(event.SavedBytes), event.AgeSeconds)
 	case event.Path != "":

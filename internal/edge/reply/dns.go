@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 )
 
 const dnsTTLSeconds = 60
@@ -27,7 +28,7 @@ func BuildDNSAnswer(registry *fleet.Registry, device netip.Addr, query []byte) [
 	switch payload := registry.ResolveName(device, name); {
 	case !isInZone || request.OpCode != 0 || question.Class != dnsmessage.ClassINET:
 		answer.RCode, answer.Authoritative = dnsmessage.RCodeRefused, false
-	case payload == nil:
+	case payload == nil, grant.Check(registry, registry.GetDeviceByAddress(device).Engineer, grant.View(payload)) != nil:
 		answer.RCode = dnsmessage.RCodeNameError
 	case question.Type == dnsmessage.TypeA:
 		answer.Answers = []dnsmessage.Resource{{

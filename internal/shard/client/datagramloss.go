@@ -55,6 +55,11 @@ func (r *reportedFragments) findFirstFragment(packet header.IPv4) header.IPv4 {
 	return packet
 }
 
+// FindDiscardedFirstFragment returns the headers of the first fragment of packet's datagram if that was discarded, or else packet.
+func (s queryService) FindDiscardedFirstFragment(packet header.IPv4) header.IPv4 {
+	return s.LocalEvents.fragments.findFirstFragment(packet)
+}
+
 // ReportDiscardedLinkPacket implements shard.EdgeService.
 func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
 	switch fragment := header.IPv4(packet); {

@@ -60,6 +60,9 @@ func (c *datagramClient) QueueDatagram(datagram shard.Datagram, deadline fleet.T
 		return shard.ErrDatagramSize
 	}
 	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, "", fleet.DefaultDatagramLifetime)
+	if err == nil {
+		err = c.host.denyTraffic(shard.CheckDatagram(c.host.GetRegistry(), call.Open.Engineer, packet, false), datagram.DeviceAddress, true)
+	}
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -45,6 +46,7 @@ type localEvents struct {
 	// saveWaiters are called after the next write that starts.
 	saveWaiters []func()
 	fragments   reportedFragments
+	denials     grant.EventLimiter
 }
 
 func openLocalEvents(host *Host) *localEvents {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -53,6 +54,10 @@ func (h *Host) StartOpen(request shard.OpenRequest, done func(*Handle, error)) {
 // StartOpenContext withdraws the stream instead of confirming it, if ctx has ended by then.
 func (h *Host) StartOpenContext(ctx context.Context, request shard.OpenRequest, done func(*Handle, error)) {
 	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Key, fleet.DefaultStreamLifetime)
+	// Package job checks the request that a job's stream carries.
+	if registry, engineer := h.GetRegistry(), call.Open.Engineer; err == nil && grant.IsRestricted(registry, engineer) && !custody.IsJobKey(request.Key) {
+		err = h.denyTraffic(grant.Check(registry, engineer, shard.BuildStreamAccess(registry, &call.Open.Spec, false)), request.DeviceAddress, false)
+	}
 	if err != nil {
 		h.config.Loop.Post(func() { done(nil, err) })
 		return

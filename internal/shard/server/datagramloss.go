@@ -2,13 +2,14 @@ package server
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // This file gives an event to each datagram that is dropped outside its queue.
 
 // The reasons of a datagram_expired event that precedes the deadline.
 const (
-	reasonForbidden  = "forbidden"
+	reasonForbidden  = shard.ReasonForbidden
 	reasonUnreadable = "unreadable"
 )
 

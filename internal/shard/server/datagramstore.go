@@ -137,6 +137,8 @@ func (d *datagramStore) findDiscardReason(datagram *custody.TakenDatagram) strin
 		return reasonForbidden
 	case datagram.Packet == nil:
 		return reasonUnreadable
+	case shard.CheckDatagram(d.host.config.GetRegistry(), datagram.Engineer, datagram.Packet, false) != nil:
+		return reasonForbidden
 	default:
 		return ""
 	}
@@ -192,7 +194,7 @@ func (d *datagramStore) DeliverDatagram(customer fleet.CustomerID, packet []byte
 	if len(packet) >= ipv4HeaderBytes && packet[0]>>4 == 4 {
 		source, destination = netip.AddrFrom4([4]byte(packet[12:16])), netip.AddrFrom4([4]byte(packet[16:20]))
 	}
-	if device, isAllowed := d.side.authorizeDatagram(customer, source, destination); isAllowed {
+	if device, isAllowed := d.side.authorizeDatagram(customer, source, destination, packet); isAllowed {
 		d.host.Notices.SendNotice(shard.Notice{Kind: shard.NoticeDatagram, Device: device, Packet: packet})
 	} else if payload := d.host.config.GetRegistry().GetPayloadByAddress(source); payload != nil && payload.Customer == customer && payload.Spacecraft == d.spacecraft.ID {
 		d.host.ReportDiscardedLinkPacket(packet, reasonForbidden)

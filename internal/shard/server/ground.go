@@ -89,14 +89,24 @@ func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
 	case g.host.HasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
 	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
-		// An override raises registry.Version before it has replayed the lost changes, which may add the payload.
-		if registry.Recovery.Suspension != fleet.SuspensionReplaying || registry.GetLastChange().Version >= stream.RegistryVersion {
-			return forbidCommand
-		}
-		g.isolation.requireScan()
+		return g.deferDuringReplay(registry, stream, forbidCommand)
 	case g.host.IsCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
 		return forbidDeviceCommand
+	case !shard.IsStreamDenied(registry, stream.Engineer, stream.ID, &stream.Spec) || custody.IsJobKey(stream.Key):
+	case !stream.ID.IsFromSpace():
+		return g.deferDuringReplay(registry, stream, forbidCommand)
+	case stream.Out.IsSending() || !stream.State.IsOutcome():
+		return g.deferDuringReplay(registry, stream, forbidDeviceCommand)
 	}
+	return nil
+}
+
+// deferDuringReplay returns cut, or nil while an override replays lost changes that may allow the stream. It has raised registry.Version already.
+func (g *groundSide) deferDuringReplay(registry *fleet.Registry, stream *custody.Stream, cut *custody.Command) *custody.Command {
+	if registry.Recovery.Suspension != fleet.SuspensionReplaying || registry.GetLastChange().Version >= stream.RegistryVersion {
+		return cut
+	}
+	g.isolation.requireScan()
 	return nil
 }
 
@@ -183,6 +193,7 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 			spec.Lifetime = fleet.InboxRetention
 		}
 		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
+		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.buildID(report.Number), &spec)
 		return result
 	}
 	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.spacecraft.ID {
@@ -208,9 +219,9 @@ func (g *groundSide) authorizeFromSpace(deviceAddress, payloadAddress netip.Addr
 	return flow, true
 }
 
-func (g *groundSide) authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr) (fleet.DeviceID, bool) {
+func (g *groundSide) authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (fleet.DeviceID, bool) {
 	flow, isAllowed := g.authorizeFromSpace(destination, source)
-	if !isAllowed {
+	if !isAllowed || shard.CheckDatagram(g.host.config.GetRegistry(), flow.Device.Engineer, g.host.FindDiscardedFirstFragment(packet), true) != nil {
 		return 0, false
 	}
 	return flow.Device.ID, g.host.checkDatagramOwner(source, customer)

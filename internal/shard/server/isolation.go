@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
-// This file cuts the streams of a payload that was removed, or given to another customer, and stops revoked devices.
+// This file cuts the streams of a payload that was removed, or given to another customer, stops revoked devices, and applies changes of grants.
 
 const reasonDeviceRevoked = "device_revoked"
 
@@ -36,6 +36,7 @@ type isolator struct {
 	// checkedOwners has the customer of each payload address at the latest scan.
 	checkedOwners           map[netip.Addr]fleet.CustomerID
 	checkedCompromisedCount int
+	checkedGrants           fleet.GrantRevision
 	isSpacecraftRemoved     bool
 	// deferredCuts has, by stream number, the cuts that are not yet proposed. deferredNumbers has
 	// their order, and deferredEngineers at least the engineers of their streams.
@@ -112,7 +113,7 @@ func (i *isolator) cutBeforeRelease(number uint64) {
 }
 
 // startScan reports whether the caller must check all streams: at the start of a leadership,
-// and after the spacecraft's payloads or the compromised devices have changed. It then checks the datagrams.
+// and after the spacecraft's payloads, the grants or the compromised devices have changed. It then checks the datagrams.
 func (i *isolator) startScan() bool {
 	registry, owners := i.host.config.GetRegistry(), map[netip.Addr]fleet.CustomerID{}
 	for _, payload := range registry.ListSpacecraftPayloads(i.spacecraft.ID) {
@@ -122,10 +123,10 @@ func (i *isolator) startScan() bool {
 		i.isSpacecraftRemoved = true
 		i.requireScan()
 	}
-	if i.checkedOwners != nil && maps.Equal(owners, i.checkedOwners) && i.checkedCompromisedCount == registry.CountCompromisedDevices() {
+	if i.checkedOwners != nil && maps.Equal(owners, i.checkedOwners) && i.checkedCompromisedCount == registry.CountCompromisedDevices() && i.checkedGrants == registry.GetGrantRevision() {
 		return false
 	}
-	i.checkedOwners, i.checkedCompromisedCount = owners, registry.CountCompromisedDevices()
+	i.checkedOwners, i.checkedCompromisedCount, i.checkedGrants = owners, registry.CountCompromisedDevices(), registry.GetGrantRevision()
 	i.cancelCompromisedDatagrams()
 	return true
 }

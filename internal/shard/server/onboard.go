@@ -165,6 +165,6 @@ func (o *onboardSide) authorizeReport(report custody.Report) custody.PeerReport 
 	return custody.PeerReport{Report: report}
 }
 
-func (o *onboardSide) authorizeDatagram(customer fleet.CustomerID, _, destination netip.Addr) (fleet.DeviceID, bool) {
+func (o *onboardSide) authorizeDatagram(customer fleet.CustomerID, _, destination netip.Addr, _ []byte) (fleet.DeviceID, bool) {
 	return 0, o.host.checkDatagramOwner(destination, customer)
 }

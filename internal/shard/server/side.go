@@ -86,7 +86,7 @@ type queueSide interface {
 	// authorizeReport removes a Spec that must not create a stream, and finds the recipient of one that may.
 	authorizeReport(report custody.Report) custody.PeerReport
 	// authorizeDatagram returns the recipient of a received datagram of customer.
-	authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr) (device fleet.DeviceID, isAllowed bool)
+	authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (device fleet.DeviceID, isAllowed bool)
 }
 
 func newNodeSide(config *Config) nodeSide {
