@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -56,8 +57,8 @@ func (s *Store) deleteAllPins(ctx context.Context, customer fleet.CustomerID) er
 	return err
 }
 
-// collectOnce makes space for a refused command. Concurrent calls for one customer share a collection.
-func (s *Store) collectOnce(ctx context.Context, customer fleet.CustomerID) error {
+// MakeSpace collects after a refusal. Concurrent calls for one customer share a collection.
+func (s *Store) MakeSpace(ctx context.Context, customer fleet.CustomerID) error {
 	_, err := joinCall(ctx, &s.collections, fmt.Sprint(customer), func() (struct{}, error) {
 		return struct{}{}, s.CollectGarbage(s.ctx, customer, s.config.Timing.ShortIdleTime)
 	})
@@ -81,18 +82,28 @@ func (s *Store) CollectGarbage(ctx context.Context, customer fleet.CustomerID, i
 		return shard.ErrUnavailable
 	}
 	idleSince := now.Add(-idleTime)
-	answer, err := s.config.Shards.QueryBlobs(ctx, blobtable.Query{Customer: customer, IdleSince: idleSince})
-	if err != nil {
-		return err
-	}
-	garbage := answer.Garbage
-	if len(garbage.Digests) > 0 {
-		isListed, err := s.config.Shards.ListRecordedBlobs(ctx, customer)
-		if err != nil {
+	listRecordedBlobs := sync.OnceValues(func() (map[fleet.Digest]bool, error) { return s.config.Shards.ListRecordedBlobs(ctx, customer) })
+	// The removal of a pin's parent frees the pin's blobs for the next iteration.
+	for previousBytes := uint64(math.MaxUint64); ; {
+		answer, err := s.config.Shards.QueryBlobs(ctx, blobtable.Query{Customer: customer, IdleSince: idleSince})
+		if err != nil || answer.UsedBytes >= previousBytes {
 			return err
 		}
-		garbage.Digests = slices.DeleteFunc(garbage.Digests, func(digest fleet.Digest) bool { return isListed[digest] })
+		garbage := answer.Garbage
+		if previousBytes = answer.UsedBytes; len(garbage.Digests) > 0 {
+			isListed, err := listRecordedBlobs()
+			if err != nil {
+				return err
+			}
+			garbage.Digests = slices.DeleteFunc(garbage.Digests, func(digest fleet.Digest) bool { return isListed[digest] })
+		}
+		if err := s.removeGarbage(ctx, customer, idleSince, garbage); err != nil || len(garbage.PinNames) == 0 {
+			return err
+		}
 	}
+}
+
+func (s *Store) removeGarbage(ctx context.Context, customer fleet.CustomerID, idleSince fleet.Time, garbage blobtable.Garbage) error {
 	var batches []blobtable.Garbage
 	for digests := range slices.Chunk(garbage.Digests, loop.SliceLength) {
 		batches = append(batches, blobtable.Garbage{Digests: digests})

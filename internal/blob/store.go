@@ -110,7 +110,7 @@ func (s *Store) runCommand(ctx context.Context, command blobtable.Command) (blob
 	for hasCollected := false; ; hasCollected = true {
 		result, err := s.config.Shards.StartBlobCommand(ctx, command, nil)()
 		err = s.convertResult(&command, result, err)
-		if _, isRefused := errors.AsType[*shard.RefusalError](err); !isRefused || hasCollected || s.collectOnce(ctx, command.Customer) != nil {
+		if _, isRefused := errors.AsType[*shard.RefusalError](err); !isRefused || hasCollected || s.MakeSpace(ctx, command.Customer) != nil {
 			return result, err
 		}
 	}

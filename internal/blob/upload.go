@@ -131,6 +131,9 @@ func (u *Upload) Flush() error {
 	return u.err
 }
 
+// GetDigest returns the SHA-256 of the written bytes. It must follow Flush.
+func (u *Upload) GetDigest() fleet.Digest { return fleet.Digest(u.hash.Sum(nil)) }
+
 // Commit flushes the upload, and turns it into the blob with digest, which is then touched.
 func (u *Upload) Commit(digest fleet.Digest) error {
 	if err := u.Flush(); err != nil {
@@ -157,6 +160,5 @@ func (s *Store) PutBlob(ctx context.Context, customer fleet.CustomerID, content 
 	if err = cmp.Or(err, upload.Flush()); err != nil {
 		return fleet.Digest{}, 0, errors.Join(err, upload.Abort())
 	}
-	digest := fleet.Digest(upload.hash.Sum(nil))
-	return digest, byteCount, upload.Commit(digest)
+	return upload.GetDigest(), byteCount, upload.Commit(upload.GetDigest())
 }

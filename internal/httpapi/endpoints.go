@@ -134,6 +134,7 @@ func (h *handler) buildMux() *http.ServeMux {
 			h.serveEndpoint(operation, writer, incoming)
 		})
 	}
+	mux.HandleFunc("/v2/", h.serveOCI)
 	dashboard.RegisterAssets(mux)
 	for path, methods := range methodsByPath {
 		allowed := strings.Join(methods, ", ")

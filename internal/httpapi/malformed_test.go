@@ -38,7 +38,7 @@ var malformedRequests = []struct {
 	{"PUT /v1/streams/1-2/data?ofset=3", "", 400, "ofset"},
 	{"GET /v1/events?cursor=!!", "", 400, "cursor"},
 	{"DELETE /v1/streams", "", 405, "POST, GET"},
-	{"GET /v2/streams", "", 404, "openapi"},
+	{"GET /v3/streams", "", 404, "openapi"},
 	{"POST /v1/plan", `{"contacts": [{}]}`, 400, "plan"},
 	{"POST /v1/plan", `{"contacts": [{"start": "9999-01-01T00:00:00Z"}]}`, 400, "contacts[0].start"},
 	{"POST /v1/plan/rollback", `{"version": 99}`, 404, "99"},

@@ -55,20 +55,25 @@ func (r *request) setView(view control.View) {
 	r.registry, r.utcPlan, r.plan = view.Registry, view.Plan, r.Control.GetPlan()
 }
 
-func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
+func (h *handler) newRequest(writer http.ResponseWriter, incoming *http.Request) (*request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
-	defer cancel(nil)
 	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming}
 	call.setView(h.Control.GetView())
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
+	return call, cancel
+}
+
+func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
+	call, cancel := h.newRequest(writer, incoming)
+	defer cancel(nil)
 	err := call.runEndpoint(operation, cancel)
 	switch {
 	case err != nil && call.isStreaming:
 		// A clean end would tell the client that the body is complete.
 		panic(http.ErrAbortHandler)
 	case errors.Is(err, context.Canceled):
-		h.writeError(writer, cmp.Or(context.Cause(ctx), err))
+		h.writeError(writer, cmp.Or(context.Cause(call.ctx), err))
 	case err != nil:
 		h.writeError(writer, err)
 		call.delayReset()
@@ -84,19 +89,32 @@ func (r *request) delayReset() {
 	}
 }
 
+// admitAccount authenticates the request, and counts it and watches its token until finish is called.
+func (r *request) admitAccount(required access, cancel context.CancelCauseFunc) (finish func(), _ error) {
+	if err := r.authorizeRequest(required); err != nil {
+		return nil, err
+	}
+	retainConnection(r.ctx)
+	if r.changeRequestCount(r.account.ID, 1) > maxAccountRequestCount {
+		r.changeRequestCount(r.account.ID, -1)
+		return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
+	}
+	r.ctx = rpc.WithCredential(r.ctx, rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer})
+	watcher := time.AfterFunc(revocationCheckInterval, func() { r.watchRevocation(cancel) })
+	return func() {
+		watcher.Stop()
+		r.changeRequestCount(r.account.ID, -1)
+	}, nil
+}
+
 func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc) error {
 	var err error
 	if required := r.resolveAccess(operation.access); required != accessPublic {
-		if err := r.authorizeRequest(required); err != nil {
+		finish, err := r.admitAccount(required, cancel)
+		if err != nil {
 			return err
 		}
-		retainConnection(r.ctx)
-		defer r.changeRequestCount(r.account.ID, -1)
-		if r.changeRequestCount(r.account.ID, 1) > maxAccountRequestCount {
-			return newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
-		}
-		r.ctx = rpc.WithCredential(r.ctx, rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer})
-		defer time.AfterFunc(revocationCheckInterval, func() { r.watchRevocation(cancel) }).Stop()
+		defer finish()
 	}
 	if r.query, err = url.ParseQuery(r.incoming.URL.RawQuery); err != nil {
 		return newError(api.CodeInvalidRequest, "invalid query: %v", err)

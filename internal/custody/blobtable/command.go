@@ -57,7 +57,7 @@ type Collect struct {
 type Garbage struct {
 	Digests   []fleet.Digest `cbor:",omitempty"`
 	UploadIDs []string       `cbor:",omitempty"`
-	// PinNames are removed if they are weak, and lack a blob.
+	// PinNames are removed if they are weak and lack a blob, or are idle and lack their Parent.
 	PinNames []string `cbor:",omitempty"`
 }
 
@@ -226,6 +226,9 @@ func (t *transaction) setPin() {
 		storedBytes = stored.countUsedBytes()
 	}
 	next := &Pin{Customer: t.Customer, Name: t.SetPin.Name, Digests: slices.Clone(t.SetPin.Digests), Value: slices.Clone(t.SetPin.Value), IsWeak: t.SetPin.IsWeak}
+	if next.Parent = t.SetPin.Parent; !next.Parent.IsZero() {
+		next.TouchedAt = t.now
+	}
 	if t.touchBlobs(next.Digests); t.result.Failure == FailureNone && t.checkQuota(storedBytes, next.countUsedBytes()) {
 		t.replacePin(stored, next)
 	}
@@ -237,8 +240,8 @@ func (v View) isIdle(touchedAt, idleSince fleet.Time) bool {
 	return max(touchedAt, v.rewoundAt) < idleSince
 }
 
-func (v View) isDangling(pin *Pin) bool {
-	return pin.IsWeak && slices.ContainsFunc(pin.Digests, func(digest fleet.Digest) bool { return v.GetBlob(pin.Customer, digest) == nil })
+func (v View) isDangling(pin *Pin, idleSince fleet.Time, isAbsent func(fleet.Digest) bool) bool {
+	return pin.IsWeak && slices.ContainsFunc(pin.Digests, isAbsent) || !pin.Parent.IsZero() && isAbsent(pin.Parent) && v.isIdle(pin.TouchedAt, idleSince)
 }
 
 func (t *transaction) collectGarbage() {
@@ -252,8 +255,9 @@ func (t *transaction) collectGarbage() {
 			t.removeUpload(upload)
 		}
 	}
+	isAbsent := func(digest fleet.Digest) bool { return t.GetBlob(t.Customer, digest) == nil }
 	for _, name := range t.Collect.PinNames {
-		if pin := t.getPin(t.Customer, name); pin != nil && t.isDangling(pin) {
+		if pin := t.getPin(t.Customer, name); pin != nil && t.isDangling(pin, t.Collect.IdleSince, isAbsent) {
 			t.replacePin(pin, nil)
 		}
 	}

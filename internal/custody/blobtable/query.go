@@ -1,10 +1,6 @@
 package blobtable
 
-import (
-	"slices"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
-)
+import "github.com/kovarra-orbital/passvpn/internal/fleet"
 
 // Query reads a customer's store. Each field that is set fills a part of the Answer.
 type Query struct {
@@ -53,17 +49,12 @@ func (v View) AnswerQuery(query Query) (answer Answer) {
 	return answer
 }
 
-// findGarbage includes the weak pins that the removal of its blobs would leave dangling.
+// findGarbage includes the pins that the removal of its blobs would leave dangling.
 func (v View) findGarbage(customer fleet.CustomerID, idleSince fleet.Time) (garbage Garbage) {
 	isKept := map[fleet.Digest]bool{}
-	var weakPins []*Pin
 	v.visitPins(customer, "", "", func(pin *Pin) bool {
-		if pin.IsWeak {
-			weakPins = append(weakPins, pin)
-			return true
-		}
 		for _, digest := range pin.Digests {
-			isKept[digest] = true
+			isKept[digest] = isKept[digest] || !pin.IsWeak
 		}
 		return true
 	})
@@ -77,10 +68,11 @@ func (v View) findGarbage(customer fleet.CustomerID, idleSince fleet.Time) (garb
 			garbage.UploadIDs = append(garbage.UploadIDs, upload.ID)
 		}
 	})
-	for _, pin := range weakPins {
-		if slices.ContainsFunc(pin.Digests, func(digest fleet.Digest) bool { return !isKept[digest] }) {
+	v.visitPins(customer, "", "", func(pin *Pin) bool {
+		if v.isDangling(pin, idleSince, func(digest fleet.Digest) bool { return !isKept[digest] }) {
 			garbage.PinNames = append(garbage.PinNames, pin.Name)
 		}
-	}
+		return true
+	})
 	return garbage
 }

@@ -89,6 +89,10 @@ type Pin struct {
 	Value []byte `cbor:",omitempty"`
 	// IsWeak says that the pin keeps nothing, and is removed after any of its blobs.
 	IsWeak bool `cbor:",omitempty"`
+	// Parent, unless zero, is a blob without which the pin is removed, once it is idle. So whatever keeps Parent also keeps Digests.
+	Parent fleet.Digest `cbor:",omitzero"`
+	// TouchedAt is when a pin with a Parent was set. The table assigns it.
+	TouchedAt fleet.Time `cbor:",omitempty"`
 }
 
 func (p *Pin) countUsedBytes() uint64 {
