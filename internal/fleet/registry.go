@@ -7,31 +7,32 @@ import "net/netip"
 type Registry struct {
 	Records
 
-	gatewayByName        map[string]*Gateway
-	placementByGroup     map[GroupID]*Placement
-	stationByName        map[string]*Station
-	recorderByName       map[string]*Recorder
-	recorderByStation    map[string]*Recorder
-	spacecraftByID       map[SpacecraftID]*Spacecraft
-	spacecraftByName     map[string]*Spacecraft
-	payloadByAddress     map[netip.Addr]*Payload
-	payloadByName        map[string]*Payload
-	customerByID         map[CustomerID]*Customer
-	customerByName       map[string]*Customer
-	engineerByID         layeredIndex[EngineerID, Engineer]
-	engineerByName       layeredIndex[string, Engineer]
-	deviceByID           layeredIndex[DeviceID, Device]
-	deviceByAddress      layeredIndex[netip.Addr, Device]
-	deviceByPublicKey    layeredIndex[Key, Device]
-	tokenByHash          layeredIndex[string, Token]
-	tombstoneByKey       layeredIndex[TombstoneKey, Tombstone]
-	payloadsBySpacecraft map[SpacecraftID][]*Payload
-	payloadsByCustomer   map[CustomerID][]*Payload
-	grantsBySubject      map[grantSubject][]*Grant
-	grantRevision        GrantRevision
-	shardCount           int
-	originalShardCount   int
-	compromisedCount     int
+	gatewayByName          map[string]*Gateway
+	placementByGroup       map[GroupID]*Placement
+	stationByName          map[string]*Station
+	recorderByName         map[string]*Recorder
+	recorderByStation      map[string]*Recorder
+	spacecraftByID         map[SpacecraftID]*Spacecraft
+	spacecraftByName       map[string]*Spacecraft
+	payloadByAddress       map[netip.Addr]*Payload
+	updatePayloadByAddress map[netip.Addr]*Payload
+	payloadByName          map[string]*Payload
+	customerByID           map[CustomerID]*Customer
+	customerByName         map[string]*Customer
+	engineerByID           layeredIndex[EngineerID, Engineer]
+	engineerByName         layeredIndex[string, Engineer]
+	deviceByID             layeredIndex[DeviceID, Device]
+	deviceByAddress        layeredIndex[netip.Addr, Device]
+	deviceByPublicKey      layeredIndex[Key, Device]
+	tokenByHash            layeredIndex[string, Token]
+	tombstoneByKey         layeredIndex[TombstoneKey, Tombstone]
+	payloadsBySpacecraft   map[SpacecraftID][]*Payload
+	payloadsByCustomer     map[CustomerID][]*Payload
+	grantsBySubject        map[grantSubject][]*Grant
+	grantRevision          GrantRevision
+	shardCount             int
+	originalShardCount     int
+	compromisedCount       int
 }
 
 // NewRegistry indexes records and takes ownership of them. It does not validate them.
@@ -50,6 +51,7 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	if !IsSameSlice(r.Spacecraft, records.Spacecraft) {
 		next.spacecraftByID = buildIndex(records.Spacecraft, func(record *Spacecraft) SpacecraftID { return record.ID })
 		next.spacecraftByName = buildIndex(records.Spacecraft, func(record *Spacecraft) string { return record.Name })
+		next.indexUpdatePayloads()
 	}
 	if !IsSameSlice(r.Customers, records.Customers) {
 		next.customerByID = buildIndex(records.Customers, func(record *Customer) CustomerID { return record.ID })
@@ -135,9 +137,12 @@ func (r *Registry) GetSpacecraft(id SpacecraftID) *Spacecraft { return r.spacecr
 // GetSpacecraftByName returns the spacecraft with the given name.
 func (r *Registry) GetSpacecraftByName(name string) *Spacecraft { return r.spacecraftByName[name] }
 
-// GetPayloadByAddress returns the payload with the given address.
+// GetPayloadByAddress returns the payload with the given address, which may be a built-in one (update.go).
 func (r *Registry) GetPayloadByAddress(address netip.Addr) *Payload {
-	return r.payloadByAddress[address]
+	if payload := r.payloadByAddress[address]; payload != nil {
+		return payload
+	}
+	return r.updatePayloadByAddress[address]
 }
 
 // GetPayloadByName returns the payload with the given name.
@@ -201,7 +206,7 @@ func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) 
 
 // AuthorizeFlow is the isolation rule, for both directions: it succeeds only if
 // the addresses are an unrevoked device and a payload of the same customer, or
-// InboxAddress and a payload.
+// InboxAddress and a payload, or UpdateSourceAddress and a built-in payload.
 func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
 	if flow, isAllowed := r.AuthorizeSavedFlow(deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
 		return flow, true
@@ -212,6 +217,9 @@ func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow
 // AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device.
 func (r *Registry) AuthorizeSavedFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
 	device, payload := r.GetDeviceByAddress(deviceAddress), r.GetPayloadByAddress(payloadAddress)
+	if payload != nil && payload.Customer == OperatorCustomer {
+		return Flow{Device: &Device{Address: UpdateSourceAddress}, Payload: payload, Customer: &operatorCustomer}, deviceAddress == UpdateSourceAddress
+	}
 	if deviceAddress == InboxAddress && payload != nil {
 		customer := r.GetCustomer(payload.Customer)
 		return Flow{Device: &Device{ID: InboxDevice, Address: InboxAddress}, Payload: payload, Customer: customer}, customer != nil

@@ -66,6 +66,8 @@ type Ground struct {
 	refusingVersion uint8
 	routes          []routeKey
 	plaintext       []byte
+	// confirmation, unless nil, answers the handshake of an update's trial.
+	confirmation []byte
 }
 
 type routeKey struct {
@@ -155,8 +157,12 @@ func (g *Ground) GetInitiation() []byte {
 	return g.initiator.Frame
 }
 
-// RepeatInitiation returns the initiation if it is due on an uplink of this rate, and when to call it again.
+// RepeatInitiation returns the initiation, or a trial's confirmation, if it is due on an uplink of this rate, and when to call it again.
 func (g *Ground) RepeatInitiation(now time.Duration, rate airtime.Rate) (frame []byte, deadline time.Duration) {
+	if g.confirmation != nil && rate > 0 {
+		frame, g.confirmation = g.confirmation, nil
+		return frame, now
+	}
 	if !g.needsHandshake() || rate == 0 {
 		return nil, airtime.Never
 	}
@@ -190,6 +196,10 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	established, answer, err := g.initiator.Finish(frame)
 	if err != nil {
 		return err
+	}
+	if established != nil && answer.IsTrial { // It is no boot, so it changes no stream. Until a confirmation arrives, its hints start further handshakes.
+		g.initiator, g.confirmation, g.handshake = nil, established.SealConfirmation(), handshakeTimer{}
+		return nil
 	}
 	g.initiator, g.lastHeardAt, g.refusingFence, g.refusingVersion = nil, now, fleet.Fence{}, 0
 	if established == nil {

@@ -66,12 +66,25 @@ func LoadConfig(path string, config RoleConfig) error {
 	if err := ReadJSONFile(path, config); err != nil {
 		return err
 	}
-	for _, validate := range []func() error{config.validateCommon, config.Validate} {
-		if err := validate(); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	if err := validateConfig(config); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// ParseConfig is LoadConfig for the content of a file.
+func ParseConfig(text []byte, config RoleConfig) error {
+	if err := decodeJSON(text, config); err != nil {
+		return err
+	}
+	return validateConfig(config)
+}
+
+func validateConfig(config RoleConfig) error {
+	if err := config.validateCommon(); err != nil {
+		return err
+	}
+	return config.Validate()
 }
 
 // ReadJSONFile decodes a file that holds one JSON value. An unknown key is an error.

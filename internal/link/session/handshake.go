@@ -71,10 +71,12 @@ type Answer struct {
 	// Version is the highest that both ends implement, or else the spacecraft's highest.
 	Version uint8
 	Boot
+	// IsTrial is the responder's.
+	IsTrial bool
 }
 
 // answerHeader is the fixed-width part of a response. The software version follows, then Boot.HighestLostNumber
-// as a varint, and then anything that a later version adds. A final 0 is omitted.
+// and Answer.IsTrial as varints, and then anything that a later version adds. Final zeros are omitted.
 type answerHeader struct {
 	Version, Index uint8
 	Fence          fleet.Fence
@@ -141,9 +143,12 @@ func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 		rest, uplink, downlink, err = readMessage(i.state, frame[1:len(frame)-oldTrailerBytes], &header)
 	}
 	reader := wire.NewUnversionedReader(rest)
-	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes())}}
+	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes())}, false}
 	if reader.CountUnreadBytes() > 0 {
 		answer.HighestLostNumber = wire.ReadUnsigned[uint64](&reader)
+	}
+	if reader.CountUnreadBytes() > 0 {
+		answer.IsTrial = wire.ReadUnsigned[uint64](&reader) == 1
 	}
 	if err != nil || i.initiation.Fence.IsBelow(answer.Fence) || !i.versions.ContainsVersion(answer.Version) {
 		return nil, answer, err
@@ -157,6 +162,8 @@ type Responder struct {
 	// only after it has opened a frame, because an initiation can be replayed.
 	Candidate      *Session
 	CandidateFence fleet.Fence
+	// IsTrial says that the process is an unconfirmed update, which needs a confirmation and carries no traffic.
+	IsTrial bool
 
 	highest Initiation
 	// highestSerial is that of the key that made the highest initiation.
@@ -205,7 +212,9 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 	}
 	boot := describeBoot()
 	rest := wire.AppendBytes(nil, boot.SoftwareVersion[:min(len(boot.SoftwareVersion), maxSoftwareVersionBytes)])
-	if boot.HighestLostNumber != 0 {
+	if r.IsTrial {
+		rest = wire.AppendVarints(rest, boot.HighestLostNumber, 1)
+	} else if boot.HighestLostNumber != 0 {
 		rest = wire.AppendVarints(rest, boot.HighestLostNumber)
 	}
 	response, uplink, downlink, err := writeMessage(state, []byte{byte(KindResponse)},
@@ -215,4 +224,19 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 		r.Candidate, r.CandidateFence = newSession(r.index, downlink, uplink), initiation.Fence
 	}
 	return bytes.Clone(response), err
+}
+
+// SealConfirmation returns the frame which proves that the ground has read this session's response.
+func (s *Session) SealConfirmation() []byte {
+	frame, _ := s.SealLong([]byte{byte(KindConfirmation)}, []byte{byte(KindConfirmation)})
+	return frame
+}
+
+// IsConfirmation reports whether frame is the peer's result of SealConfirmation. The session may be nil.
+func (s *Session) IsConfirmation(frame []byte) bool {
+	if GetKind(frame) != KindConfirmation {
+		return false
+	}
+	plaintext, _, err := s.Open(frame[1:])
+	return err == nil && bytes.Equal(plaintext, frame[:1])
 }

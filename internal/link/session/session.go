@@ -32,7 +32,9 @@ const (
 	KindHello     Kind = 4
 	KindWelcome   Kind = 5
 	KindBroadcast Kind = 6
-	KindData      Kind = 0x40
+	// KindConfirmation is the ground's answer to a response with Answer.IsTrial.
+	KindConfirmation Kind = 7
+	KindData         Kind = 0x40
 )
 
 const (

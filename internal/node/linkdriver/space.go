@@ -97,6 +97,14 @@ func (s *Space) Stop(fleet.SpacecraftID) {
 	s.endpoint.Stop()
 }
 
+// GetTwoWayTime is that of link.Space, and 0 before Start.
+func (s *Space) GetTwoWayTime() time.Duration {
+	if s.pacer == nil {
+		return 0
+	}
+	return s.endpoint.GetTwoWayTime(s.config.Loop.Now())
+}
+
 // spaceEndpoint implements pacer.Endpoint.
 type spaceEndpoint struct {
 	*link.Space

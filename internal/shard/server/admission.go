@@ -96,6 +96,9 @@ func (a *admitter) countUsedBytes(customer fleet.CustomerID) int64 {
 
 // countFreeQueueBytes applies the queue's limit and the customer's quota. Up to smallBytes of normal priority may use the reserve.
 func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, countUsedBytes func(fleet.CustomerID) int64) int64 {
+	if spec.Customer == fleet.OperatorCustomer {
+		return max(fleet.UpdateQueueBytes-countUsedBytes(spec.Customer), 0)
+	}
 	sizes := admission.Queue{LimitBytes: a.side.getLimitBytes(), UsedBytes: map[fleet.CustomerID]int64{}}
 	for _, payload := range a.host.config.GetRegistry().ListSpacecraftPayloads(a.spacecraft.ID) {
 		sizes.UsedBytes[payload.Customer] = countUsedBytes(payload.Customer)
