@@ -8,6 +8,7 @@ type JobState string
 // The states. Those from JobInstalled on change only by a retry.
 const (
 	JobPlanned       JobState = "planned" // only in a dry run
+	JobWaiting       JobState = "waiting" // its stage has not started
 	JobSaving        JobState = "saving"  // the gateways compute its delta, and have yet to admit it
 	JobQueued        JobState = "queued"
 	JobActive        JobState = "active"
@@ -21,11 +22,13 @@ const (
 	JobFailed        JobState = "failed"
 	JobExpired       JobState = "expired"
 	JobCancelled     JobState = "cancelled"
+	JobHalted        JobState = "halted"      // the rollout halted before the target started
+	JobRolledBack    JobState = "rolled_back" // the check did not pass, and the previous version has returned
 )
 
 // IsRetryable reports whether the job ended without its effect.
 func (s JobState) IsRetryable() bool {
-	return s == JobInterrupted || s == JobFailed || s == JobExpired || s == JobCancelled
+	return s == JobInterrupted || s == JobFailed || s == JobExpired || s == JobCancelled || s == JobHalted || s == JobRolledBack
 }
 
 // IsInstalled reports whether the agent has confirmed a push.
@@ -54,6 +57,8 @@ type Job struct {
 	UploadedBytes *int64 `json:"uploaded_bytes,omitempty"`
 	// JobOptions are those of a push. Operators do not see them.
 	JobOptions
+	// Rollout is absent without stages.
+	Rollout *Rollout `json:"rollout,omitempty"`
 	// StreamID is set if there is one target.
 	StreamID string      `json:"stream_id,omitempty"`
 	Targets  []JobTarget `json:"targets"`
@@ -65,7 +70,9 @@ type Job struct {
 type JobTarget struct {
 	Target     string `json:"target"`
 	Spacecraft string `json:"spacecraft,omitempty"`
-	// State is planned, saving, queued, active, unconfirmed, delivered, installed, completed, command_failed, superseded, interrupted, failed, expired or cancelled.
+	// Stage counts from 1, and is absent without stages.
+	Stage int `json:"stage,omitempty"`
+	// State is planned, waiting, saving, queued, active, unconfirmed, delivered, installed, completed, command_failed, superseded, interrupted, failed, expired, cancelled, halted or rolled_back.
 	State   JobState `json:"state"`
 	Message string   `json:"message,omitempty"`
 	// Reply answers the command that follows a push. Operators do not see it.
@@ -100,6 +107,7 @@ type JobOptions struct {
 	// Mode has the file's permission bits. The default is 420, which is 644 in octal.
 	Mode    *uint32     `json:"mode,omitempty"`
 	Command *JobCommand `json:"command,omitempty"`
+	RolloutOptions
 }
 
 // JobCommand is text that the agent sends to a port of its payload, at most once, after it has installed a push.
@@ -137,13 +145,15 @@ type CreateJobRequest struct {
 	IsDryRun bool `json:"is_dry_run,omitempty"`
 }
 
-// RetryJobRequest gives a new lifetime to the targets that are interrupted, failed, expired, cancelled or unconfirmed.
+// RetryJobRequest gives a new lifetime to the targets that are interrupted, failed, expired, cancelled, halted, rolled_back or unconfirmed.
 type RetryJobRequest struct {
 	// Attempts, if present, selects the targets that still have these attempts, which a cancellation also raises. So a late repeat changes nothing.
 	Attempts map[string]int `json:"attempts,omitzero"`
 	// Content is needed only after blob_missing.
 	Content    *JobContent `json:"content,omitempty"`
 	IsAttended bool        `json:"is_attended,omitempty"`
+	// MaxFailures, if present, replaces that of a rollout.
+	MaxFailures *int `json:"max_failures,omitempty"`
 }
 
 // CancelJobRequest stops what a job has not delivered.

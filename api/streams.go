@@ -155,7 +155,8 @@ type Event struct {
 	Time time.Time `json:"time"`
 	// Kind is delivered, truncated, expired, cancelled, failed, unconfirmed, refused, outcome_unknown,
 	// abandoned, delayed, reply_expired, reply_discarded, datagram_expired, restored, events_dropped,
-	// installed, job_completed, job_failed, stored, store_failed or file_expired.
+	// installed, job_completed, job_failed, stage_started, rollout_paused, rollout_resumed,
+	// rollout_halted, rollout_completed, stored, store_failed or file_expired.
 	Kind   string `json:"kind"`
 	Reason string `json:"reason,omitempty"`
 	// IsFINUnconfirmed is that of the delivered Stream.

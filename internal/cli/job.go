@@ -26,6 +26,7 @@ func (s *session) printJob(job api.Job) error {
 		if job.UploadedBytes != nil {
 			output.addRow("uploaded " + formatBytes(*job.UploadedBytes))
 		}
+		addRolloutRows(output, job)
 		output.addRow("TARGET", "STATE", "ENCODING", "UPLINK", "DELIVERED", "ARRIVAL", "STREAM", "DETAIL")
 		for _, target := range job.Targets {
 			output.addRow(target.Target, target.State, selectText(target.IsDelta, "delta", selectText(job.SHA256 == "", "", "zstd")), formatBytes(target.UplinkBytes),
@@ -85,6 +86,9 @@ func getJobError(job api.Job) error {
 	if index := slices.IndexFunc(failures, func(target api.JobTarget) bool { return target.Refusal != nil }); index >= 0 {
 		err = fmt.Errorf("%w; %s: %w", err, failures[index].Target, failures[index].Refusal)
 	}
+	if job.Rollout != nil && job.Rollout.State == api.RolloutHalted {
+		return fmt.Errorf("%w; %s; to try again from the first stage that failed, run: passvpn job retry %s", err, describeRolloutState(job.Rollout), job.ID)
+	}
 	if filetransfer.NeedsRetry(failures[0]) {
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job.ID)
 	}
@@ -122,6 +126,7 @@ func newJobSubcommand(use, summary string, run func(*session, *filetransfer.Clie
 
 func newJobCommand() *cobra.Command {
 	var isWaiting, isDiscarding bool
+	var maxFailures int
 	var filter client.JobFilter
 	list := newTransferCommand("list", "List the customer's jobs, newest first", func(s *session, _ *filetransfer.Client) error { return s.listJobs(filter) })
 	list.Flags().IntVar(&filter.Limit, "limit", 20, "the number of jobs")
@@ -140,13 +145,19 @@ func newJobCommand() *cobra.Command {
 		return s.printJob(job)
 	})
 	cancel.Flags().BoolVar(&isDiscarding, "discard", false, "also free the content that the gateways keep for a retry")
-	retry := newJobSubcommand("retry ID", "Send what is missing to each target that lacks the file", func(s *session, transfers *filetransfer.Client, job api.Job) error {
-		return s.runJob(transfers, isWaiting, func() (api.Job, error) { return transfers.RetryJob(s.ctx, job, isWaiting) })
+	var retry *cobra.Command
+	retry = newJobSubcommand("retry ID", "Send what is missing to each target that lacks the file", func(s *session, transfers *filetransfer.Client, job api.Job) error {
+		request := api.RetryJobRequest{IsAttended: isWaiting}
+		if retry.Flags().Changed(maxFailuresFlag) {
+			request.MaxFailures = &maxFailures
+		}
+		return s.runJob(transfers, isWaiting, func() (api.Job, error) { return transfers.RetryJob(s.ctx, job, request) })
 	})
+	retry.Flags().IntVar(&maxFailures, maxFailuresFlag, 0, "continue a rollout with the limit `N` (default: unchanged)")
 	for _, command := range []*cobra.Command{show, retry} {
 		command.Flags().BoolVar(&isWaiting, "wait", false, "wait for each payload's receipt")
 	}
-	return newParentCommand("job", "Follow, cancel and retry pushes and deletions", list, show, cancel, retry)
+	return newParentCommand("job", "Follow, cancel and retry jobs, and control rollouts", append([]*cobra.Command{list, show, cancel, retry}, newRolloutCommands()...)...)
 }
 
 func (s *session) listJobs(filter client.JobFilter) error {

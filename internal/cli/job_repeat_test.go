@@ -41,11 +41,11 @@ func TestLateRetryDoesNotReviveACancelledTarget(t *testing.T) {
 	job := runForJob(t, "job cancel "+runForJob(t, "push firmware sat-001:", "queued").ID, "cancelled")
 	for range 2 { // The retry has read the job before this cancellation.
 		runForJob(t, "job cancel "+job.ID, "cancelled")
-		if job = requireResult(transfers.RetryJob(t.Context(), job, false)); job.Targets[0].State != api.JobCancelled {
+		if job = requireResult(transfers.RetryJob(t.Context(), job, api.RetryJobRequest{})); job.Targets[0].State != api.JobCancelled {
 			t.Fatalf("the target is %s, expected it to stay cancelled", job.Targets[0].State)
 		}
 	}
-	requireResult(transfers.RetryJob(t.Context(), job, false))
+	requireResult(transfers.RetryJob(t.Context(), job, api.RetryJobRequest{}))
 	runForJob(t, "job show "+job.ID, "queued")
 }
 

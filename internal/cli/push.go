@@ -53,6 +53,7 @@ type pushOptions struct {
 	sendOptions
 	basePath, command string
 	isRaw, isDryRun   bool
+	rollout           api.RolloutOptions
 }
 
 func newPushCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func newPushCommand() *cobra.Command {
   passvpn push tables settings.json sat-001:camera/
   passvpn push detector.tar 'sat-*:images/detector' --dry-run`
 	options.addQueueFlags(command)
+	addRolloutFlags(command, &options.rollout)
 	flags := command.Flags()
 	flags.BoolVar(&options.isWaiting, "wait", false, "wait for each payload's receipt")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "upload the content, print the uplink bytes and arrival times, and queue nothing")
@@ -167,6 +169,7 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 	operation, defaultName := o.selectOperation(s.arguments[:sourceCount])
 	push := filetransfer.PushOptions{SourcePaths: s.arguments[:sourceCount], Operation: operation, BasePath: o.basePath, IsAttended: o.isWaiting}
 	push.JobOptions = api.JobOptions{Priority: o.request.Priority, LifetimeSeconds: o.lifetime.Seconds(), After: o.request.After, IsUnstaged: o.request.IsUnstaged}
+	push.RolloutOptions = o.rollout
 	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[sourceCount:], defaultName); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ const (
 	// recordOverheadBytes estimates the memory of a record besides its key and value.
 	recordOverheadBytes = 160
 )
+
+// NoSpacecraft is the Spacecraft of the records that a customer has in the shard of its blob store.
+const NoSpacecraft fleet.SpacecraftID = math.MaxUint32
 
 // RecordScope is one customer's records of one kind on one spacecraft.
 type RecordScope struct {
@@ -161,16 +165,28 @@ func (m *Machine) GetRecordView() RecordView {
 
 // ListRecords returns the matching records by scope.
 func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
-	v.byKey.AscendGreaterOrEqual(&Record{RecordScope: filter.RecordScope, Key: filter.KeyPrefix}, func(record *Record) bool {
-		if record.Kind != filter.Kind || record.Customer != cmp.Or(filter.Customer, record.Customer) {
+	// Each iteration seeks to the prefix in one scope, so the cost does not grow with the scopes' other records.
+	for start := (&Record{RecordScope: filter.RecordScope, Key: filter.KeyPrefix}); start != nil; {
+		pivot := start
+		start = nil
+		v.byKey.AscendGreaterOrEqual(pivot, func(record *Record) bool {
+			isInScope := record.Spacecraft == cmp.Or(filter.Spacecraft, record.Spacecraft)
+			switch {
+			case record.Kind != filter.Kind || record.Customer != cmp.Or(filter.Customer, record.Customer):
+			case isInScope && strings.HasPrefix(record.Key, filter.KeyPrefix):
+				records = append(records, *record)
+				return true
+			case isInScope && record.Key < filter.KeyPrefix:
+				start = &Record{RecordScope: record.RecordScope, Key: filter.KeyPrefix}
+			case filter.Customer == 0 || filter.Spacecraft == 0:
+				start = &Record{RecordScope: record.RecordScope, Key: filter.KeyPrefix}
+				if start.Spacecraft++; record.Spacecraft == NoSpacecraft {
+					start.Customer++
+				}
+			}
 			return false
-		}
-		isMatch := record.Spacecraft == cmp.Or(filter.Spacecraft, record.Spacecraft) && strings.HasPrefix(record.Key, filter.KeyPrefix)
-		if isMatch {
-			records = append(records, *record)
-		}
-		return isMatch || filter.Customer == 0 || filter.Spacecraft == 0
-	})
+		})
+	}
 	if filter.LatestCount == 0 {
 		return records
 	}

@@ -63,7 +63,7 @@ func loadRecord[Record any](c *Client, name string) (record Record, err error) {
 
 func getIndexName(key ...string) string { return path.Join(indexDirectory, protocol.HashNames(key...)) }
 
-// ResolveTargets returns the sorted names of the payloads that targets stand for.
+// ResolveTargets returns the distinct names of the payloads that targets stand for, in their order.
 // A target may be a pattern such as sat-0*, for the names of payloads and spacecraft.
 func (c *Client) ResolveTargets(ctx context.Context, targets []string) (names []string, err error) {
 	for _, target := range targets {
@@ -87,10 +87,15 @@ func (c *Client) ResolveTargets(ctx context.Context, targets []string) (names []
 		if len(matches) == 0 {
 			return nil, fmt.Errorf("pattern %q matches no payload or spacecraft", target)
 		}
+		slices.SortFunc(matches, func(a, b api.Payload) int { return strings.Compare(a.Name, b.Name) })
 		for _, payload := range matches {
 			names = append(names, payload.Name)
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names), nil
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(names, func(name string) bool {
+		wasListed := isListed[name]
+		isListed[name] = true
+		return wasListed
+	}), nil
 }

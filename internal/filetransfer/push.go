@@ -99,7 +99,7 @@ func (c *Client) StartPush(ctx context.Context, push *Push) (api.Job, error) {
 		if err := c.markUnreported(job.ID, push); err != nil {
 			return job, err
 		}
-		return c.RetryJob(ctx, job, push.IsAttended)
+		return c.RetryJob(ctx, job, api.RetryJobRequest{IsAttended: push.IsAttended})
 	}
 	var uploadedBytes int64
 	request, err := c.uploadPush(ctx, push, &uploadedBytes)
@@ -125,8 +125,8 @@ func NeedsRetry(target api.JobTarget) bool {
 func isSaving(target api.JobTarget) bool { return target.State == api.JobSaving }
 
 // RetryJob queues the targets that need it, unless they have changed since job was read. It uploads this machine's copy if the gateways lack the content.
-func (c *Client) RetryJob(ctx context.Context, job api.Job, isAttended bool) (api.Job, error) {
-	request := api.RetryJobRequest{Attempts: map[string]int{}, IsAttended: isAttended}
+func (c *Client) RetryJob(ctx context.Context, job api.Job, request api.RetryJobRequest) (api.Job, error) {
+	request.Attempts = map[string]int{}
 	for _, target := range job.Targets {
 		if NeedsRetry(target) || target.State == api.JobDelivered { // A delivered one may have a cancellation to revoke.
 			request.Attempts[target.Target] = target.Attempt

@@ -90,7 +90,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, push *Push, countsPossib
 				(other.State.IsRetryable() || err != nil && request.Operation == protocol.OperationPushDirectory) {
 				return false
 			}
-			return other.DeliveredBytes > 0 || other.State != api.JobCancelled && other.State != api.JobExpired
+			return other.DeliveredBytes > 0 || other.State != api.JobCancelled && other.State != api.JobExpired && other.State != api.JobHalted
 		})
 		if err != nil || job.SHA256 != expected.Digest.String() {
 			return "", err
@@ -108,7 +108,8 @@ func (c *Client) findUnfinishedJob(ctx context.Context, push *Push, countsPossib
 	}
 	job, err := c.api.GetJob(ctx, id)
 	isEqual := convertToRequest(job) == expected && reflect.DeepEqual(job.JobOptions, push.JobOptions) &&
-		slices.EqualFunc(job.Targets, push.Targets, func(target api.JobTarget, name string) bool {
+		hasEqualStages(job, push.Targets) &&
+		slices.EqualFunc(job.Targets, slices.Sorted(slices.Values(push.Targets)), func(target api.JobTarget, name string) bool {
 			return target.Target == name && target.State != api.JobSuperseded
 		})
 	if err != nil || !isEqual || !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
@@ -128,6 +129,15 @@ func (c *Client) findUnfinishedJob(ctx context.Context, push *Push, countsPossib
 		return api.Job{}, err
 	}
 	return job, err
+}
+
+// hasEqualStages reports whether names are in the order of the stages of job.
+func hasEqualStages(job api.Job, names []string) bool {
+	stages := map[string]int{}
+	for _, target := range job.Targets {
+		stages[target.Target] = target.Stage
+	}
+	return slices.IsSortedFunc(names, func(a, b string) int { return cmp.Compare(stages[a], stages[b]) })
 }
 
 func (c *Client) markUnreported(jobID string, push *Push) error {

@@ -48,6 +48,7 @@ var codesByCause = []struct {
 	{job.ErrJobNotFound, api.CodeNotFound},
 	{job.ErrJobTooLarge, api.CodeInvalidRequest},
 	{job.ErrContentMissing, api.CodeBlobMissing},
+	{job.ErrRolloutState, api.CodeConflict},
 	{job.ErrJobIDInUse, api.CodeContentMismatch},
 	{blob.ErrOffset, api.CodeConflict},
 	{blob.ErrDigestMismatch, api.CodeContentMismatch},

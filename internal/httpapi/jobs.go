@@ -14,7 +14,11 @@ import (
 )
 
 func (r *request) nameTarget(t *job.Transfer) api.JobTarget {
-	return api.JobTarget{Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft)}
+	target := api.JobTarget{Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft)}
+	if t.Rollout != nil {
+		target.Stage = t.Stage + 1
+	}
+	return target
 }
 
 func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
@@ -54,6 +58,9 @@ func (r *request) describeJob(t *job.Transfer, targets []api.JobTarget) api.Job 
 		return described
 	}
 	described.JobOptions = api.JobOptions{LifetimeSeconds: t.Lifetime.Seconds(), IsUnstaged: t.IsUnstaged, Mode: new(uint32(t.Request.Mode))}
+	if t.Rollout != nil {
+		described.RolloutOptions = api.RolloutOptions{Stages: t.Rollout.Stages, MaxFailures: t.Rollout.MaxFailures}
+	}
 	if t.Priority != nil {
 		described.Priority = t.Priority.String()
 	}
@@ -75,17 +82,18 @@ func getJobKey(t *job.Transfer) jobKey { return jobKey{t.GetScope().Customer, t.
 
 // describeJobs returns the first limit jobs that transfers belong to.
 func (r *request) describeJobs(transfers []*job.Transfer, limit int) ([]api.Job, error) {
-	var selected, firstTransfers []*job.Transfer
+	var selected []*job.Transfer
+	var transfersByJob [][]*job.Transfer
 	jobIndexes := map[jobKey]int{}
 	for _, t := range transfers {
 		key := getJobKey(t)
-		if _, isKnown := jobIndexes[key]; isKnown {
-			selected = append(selected, t)
-		} else if len(firstTransfers) < limit {
-			jobIndexes[key], firstTransfers, selected = len(firstTransfers), append(firstTransfers, t), append(selected, t)
+		if index, isKnown := jobIndexes[key]; isKnown {
+			transfersByJob[index], selected = append(transfersByJob[index], t), append(selected, t)
+		} else if len(transfersByJob) < limit {
+			jobIndexes[key], transfersByJob, selected = len(transfersByJob), append(transfersByJob, []*job.Transfer{t}), append(selected, t)
 		}
 	}
-	targets := make([][]api.JobTarget, len(firstTransfers))
+	targets := make([][]api.JobTarget, len(transfersByJob))
 	var mutex sync.Mutex
 	err := job.VisitTransfers(selected, func(t *job.Transfer) error {
 		target, err := r.describeTransfer(t)
@@ -96,8 +104,12 @@ func (r *request) describeJobs(transfers []*job.Transfer, limit int) ([]api.Job,
 		return err
 	})
 	jobs := []api.Job{}
-	for index, t := range firstTransfers {
-		jobs = append(jobs, r.describeJob(t, targets[index]))
+	for index, transfers := range transfersByJob {
+		described := r.describeJob(transfers[0], targets[index])
+		if err == nil {
+			described.Rollout, err = r.Jobs.DescribeRollout(r.ctx, transfers)
+		}
+		jobs = append(jobs, described)
 	}
 	return jobs, err
 }
@@ -178,18 +190,19 @@ func (r *request) getJob() (any, error) { return r.buildJobResponse(r.incoming.P
 
 func (r *request) cancelJob() (any, error) {
 	var body api.CancelJobRequest
-	transfers, err := r.loadTransfers(r.incoming.PathValue("id"))
-	if err := cmp.Or(r.decodeOptionalBody(&body, maxBodyBytes), err); err != nil {
+	if err := r.decodeOptionalBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
+	return r.changeJob(func(t *job.Transfer) error { return r.Jobs.CancelJob(r.ctx, t, body.IsDiscarding) })
+}
+
+// checkJobOwner fails unless the caller is an administrator or has sent a target of the job.
+func (r *request) checkJobOwner(transfers []*job.Transfer) error {
 	if !r.isAdministrator() && !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.Engineer == r.account.ID }) {
-		return nil, newError(api.CodeForbidden, "job %s belongs to engineer %q", transfers[0].JobID, r.getEngineerName(transfers[0].Engineer))
+		return newError(api.CodeForbidden, "job %s belongs to engineer %q", transfers[0].JobID, r.getEngineerName(transfers[0].Engineer))
 	}
 	if slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
-		return nil, newError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)
+		return newError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)
 	}
-	if err := r.Jobs.CancelJob(r.ctx, transfers[0], body.IsDiscarding); err != nil {
-		return nil, err
-	}
-	return r.getJob()
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"regexp"
 	"slices"
 	"sync"
@@ -103,6 +104,7 @@ func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transf
 	if err := cmp.Or(checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
 		return nil, err
 	}
+	isTarget := map[netip.Addr]bool{}
 	for _, target := range body.Targets {
 		stream := api.OpenStreamRequest{Target: target, Priority: body.Priority, LifetimeSeconds: body.LifetimeSeconds, After: body.After, IsUnstaged: body.IsUnstaged}
 		t, err := r.newTransfer(body.ID, stream, message)
@@ -110,10 +112,11 @@ func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transf
 			return nil, err
 		}
 		t.ImageID, t.Content, t.ChosenBase, t.IsAttended = body.ImageID, content, base, body.IsAttended
-		transfers = append(transfers, t)
+		if !isTarget[t.PayloadAddress] {
+			isTarget[t.PayloadAddress], transfers = true, append(transfers, t)
+		}
 	}
-	slices.SortFunc(transfers, func(a, b *job.Transfer) int { return a.PayloadAddress.Compare(b.PayloadAddress) })
-	return slices.CompactFunc(transfers, func(a, b *job.Transfer) bool { return a.PayloadAddress == b.PayloadAddress }), nil
+	return transfers, assignStages(transfers, body.RolloutOptions)
 }
 
 func (r *request) createJob() (any, error) {
@@ -157,7 +160,9 @@ func (r *request) planJob(transfers []*job.Transfer) (any, error) {
 		return nil
 	})
 	planned := r.describeJob(transfers[0], targets)
-	planned.ID = ""
+	if planned.ID = ""; transfers[0].Rollout != nil {
+		planned.Rollout = &api.Rollout{State: api.RolloutPlanned, MaxFailures: transfers[0].Rollout.MaxFailures, StageSizes: transfers[0].Rollout.StageSizes}
+	}
 	return planned, cmp.Or(err, r.ctx.Err())
 }
 
@@ -171,7 +176,14 @@ func (r *request) retryJob() (any, error) {
 	if device == nil {
 		return nil, r.newDevicelessError()
 	}
-	retry := job.Retry{Sender: job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, IsAttended: body.IsAttended}
+	retry := job.Retry{Sender: job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, IsAttended: body.IsAttended, MaxFailures: body.MaxFailures}
+	if body.MaxFailures != nil {
+		if *body.MaxFailures < 0 || transfers[0].Rollout == nil {
+			return nil, newError(api.CodeInvalidRequest, "max_failures is %d, expected at least 0, and a job that has stages", *body.MaxFailures)
+		} else if err := r.checkJobOwner(transfers); err != nil {
+			return nil, err
+		}
+	}
 	if retry.Content, err = r.resolveContent("content", body.Content); err != nil {
 		return nil, err
 	}

@@ -106,6 +106,8 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 		}
 	case protocol.StatusCommandFailed:
 		outcome.State = api.JobCommandFailed
+	case protocol.StatusRolledBack:
+		outcome.State = api.JobRolledBack
 	case protocol.StatusSuperseded:
 		outcome.State, outcome.Message = api.JobSuperseded, "a later job for the path has reached the payload"
 		if t.IsInDoubt && t.Request.Command.Port != 0 && !receipt.IsCommandUnsent {
@@ -178,6 +180,14 @@ func (t *Transfer) markDoubt(outcome Outcome) Outcome {
 	return outcome
 }
 
+// markHalt renames a cancellation that a halt has caused.
+func (t *Transfer) markHalt(outcome Outcome) Outcome {
+	if outcome.State == api.JobCancelled && t.HaltReason != "" {
+		outcome.State, outcome.Message = api.JobHalted, t.HaltReason
+	}
+	return outcome
+}
+
 func (t *Transfer) markObsolete(number uint64) {
 	if number != 0 && number != t.Body.Stream && !slices.Contains(t.ObsoleteStreams, number) {
 		t.ObsoleteStreams = append(t.ObsoleteStreams, number)
@@ -196,18 +206,25 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 		t.freeBody()
 	}
 	t.markObsolete(t.Stream)
-	t.Outcome, t.EndedAt = outcome, s.Clock.Now()
+	t.Outcome, t.EndedAt = t.markHalt(outcome), s.Clock.Now()
 	if err := s.separateReply(ctx, t); err != nil {
 		return err
 	}
 	return s.saveTransfer(ctx, t, t.buildOutcomeEvent())
 }
 
-func (t *Transfer) buildOutcomeEvent() custody.Event {
+// buildEvent returns an event without a kind.
+func (t *Transfer) buildEvent() custody.Event {
 	event := custody.Event{
 		Customer: t.scope.Customer, Engineer: t.Engineer, Stream: t.GetStreamID(0), JobID: t.JobID, Path: t.Request.Path,
 	}
-	switch event.DeviceAddress, event.PayloadAddress = t.getAddresses(); t.State {
+	event.DeviceAddress, event.PayloadAddress = t.getAddresses()
+	return event
+}
+
+func (t *Transfer) buildOutcomeEvent() custody.Event {
+	event := t.buildEvent()
+	switch t.State {
 	case api.JobInstalled:
 		event.Kind = custody.EventInstalled
 	case api.JobCompleted:

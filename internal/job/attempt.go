@@ -64,6 +64,10 @@ func (s *Service) openAttempt(ctx context.Context, t *Transfer) error {
 
 // waitForStart holds an attempt that is not due. failure, unless empty, says why it must never start.
 func (s *Service) waitForStart(ctx context.Context, t *Transfer) (failure string, err error) {
+	if t.IsWaiting {
+		t.Message = "its stage had not started"
+		return "", s.waitForStage(ctx, t)
+	}
 	if err = sleep.For(ctx, min(minResumeDelay<<t.StalledCount-minResumeDelay, maxResumeDelay)); err == nil && t.IsAwaitingDependency {
 		if failure, err = s.waitForDependency(ctx, t); err == nil && failure == "" {
 			t.IsAwaitingDependency, t.Message, t.Request.After = false, "", protocol.JobKey{}

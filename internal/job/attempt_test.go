@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -245,6 +247,41 @@ func TestJobIDWithOtherTargetsIsRejected(t *testing.T) {
 	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", content, f.payloads[:2]...)))
 	if transfers := requireResult(f.LoadJob(t.Context(), 1, "job")); len(transfers) != 2 {
 		t.Errorf("the job has %d targets, expected 2", len(transfers))
+	}
+}
+
+// meetingShards blocks a request before its first write, until two have found their job ID unused.
+type meetingShards struct {
+	Shards
+	readCount atomic.Int64
+}
+
+func (s *meetingShards) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+	records, err := s.Shards.ListRecords(ctx, filter)
+	if filter.Kind == kindTransfer && filter.LatestCount > 0 {
+		for s.readCount.Add(1); s.readCount.Load() < 2; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return records, err
+}
+
+func TestConcurrentRequestsWithOneJobIDStoreOneJob(t *testing.T) {
+	for _, targetCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(targetCount), func(t *testing.T) {
+			f, content := startGapFixture(t), generateContent(1000, 1)
+			f.Shards = &meetingShards{Shards: f.Shards}
+			groups, errs := [][]*fleet.Payload{f.payloads[:targetCount], f.payloads[2:3]}, make([]error, 2)
+			var requests sync.WaitGroup
+			for index, payloads := range groups {
+				requests.Go(func() { errs[index] = f.CreateJob(t.Context(), f.newPush("job", content, payloads...)) })
+			}
+			requests.Wait()
+			winner, stored := slices.Index(errs, nil), requireResult(f.LoadJob(t.Context(), 1, "job"))
+			if winner < 0 || !errors.Is(errs[1-winner], ErrJobIDInUse) || len(stored) != len(groups[winner]) {
+				t.Errorf("the requests gave %v and stored %d targets, expected one success with only its targets, and ErrJobIDInUse", errs, len(stored))
+			}
+		})
 	}
 }
 

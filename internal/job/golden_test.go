@@ -8,6 +8,7 @@ import (
 
 func TestGoldenEncodings(t *testing.T) {
 	wiretest.RequireGoldenEncoding(t, "transfer", &Transfer{})
+	wiretest.RequireGoldenEncoding(t, "job", &jobRecord{})
 	wiretest.RequireGoldenEncoding(t, "listing", &listing{})
 	wiretest.RequireGoldenEncoding(t, "version", &installedVersion{})
 }

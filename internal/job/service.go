@@ -2,7 +2,7 @@
 //
 // A job has one record for each target, in the shard of that target's spacecraft. The shard's leader
 // takes each record through its steps (advance.go). Every step is a compare-and-swap or has an idempotency key,
-// so another gateway that also runs it does no harm. A Service is safe for concurrent use.
+// so another gateway that also runs it does no harm. One more record has the job's ID, changes and stages (record.go). A Service is safe for concurrent use.
 package job
 
 import (
@@ -50,7 +50,7 @@ func Start(ctx context.Context, config Config) *Service {
 func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (tasks []leadertask.Task) {
 	for _, record := range work.PendingRecords {
 		isKnown := registry.GetSpacecraft(record.Spacecraft) != nil || registry.IsSpacecraftRemoved(record.Spacecraft)
-		if isKnown && (record.Kind == kindTransfer || record.Kind == kindIntent) {
+		if isKnown && record.Kind == kindTransfer || record.Kind == kindJob {
 			tasks = append(tasks, s.buildTask(record))
 		}
 	}
@@ -59,21 +59,29 @@ func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (ta
 
 func (s *Service) buildTask(record custody.Record) leadertask.Task {
 	return leadertask.Task{Key: leadertask.Key{Scope: record.RecordScope, Version: record.Version}, Run: func(ctx context.Context) error {
-		if record.Kind == kindIntent {
-			return s.applyIntent(ctx, record)
-		}
-		transfer, err := decodeTransfer(record)
-		if err == nil {
-			err = s.advanceTransfer(ctx, transfer)
-		}
-		if shard.IgnoreConflict(err) != nil {
+		if err := shard.IgnoreConflict(s.advanceRecord(ctx, record)); err != nil {
 			return err
 		}
 		// The next step need not wait for the next poll.
-		next, err := shard.GetRecord(ctx, s.Shards, kindTransfer, record.RecordScope, record.Key)
+		next, err := shard.GetRecord(ctx, s.Shards, record.Kind, record.RecordScope, record.Key)
 		if next.IsPending {
 			s.tasks.StartTask(s.buildTask(next))
 		}
 		return err
 	}}
+}
+
+func (s *Service) advanceRecord(ctx context.Context, record custody.Record) error {
+	if record.Kind == kindJob {
+		j, err := decodeJobRecord(record)
+		if err != nil {
+			return err
+		}
+		return s.followJob(ctx, j)
+	}
+	t, err := decodeTransfer(record)
+	if err != nil {
+		return err
+	}
+	return s.advanceTransfer(ctx, t)
 }

@@ -19,15 +19,16 @@ import (
 
 // The kinds of record.
 const (
-	kindTransfer = "transfer" // JOB/PAYLOAD_ADDRESS/: a Transfer
-	kindVersion  = "version"  // PAYLOAD_ADDRESS/PATH//: an installedVersion
-	kindIntent   = "intent"   // JOB/NAME/: zstd of an intent while it is pending
-	kindReply    = "reply"    // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
-	kindListing  = "listing"  // PAYLOAD_ADDRESS/: a listing
+	kindTransfer = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
+	kindVersion  = "version"   // PAYLOAD_ADDRESS/PATH//: an installedVersion
+	kindJob      = "job"       // JOB/, with custody.NoSpacecraft: a jobRecord
+	kindEvent    = "job_event" // JOB/TIME/VERSION/: empty; that version of the job record has published its event
+	kindReply    = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
+	kindListing  = "listing"   // PAYLOAD_ADDRESS/: a listing
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindIntent: 256 << 10, kindListing: 16 << 20}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindJob: 4 << 20, kindEvent: 16 << 10, kindListing: 16 << 20}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
@@ -68,6 +69,12 @@ type Transfer struct {
 	ImageID        string `cbor:",omitempty"`
 	// TargetCount is that of the job, or 0 for a single target or a job of release 0.3.
 	TargetCount int `cbor:",omitempty"`
+	// Rollout is nil without stages. IsWaiting says that Stage, which counts from 0, has yet to start the transfer.
+	Rollout   *RolloutPlan `cbor:",omitempty"`
+	Stage     int          `cbor:",omitempty"`
+	IsWaiting bool         `cbor:",omitempty"`
+	// HaltReason, unless empty, says that the transfer's cancellation is a halt.
+	HaltReason string `cbor:",omitempty"`
 	Sender
 	StreamOptions
 	Outcome
@@ -139,6 +146,7 @@ func decodeTransfer(record custody.Record) (*Transfer, error) {
 	if transfer.State == "" && transfer.Stream == 0 && !transfer.IsAutomatic { // Its sender, up to release 0.3, never began the upload.
 		transfer.State, transfer.Message = api.JobInterrupted, ErrContentMissing.Error()
 	}
+	transfer.IsInDoubt = transfer.IsInDoubt || transfer.isOverridden && transfer.isRunning()
 	return transfer, err
 }
 
@@ -226,6 +234,8 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, 0}, nil
 	case t.State != "":
 		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, t.EndedAt}, nil
+	case t.IsWaiting:
+		progress.State = api.JobWaiting
 	case t.IsFirstAttempt || !t.IsAutomatic:
 		progress.State = api.JobSaving
 	default:
@@ -250,7 +260,7 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 		}
 	case custody.StateCancelled, custody.StateExpired:
 		progress.State = api.JobState(info.State)
-		progress.Outcome = t.markDoubt(progress.Outcome)
+		progress.Outcome = t.markHalt(t.markDoubt(progress.Outcome))
 	default:
 		progress.State = api.JobState(info.State)
 	}

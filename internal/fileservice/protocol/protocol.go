@@ -112,6 +112,7 @@ type Request struct {
 	Version int64   `cbor:",omitempty"`
 	Command Command `cbor:",omitzero"`
 	Program Program `cbor:",omitzero"`
+	Check   Check   `cbor:",omitzero"`
 	// Cursor and CursorDigest have no effect. A stored job record may have them.
 	Cursor       string `cbor:",omitempty"`
 	CursorDigest Digest `cbor:",omitzero"`
@@ -144,6 +145,15 @@ type Command struct {
 	Text string
 }
 
+// Check, unless zero, must pass after the installation of a push, and before its Command. Otherwise the previous version returns.
+type Check struct {
+	// Command is for sh -c. A Timeout of 0 is DefaultExecutionTimeout.
+	Command string
+	Timeout time.Duration `cbor:",omitempty"`
+	// Round counts the retries after a rollback. The agent answers a repeat of a round with its receipt.
+	Round int `cbor:",omitempty"`
+}
+
 // Status is the agent's result for a request.
 type Status uint8
 
@@ -160,6 +170,7 @@ const (
 	StatusPart           // Receipt.PartBytes of the file follow, from Receipt.Offset
 	StatusEnd            // a batch has no more files
 	StatusCommandPending // the file is installed, and its command is still to be sent; only the agent's records have it
+	StatusRolledBack     // the check did not pass, and the previous version has returned
 	StatusExpired        // the program was not started, because its deadline had passed
 )
 

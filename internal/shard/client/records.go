@@ -12,11 +12,15 @@ import (
 
 // PutRecord implements RecordStore.
 func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) error {
-	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: put.Record.Spacecraft}, Operation: &put}, s.getCallOptions()
+	spacecraft, group := put.Record.Spacecraft, s.FindShard(put.Record.Spacecraft)
+	if spacecraft == custody.NoSpacecraft {
+		spacecraft, group = 0, s.FindBlobShard(put.Record.Customer)
+	}
+	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, Operation: &put}, s.getCallOptions()
 	options.Credential = rpc.GetCredential(ctx)
-	host := s.GetSpacecraftHost(put.Record.Spacecraft)
+	host := s.GetHost(group)
 	_, err := loop.Await(ctx, host.config.Loop, func(done func(struct{}, error)) func() {
-		return protocol.MethodCommand.Call(host.router, s.FindShard(put.Record.Spacecraft), command, options, func(reply protocol.StreamReply, _ []byte, err error) {
+		return protocol.MethodCommand.Call(host.router, group, command, options, func(reply protocol.StreamReply, _ []byte, err error) {
 			done(struct{}{}, reply.GetError(err))
 		})
 	})

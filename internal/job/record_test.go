@@ -72,10 +72,10 @@ func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Trans
 	return service, shards, transfers
 }
 
-// runLeaderTasks restores the writes, runs the task of each pending intent as a leader does, and returns their records.
+// runLeaderTasks restores the writes, runs the task of each pending job record as a leader does, and returns their records.
 func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []custody.Record {
 	listPending := func() []custody.Record {
-		records, _ := shards.ListRecords(t.Context(), custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindIntent}})
+		records, _ := shards.ListRecords(t.Context(), custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindJob}})
 		return slices.DeleteFunc(records, func(record custody.Record) bool { return !record.IsPending })
 	}
 	shards.remainingPutCount = 1000
@@ -85,7 +85,7 @@ func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []cus
 	}
 	for deadline := time.Now().Add(time.Minute); len(listPending()) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("timeout waiting for the leader to settle the intents")
+			t.Fatal("timeout waiting for the leader to settle the job records")
 		}
 	}
 	return records
@@ -138,7 +138,7 @@ func TestInterruptedCancellationReachesAllTargetsOnce(t *testing.T) {
 	}
 	retried.Outcome = Outcome{}
 	// A former leader repeats the cancellation after that retry.
-	if err := errors.Join(service.saveTransfer(t.Context(), retried), service.applyIntent(t.Context(), records[0])); err != nil || countTransfers(t, service, "") != 1 {
+	if err := errors.Join(service.saveTransfer(t.Context(), retried), shard.IgnoreConflict(service.advanceRecord(t.Context(), records[0]))); err != nil || countTransfers(t, service, "") != 1 {
 		t.Errorf("%d targets run with error %v, expected the retried one", countTransfers(t, service, ""), err)
 	}
 }
