@@ -68,12 +68,43 @@ One queue for a payload was a wrong choice: it ordered far more than is promised
 One audit run had a stream overtaken by one that was opened after it was saved. By reading, a tentative stream allows that: a concurrent stream is released without naming it, and later ones name only the concurrent one.
 Confirming at the client's ACK had made that time longer. The same held for a dependency and a priority change. Such a stream now goes to the end of its class.
 
-## Order on board: examined, not built
+## Order on board
 
-Three open bugs concern a wait on board in a pass without a backhaul. Each proposed fix was checked against the rules above.
+Four bugs were waits on board that only the ground could end: [history-3](bugs/history-3.md), [witness-5](bugs/witness-5.md), [chains-3](bugs/chains-3.md) and [witness-3](bugs/witness-3.md).
+Their point fixes had left one fallback in custody, a second in the link that extended it, and a release that released nothing (`IsOnlyOrdered`), with an exception wherever `IsReleased` was read.
 
-| Proposal | Why not yet |
+**Invariant.** Each wait on board names a stream and a deadline, and the spacecraft can end it from its own state.
+
+### Predecessors
+
+| Option | Verdict |
 |---|---|
-| Unstaged streams form an order class of their own | A staged command would overtake an earlier `--no-staging` one, which the guarantees forbid. The wait is the price of that order |
-| A dependent is staged, and connects once its dependency is delivered on board | It needs two predecessors: the earlier streams of its class, and the earlier dependents of the same stream. In the class's one chain it would instead block all later streams. Admission and estimates also assume the wait for a report, and the simulator has no dependents |
-| A list of skipped predecessors replaces the one fallback | Safe, and it would delete custody's fallback. But `Report` must stay comparable, so the list needs a chunk and a stored table of its own. `IsOnlyOrdered` stays, because it keeps a cancellation final |
+| Unstaged streams form a class of their own | A staged command would overtake an earlier `--no-staging` one, which the guarantees forbid. So history-3 stays a limit |
+| A spool carries a stub for each predecessor that it skips | Needs a chunk and a stored table. It misses a stream that is on board already when its lost predecessor expires, because no spool has its opening |
+| One deadline for all predecessors | A lasting stream before a short one makes it useless |
+| **Every report has the steps to ever later deadlines** | Chosen. It depends on no spool, so the link's half is gone |
+
+A predecessor matters only if no later one outlives it, so equal lifetimes give one step, and streams that are opened within the same second give none. Finding the steps by a scan is quadratic in a long queue.
+Each stream therefore stores where its run of earlier deadlines starts (`OrderSpanStart`), as in a monotonic stack. That field also marks a fixed position, so an unstaged predecessor is simply not released.
+The array has three entries, to keep `Report` comparable. A fourth step delays a stream until that step's deadline, and never reorders.
+
+### Dependents
+
+A dependent is released once its dependency is, up to the FIN. The spacecraft applies the ground's own predicate for `delivered` to its record.
+
+| Option for its order | Verdict |
+|---|---|
+| A member of the class's one chain | It would block all later streams until a slow dependency is delivered |
+| A chain for each dependency, and a second predecessor in the class's chain | Two lists of steps, and many successors to report for one cancellation |
+| Later streams overtake it only while its dependency is on board | A bulk dependency behind a backlog would block normal commands for a pass |
+| **One chain, in which it is transparent while it waits, except for streams with the same dependency** | Chosen |
+
+Two first ideas were wrong. Ordering those siblings by number can deadlock with a stream that joined late, so the report has the position. Dropping the dependency from the report once it is delivered
+lets a new sibling overtake one whose report is stale, so it stays, with a flag.
+
+The estimates lost their model of the wait for a downlink (`DependencyWait`, `FindDownlinkTime`). The cost is that a dependent uses airtime although its dependency may fail, and that its cancellation is final only after a pass.
+
+### Tests
+
+The simulator had checked no order, and had no dependents. It now checks both in every seed. `TestDependentsUseAPassThatCannotReportTheirDependency` and `TestExpiredPredecessorsDoNotBlockAPassWithoutABackhaul` fail on the earlier code.
+Witness-5 also had commands that missed a pass after an uplink-only one with 60 to 90 % loss. `TestCommandsArriveWithoutABackhaulAfterALossyUplinkOnlyPass` imitates that.

@@ -77,11 +77,3 @@ func (s *Stream) getStageableUntil() fleet.Time {
 	}
 	return s.Spec.ConnectDeadline
 }
-
-// getOpeningLimit returns how much of a stream is released because a later one is.
-func (r *Release) getOpeningLimit(earlier *Stream) uint64 {
-	if r.StagedUntil != 0 && earlier.getStageableUntil() <= r.StagedUntil {
-		return 0
-	}
-	return OpeningBytes
-}

@@ -6,7 +6,7 @@ package custody
 
 // raiseConnectDeadline follows the save of a stream's first byte.
 func (t *transaction) raiseConnectDeadline(stream *Stream) {
-	if deadline := stream.Out.getDeadline(); !t.isDialledHere(stream) && stream.IsReleased && deadline > stream.Spec.ConnectDeadline {
+	if deadline := stream.Out.getDeadline(); !t.isDialledHere(stream) && stream.hasFixedPosition() && deadline > stream.Spec.ConnectDeadline {
 		stream.Spec.ConnectDeadline, stream.IsConnectDeadlineRaised = deadline, true
 	}
 }
@@ -28,7 +28,7 @@ func (t *transaction) expireOverdueArrival(stream *Stream) {
 func (i *Inbound) isEmptyAndOpen() bool { return i.PeerSaved == 0 && i.PeerEnd == EndNone }
 
 func (s *Stream) addConnectDeadline(report *Report) {
-	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && s.Out.Delivered == 0 && s.In.PeerSaved == 0 {
+	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && !s.isConnected() {
 		report.ConnectDeadline = s.Spec.ConnectDeadline
 	}
 }

@@ -1,5 +1,9 @@
 package custody
 
+import "cmp"
+
+// A dependent is released once its dependency is, up to the FIN. The spacecraft connects it once its own record or a report shows the delivery.
+
 // maxResolvedDependents bounds the dependents that one command resolves. The replay of a log depends on it.
 const maxResolvedDependents = 256
 
@@ -7,7 +11,41 @@ const maxResolvedDependents = 256
 type dependencyOutcome struct {
 	Number, NextSequence uint64
 	IsDelivered          bool
+	// IsPending says that the stream has no outcome yet, but that its dependents may be released.
+	IsPending bool `cbor:",omitempty"`
 }
+
+// buildDependencyOutcome returns the zero value while the dependents of stream must remain as they are.
+func (m *Machine) buildDependencyOutcome(stream *Stream) dependencyOutcome {
+	switch number := stream.ID.Number; {
+	case m.isOnBoard && stream.isDeliveredOnBoard():
+		return dependencyOutcome{Number: number, IsDelivered: true}
+	case !m.isOnBoard && stream.State.IsOutcome():
+		return dependencyOutcome{Number: number, IsDelivered: stream.satisfiesDependents()}
+	case !m.isOnBoard && !stream.ID.IsFromSpace() && stream.mayHaveSentFIN() && stream.Out.IsSending():
+		return dependencyOutcome{Number: number, IsPending: true}
+	default:
+		return dependencyOutcome{}
+	}
+}
+
+// isDeliveredOnBoard reports whether the ground will call the stream delivered when it gets the spacecraft's report.
+func (s *Stream) isDeliveredOnBoard() bool {
+	in := &s.In
+	if in.Stop == StopNone || s.ID.IsFromSpace() || in.PeerEnd != EndFIN || in.Delivered != in.PeerSaved {
+		return false
+	}
+	ground := Outbound{Buffer: Buffer{Saved: in.PeerSaved, End: EndFIN}, Delivered: in.Delivered, Stop: in.Stop}
+	ground.interpretStop(&Report{Stop: in.Stop, StopDetail: in.StopDetail, Saved: s.Out.Saved, End: s.Out.End})
+	ground.resolveDeferredStop()
+	return ground.Stop == StopComplete
+}
+
+// isHeldByDependency reports whether the stream must stay off the link.
+func (s *Stream) isHeldByDependency() bool { return s.Dependency != 0 && !s.IsDependencyReleased }
+
+// GetOrderDependency returns the dependency with which the stream was opened, or 0.
+func (s *Stream) GetOrderDependency() uint64 { return cmp.Or(s.Dependency, s.DeliveredDependency) }
 
 // satisfiesDependents requires a complete upload: release 0.1 counted the prefix of an aborted one as delivered.
 func (s *Stream) satisfiesDependents() bool {
@@ -33,7 +71,7 @@ func (t *transaction) resolveDependents(outcome dependencyOutcome) {
 		}
 		t.resolvedDependentCount++
 		outcome.NextSequence = stream.Sequence + 1
-		t.updateStream(stream, func() { t.resolveDependency(stream, outcome.IsDelivered) })
+		t.updateStream(stream, func() { t.resolveDependency(stream, outcome) })
 	}
 }
 
@@ -45,10 +83,13 @@ func (t *transaction) resumeDependents() {
 	}
 }
 
-func (t *transaction) resolveDependency(stream *Stream, isDelivered bool) {
-	if isDelivered {
-		stream.Dependency = 0
-	} else {
+func (t *transaction) resolveDependency(stream *Stream, outcome dependencyOutcome) {
+	switch {
+	case outcome.IsDelivered:
+		stream.Dependency, stream.DeliveredDependency = 0, stream.Dependency
+	case outcome.IsPending:
+		stream.IsDependencyReleased = true
+	case outcome.Number != 0:
 		t.cutOutbound(stream, StateFailed, "dependency_not_delivered")
 	}
 }

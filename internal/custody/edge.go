@@ -33,10 +33,9 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 	t.updateStream(stream, func() {
 		stream.OwnerEpoch, stream.ExpectedBytes, stream.Out.IsHashed = ownerEpoch, open.ExpectedBytes, IsDurableKey(open.Key)
 		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
-		if dependency != nil && dependency.State.IsOutcome() {
-			t.resolveDependency(stream, dependency.satisfiesDependents())
-		} else if dependency != nil {
-			dependency.HasDependents = true
+		if dependency != nil {
+			dependency.HasDependents = dependency.HasDependents || !dependency.State.IsOutcome()
+			t.resolveDependency(stream, t.buildDependencyOutcome(dependency))
 		}
 	})
 	t.result.Stream = stream

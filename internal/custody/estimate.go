@@ -17,10 +17,9 @@ const (
 
 // pendingTraffic is the unsent part of a stream, or of a class's datagrams if position is nil.
 type pendingTraffic struct {
-	position  *Position
-	byteCount uint64
-	// dependentBytesBefore is the volume of all dependents that was sent when the stream's dependency was delivered.
-	dependentBytesBefore uint64
+	position   *Position
+	byteCount  uint64
+	dependency uint64
 }
 
 // blockedTraffic is a stream that the scheduler gets once its dependency is delivered.
@@ -42,7 +41,15 @@ type Position struct {
 	PendingBytes uint64
 	// EstimatedPassEnd is the stream's GetBaselinePassEnd.
 	EstimatedPassEnd fleet.Time
-	Wait             DependencyWait
+}
+
+// FollowDependency returns p for a stream that is delivered only after the stream of dependency.
+func (p Position) FollowDependency(dependency Position) Position {
+	if p.PendingBytes == 0 {
+		p.Number = dependency.Number // What one-way passes have carried is known only for streams with pending bytes.
+	}
+	p.Bytes, p.UnreleasedBytes = max(p.Bytes, dependency.Bytes+p.PendingBytes), p.UnreleasedBytes+dependency.UnreleasedBytes
+	return p
 }
 
 // CountUnreleasedBytes returns how many outbound bytes are above the send limit. The opening counts as one.
@@ -71,23 +78,18 @@ func (q *Queue) ListPositions() []Position {
 func listPositions(pending iter.Seq[*Stream], datagrams []DatagramBacklog) []Position {
 	scheduler, dependents := buildScheduler(pending, datagrams)
 	var positions []Position
-	var sentBytes, dependentBytes uint64
+	var sentBytes uint64
 	for item := scheduler.Peek(); item != nil; item = scheduler.Peek() {
 		rank, stepBytes := item.GetRank(), min(item.Value.byteCount, max(minStepBytes, sentBytes/stepDivisor))
 		scheduler.Charge(rank, int(stepBytes))
 		sentBytes += stepBytes
 		item.Value.byteCount -= stepBytes
 		position := item.Value.position
-		if position != nil && position.Wait.Root != 0 {
-			dependentBytes += stepBytes
-			position.Wait.FinalBytes = dependentBytes - item.Value.dependentBytesBefore
-		}
 		rank.IsShort = item.Value.isShort()
 		if scheduler.Update(item, rank, item.Value.byteCount > 0); item.Value.byteCount == 0 && position != nil {
 			position.Bytes = sentBytes
 			positions = append(positions, *position)
 			for _, dependent := range dependents[position.Number] {
-				dependent.traffic.position.Wait, dependent.traffic.dependentBytesBefore = position.BuildDependentPosition(0).Wait, dependentBytes
 				scheduler.Update(&schedule.Item[pendingTraffic]{Value: dependent.traffic}, dependent.rank, true)
 			}
 		}
@@ -101,11 +103,9 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) (*sc
 	scheduler, dependents := &schedule.Scheduler[pendingTraffic]{}, map[uint64][]blockedTraffic{}
 	addItem := func(class Class, sequence uint64, isSmall bool, traffic pendingTraffic) {
 		rank := schedule.Rank{Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, IsShort: traffic.isShort(), Sequence: sequence}
-		if position := traffic.position; position != nil {
-			if others, isPending := dependents[position.Wait.Root]; isPending {
-				dependents[position.Wait.Root] = append(others, blockedTraffic{traffic, rank})
-				return
-			}
+		if others, isPending := dependents[traffic.dependency]; isPending {
+			dependents[traffic.dependency] = append(others, blockedTraffic{traffic, rank})
+			return
 		}
 		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, rank, true)
 	}
@@ -118,13 +118,13 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) (*sc
 	for stream := range pending {
 		position := &Position{
 			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
-			EstimatedPassEnd: stream.GetBaselinePassEnd(), Wait: DependencyWait{Root: stream.Dependency},
+			EstimatedPassEnd: stream.GetBaselinePassEnd(),
 		}
 		if stream.HasDependents {
 			dependents[stream.ID.Number] = nil
 		}
 		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
-		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position: position, byteCount: position.PendingBytes}})
+		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position, position.PendingBytes, stream.Dependency}})
 	}
 	hasLaterSmallStream := map[Class]bool{}
 	for _, stream := range slices.Backward(streams) {

@@ -137,6 +137,7 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.preserveStream(stream)
 	hadOutcome, wasUnused, keysBefore := stream.State.IsOutcome(), stream.IsUnused(), t.buildIndexKeys(stream)
 	hadConnection, hadConditionalCut, couldSend := stream.hasConnection(), stream.Out.ExpiredEnd != 0, stream.Out.MaySend()
+	outcomeBefore := t.buildDependencyOutcome(stream)
 	t.queue.chargeStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
 	if modify(); hadOutcome && wasUnused && !stream.IsUnused() { // setState withheld this event.
@@ -160,9 +161,10 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	keysAfter := t.buildIndexKeys(stream)
 	keysAfter.order = t.moveLateStream(stream, keysBefore.order, keysAfter.order)
 	t.queue.index.moveStream(stream, keysBefore, keysAfter)
-	t.reportSuccessor(keysBefore.order, keysAfter.order)
-	if stream.HasDependents && !hadOutcome && stream.State.IsOutcome() {
-		t.resolveDependents(dependencyOutcome{Number: stream.ID.Number, IsDelivered: stream.satisfiesDependents()})
+	t.reportSuccessors(stream, keysBefore.order, keysAfter.order)
+	// On board, a dependent can arrive before its dependency, which then lacks HasDependents.
+	if outcome := t.buildDependencyOutcome(stream); outcome != outcomeBefore && outcome.Number != 0 && (stream.HasDependents || t.isOnBoard) {
+		t.resolveDependents(outcome)
 	}
 }
 

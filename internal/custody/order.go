@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file keeps, on the ground, the order in which streams must be connected.
+// This file keeps, on the ground, the order in which streams must be connected. The release of a stream fixes its position, and those of all earlier streams of its class.
 
 // orderClass is a set of streams whose first SYNs keep the order of opening.
 type orderClass struct {
@@ -22,7 +22,7 @@ type orderClass struct {
 // orderKey is a stream that later ones may have to wait for. The zero key is none.
 type orderKey struct {
 	class            orderClass
-	isReleased       bool
+	isFixed          bool
 	position, number uint64
 }
 
@@ -33,34 +33,48 @@ func (k orderKey) isBefore(other orderKey) bool {
 			cmp.Compare(k.class.engineer, other.class.engineer), k.class.payload.Compare(other.class.payload),
 			cmp.Compare(k.class.priority, other.class.priority),
 		) < 0
-	case k.isReleased != other.isReleased:
-		return k.isReleased
+	case k.isFixed != other.isFixed:
+		return k.isFixed
 	default:
 		return k.position < other.position
 	}
 }
 
-// isMoved reports whether the stream is unreleased, and has its position from moveLateStream.
-func (k orderKey) isMoved() bool { return !k.isReleased && k.position != k.number }
+// isMoved reports whether the position is not fixed, and is from moveLateStream.
+func (k orderKey) isMoved() bool { return !k.isFixed && k.position != k.number }
 
 func (m *Machine) buildOrderKey(stream *Stream) orderKey {
-	isConnected := stream.Out.Delivered > 0 || stream.In.PeerSaved > 0
-	if m.isOnBoard || stream.ID.IsFromSpace() || !stream.NeedsLink() || !stream.Out.IsSending() || isConnected {
+	if m.isOnBoard || stream.ID.IsFromSpace() || !stream.NeedsLink() || !stream.Out.IsSending() || stream.isConnected() {
 		return orderKey{}
 	}
 	priority := stream.getOrderPriority()
-	return orderKey{orderClass{stream.Engineer, stream.Spec.PayloadAddress.Addr(), priority}, stream.IsReleased, stream.getOrderPosition(), stream.ID.Number}
+	return orderKey{orderClass{stream.Engineer, stream.Spec.PayloadAddress.Addr(), priority}, stream.hasFixedPosition(), stream.GetOrderPosition(), stream.ID.Number}
 }
 
 func (s *Stream) getOrderPriority() fleet.Priority { return *cmp.Or(s.OrderPriority, &s.Spec.Priority) }
 
-func (s *Stream) getOrderPosition() uint64 { return cmp.Or(s.OrderPosition, s.ID.Number) }
+// isConnected reports, on the ground, whether the spacecraft has reported a connection with the payload.
+func (s *Stream) isConnected() bool { return s.Out.Delivered > 0 || s.In.PeerSaved > 0 }
+
+// hasFixedPosition reports whether a report on the link or in a spool may name the stream as a predecessor.
+func (s *Stream) hasFixedPosition() bool { return s.IsReleased || s.OrderSpanStart != 0 }
+
+// getNumber returns 0 for a nil stream.
+func (s *Stream) getNumber() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.ID.Number
+}
+
+// GetOrderPosition returns the key that orders the connections of one class.
+func (s *Stream) GetOrderPosition() uint64 { return cmp.Or(s.OrderPosition, s.ID.Number) }
 
 // moveLateStream puts a stream at the end of its class if it joins after a later one was released, and returns its key.
 // That one does not name it as its predecessor, so all the streams behind that one could overtake it.
 // A stream also moves if an older one has moved past it before it joined, so that the two keep their order.
 func (t *transaction) moveLateStream(stream *Stream, before, after orderKey) orderKey {
-	if after.number == 0 || after.isReleased || before.class == after.class {
+	if after.number == 0 || after.isFixed || before.class == after.class {
 		return after
 	}
 	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) != 0
@@ -78,7 +92,7 @@ func (i *streamIndex) mustFollowMovedStream(before, after orderKey) bool {
 	return i.hasOlderSuccessor(after) && (before.number == 0 || !i.hasNewerSuccessor(after))
 }
 
-// hasNewerSuccessor reports whether an unreleased stream of the class of key has a higher number and a higher position.
+// hasNewerSuccessor reports whether a stream of the class of key, whose position is not fixed, has a higher number and a higher position.
 func (i *streamIndex) hasNewerSuccessor(key orderKey) (isFound bool) {
 	i.connectOrder.AscendRange(key, orderKey{class: key.class, position: math.MaxUint64}, func(later orderKey) bool {
 		isFound = later.number > key.number
@@ -87,7 +101,7 @@ func (i *streamIndex) hasNewerSuccessor(key orderKey) (isFound bool) {
 	return isFound
 }
 
-// hasOlderSuccessor reports whether an unreleased stream of the class of key has a lower number and a higher position.
+// hasOlderSuccessor reports whether a stream of the class of key, whose position is not fixed, has a lower number and a higher position.
 func (i *streamIndex) hasOlderSuccessor(key orderKey) (isFound bool) {
 	i.movedOrder.DescendRange(orderKey{class: key.class, position: math.MaxUint64}, key, func(moved orderKey) bool {
 		isFound = moved.number < key.number
@@ -96,19 +110,19 @@ func (i *streamIndex) hasOlderSuccessor(key orderKey) (isFound bool) {
 	return isFound
 }
 
-// changePriority keeps a released stream in its orderClass. Reports on the link or in a spool name it as a
+// changePriority keeps a stream with a fixed position in its orderClass. Reports on the link or in a spool name it as a
 // predecessor, so in another class it would let the later streams of both classes overtake the earlier ones.
 func (t *transaction) changePriority(stream *Stream, priority fleet.Priority) {
-	if stream.IsReleased && stream.OrderPriority == nil {
+	if stream.hasFixedPosition() && stream.OrderPriority == nil {
 		stream.OrderPriority = new(stream.Spec.Priority)
 	}
 	stream.Spec.Priority = priority
 }
 
-// findNeighbor returns the first released stream of start's class that search visits, or 0.
+// findNeighbor returns the first stream with a fixed position in start's class that search visits, or 0.
 func findNeighbor(search func(orderKey, btree.ItemIteratorG[orderKey]), start orderKey) (number uint64) {
 	search(start, func(found orderKey) bool {
-		if found.class == start.class && found.isReleased {
+		if found.class == start.class && found.isFixed {
 			number = found.number
 		}
 		return false
@@ -116,34 +130,41 @@ func findNeighbor(search func(orderKey, btree.ItemIteratorG[orderKey]), start or
 	return number
 }
 
-// reportSuccessor reports the stream whose Report.After changes if a released stream has left its class.
-func (t *transaction) reportSuccessor(before, after orderKey) {
-	if before == after || !before.isReleased {
+// reportSuccessors reports the streams whose Report.After or Wait.Expiries may name stream, if that had a fixed position and has left its class.
+func (t *transaction) reportSuccessors(stream *Stream, before, after orderKey) {
+	if before == after || !before.isFixed {
 		return
 	}
-	if number := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, before); number != 0 {
-		t.result.Changed = append(t.result.Changed, number)
-	}
+	count := 0
+	t.queue.index.connectOrder.AscendRange(before, orderKey{class: before.class}, func(later orderKey) bool {
+		t.result.Changed, count = append(t.result.Changed, later.number), count+1
+		return count < maxSpanCount && t.queue.streams[later.number].Spec.ConnectDeadline < stream.Spec.ConnectDeadline
+	})
 }
 
-// findPredecessor returns the latest released stream before stream in its class, or 0.
-func (m *Machine) findPredecessor(stream *Stream) (number uint64) {
+// findFixedStreamBefore returns the last stream of class with a fixed position below position, or nil.
+func (q *Queue) findFixedStreamBefore(class orderClass, position uint64) *Stream {
+	return q.streams[findNeighbor(q.index.connectOrder.DescendLessOrEqual, orderKey{class, true, position - 1, 0})]
+}
+
+// findPredecessor is findFixedStreamBefore for the class and position of stream.
+func (m *Machine) findPredecessor(stream *Stream) *Stream {
 	key := m.buildOrderKey(stream)
 	if key.number == 0 {
-		return 0
+		return nil
 	}
-	return findNeighbor(m.queues[stream.ID.Spacecraft].index.connectOrder.DescendLessOrEqual, orderKey{key.class, true, key.position - 1, 0})
+	return m.queues[stream.ID.Spacecraft].findFixedStreamBefore(key.class, key.position)
 }
 
-// listUnreleasedPredecessors returns the first limit streams between an unreleased stream and its released predecessor.
-func (t *transaction) listUnreleasedPredecessors(stream *Stream, limit int) (streams []*Stream) {
+// listUnfixedPredecessors returns the first limit streams between the result of findPredecessor and stream.
+func (t *transaction) listUnfixedPredecessors(stream *Stream, limit int) (streams []*Stream) {
 	key := t.buildOrderKey(stream)
-	if key.number == 0 || key.isReleased {
+	if key.number == 0 || key.isFixed {
 		return nil
 	}
 	start := orderKey{class: key.class}
-	if predecessor := t.queue.streams[t.findPredecessor(stream)]; predecessor != nil {
-		start.position = predecessor.getOrderPosition()
+	if predecessor := t.findPredecessor(stream); predecessor != nil {
+		start.position = predecessor.GetOrderPosition()
 	}
 	t.queue.index.connectOrder.AscendRange(start, key, func(earlier orderKey) bool {
 		streams = append(streams, t.queue.streams[earlier.number])

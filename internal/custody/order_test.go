@@ -104,15 +104,16 @@ func (p *testPair) saveDependent(dependency uint64, byteCount int) uint64 {
 func TestDependentsOfOneStreamKeepTheirOrder(t *testing.T) {
 	for _, isOtherReleased := range []bool{false, true} {
 		pair := newTestPair(t)
-		dependency := pair.saveUpload(1)
+		dependency := pair.saveUpload(OpeningBytes + 1)
 		first, other, second := pair.saveDependent(dependency, 1), pair.saveUpload(1), pair.saveDependent(dependency, 1)
 		expected := []uint64{first, other, second}
 		if pair.ground.release(dependency, 1); isOtherReleased {
 			pair.ground.release(other, 1)
 			expected = []uint64{other, first, second}
 		}
+		pair.ground.release(dependency, OpeningBytes+1)
 		pair.exchangeReports(dependency)
-		pair.deliverToPayload(dependency, 1)
+		pair.deliverToPayload(dependency, OpeningBytes+1)
 		pair.exchangeReports(dependency)
 		pair.requireOrder(expected...)
 	}

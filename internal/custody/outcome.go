@@ -158,7 +158,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 		t.setState(stream, StateExpired, stopReasons[out.Stop])
 	case out.Stop != StopNone:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
-	case stream.IsReleased && !stream.IsOnlyOrdered:
+	case stream.IsReleased:
 		t.setState(stream, StateActive, "")
 	}
 }

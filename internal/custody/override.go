@@ -97,7 +97,7 @@ func (t *transaction) overrideStream(stream *Stream) {
 			stream.confirmOpen()
 			stream.MayHaveSentMore = out.End == EndNone
 			// The release transmits only the cut. It lets the spacecraft report every byte that the lost commands have released.
-			stream.IsReleased, stream.IsOnlyOrdered, out.SendLimit = stream.Dependency == 0, false, out.Saved
+			stream.IsReleased, out.SendLimit = !stream.isHeldByDependency(), out.Saved
 			t.cutOutbound(stream, StateFailed, ReasonOverridden)
 			t.setState(stream, StateFailed, ReasonOverridden)
 		}

@@ -15,18 +15,17 @@ func (s *Stream) isClosed() bool {
 }
 
 // NeedsLink reports whether the link has to serve the stream.
-func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 && !s.IsTentative }
+func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && !s.isHeldByDependency() && !s.IsTentative }
 
 // BuildLinkStream returns the link's view of a stream that needs it.
 func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	in, out := &stream.In, &stream.Out
 	view := LinkStream{
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
-		IsForInbox: stream.Spec.DeviceAddress.Addr() == fleet.InboxAddress, IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
+		IsForInbox: stream.Spec.DeviceAddress.Addr() == fleet.InboxAddress, IsReleased: stream.IsReleased, HasFixedPosition: stream.hasFixedPosition(), IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
 		Carrier: in.Carrier, SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
 		Report: Report{
-			Number: stream.ID.Number, After: m.findPredecessor(stream),
-			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
+			Number: stream.ID.Number, Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
 			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedOtherBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
 			IsClosed: !m.isOnBoard && stream.isClosed(),
@@ -44,17 +43,14 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		view.MayWithholdLastByte, view.Report.ReplyPriority = stream.mayWithholdLastByte(), stream.ReplyPriority
 		stream.addUplinkDeadlines(&view.Report)
 	}
-	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
+	m.addConnectWait(stream, &view.Report)
 	stream.addConnectDeadline(&view.Report)
 	m.addDialReport(stream, &view.Report)
 	if !out.IsSending() {
 		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
 	}
 	if m.needsNewRelease(stream, peer) {
-		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
-	}
-	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
-		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.
+		view.IsReleased, view.HasFixedPosition, view.WasReleased, view.SendLimit = false, false, true, 0
 	}
 	if m.mayOpen(stream, peer) {
 		spec := stream.Spec
@@ -65,31 +61,30 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 }
 
 func (t *transaction) releaseStream(stream *Stream, command *Release, sliceLength int) {
-	predecessors := t.listUnreleasedPredecessors(stream, sliceLength)
+	predecessors := t.listUnfixedPredecessors(stream, sliceLength)
 	for _, earlier := range predecessors {
-		limit := command.getOpeningLimit(earlier)
-		t.raiseSendLimit(earlier, limit, command, limit == 0)
+		t.updateUnexpiredStream(earlier, func() {
+			if t.fixPosition(earlier); command.StagedUntil == 0 || earlier.getStageableUntil() > command.StagedUntil {
+				t.applyRelease(earlier, OpeningBytes, command)
+			}
+		})
 	}
-	if t.result.IsIncomplete = len(predecessors) == sliceLength; t.result.IsIncomplete {
-		return
+	if t.result.IsIncomplete = len(predecessors) == sliceLength; !t.result.IsIncomplete {
+		t.updateUnexpiredStream(stream, func() { t.applyRelease(stream, command.Limit, command) })
 	}
-	t.raiseSendLimit(stream, command.Limit, command, false)
 }
 
-func (t *transaction) raiseSendLimit(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
-	// The leader's expiry timer may lag, and expired bytes must not be released.
-	t.updateStream(stream, func() { t.expireOutbound(stream) })
-	if !stream.NeedsLink() {
-		return
+// updateUnexpiredStream is updateStream for a stream that still needs the link. The leader's expiry timer may lag, and expired bytes must not be released.
+func (t *transaction) updateUnexpiredStream(stream *Stream, modify func()) {
+	if t.updateStream(stream, func() { t.expireOutbound(stream) }); stream.NeedsLink() {
+		t.updateStream(stream, modify)
 	}
-	t.updateStream(stream, func() { t.applyRelease(stream, limit, command, isOnlyOrdered) })
 }
 
-func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
-	if stream.IsOnlyOrdered = isOnlyOrdered; !stream.IsReleased {
+func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Release) {
+	if t.fixPosition(stream); !stream.IsReleased {
 		stream.IsReleased = true
 		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
-		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
 	}
 	if stream.ReleaseProcess = command.Process; stream.Out.SendLimit == 0 {
 		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
@@ -174,8 +169,9 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 		stream.mergePartialReport(report)
 		return
 	}
-	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
-	if stream.ConnectFallback = report.Fallback; t.isOnBoard {
+	stream.IsPeerKnown, stream.IsReleased = true, true
+	if t.isOnBoard {
+		t.applyConnectWait(stream, report)
 		stream.ReplyPriority = report.ReplyPriority
 	}
 	if report.Stop == StopStateLost && !t.isOnBoard {

@@ -69,7 +69,7 @@ func TestEndOfAStreamReportsOnlyItsReleasedSuccessor(t *testing.T) {
 			t.Errorf("cancelling stream %d changed %d streams, expected %v", expected[0], len(changed), expected)
 		}
 	}
-	if after := machine.findPredecessor(machine.GetQueue(1).GetStream(6)); after != 2 {
+	if after := machine.findPredecessor(machine.GetQueue(1).GetStream(6)).getNumber(); after != 2 {
 		t.Errorf("the predecessor of stream 6 is %d, expected 2", after)
 	}
 }

@@ -1,7 +1,11 @@
 package custody
 
 import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -31,13 +35,88 @@ func TestUnstagedPredecessorStaysQueued(t *testing.T) {
 	}
 }
 
-func TestReportNamesAFallbackForPredecessorsThatAreNotStaged(t *testing.T) {
+func (p *testPair) saveUploadWithLifetime(lifetime time.Duration) uint64 {
+	spec := Spec{Customer: 1, Lifetime: lifetime, PayloadAddress: netip.MustParseAddrPort("10.128.1.2:80")}
+	number := p.ground.apply(0, Command{Operation: &Open{Spec: spec, Engineer: 1}}, 0).Stream.ID.Number
+	p.ground.apply(number, Command{Operation: &Append{IsFIN: true}}, 1)
+	return number
+}
+
+// A stream may stop waiting only for predecessors that have expired, and does so at their deadline unless all expiries are in use.
+func TestExpiriesSkipExactlyTheExpiredPredecessors(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 30 {
+		pair := newTestPair(t)
+		var pending []uint64
+		for range 12 {
+			number := pair.saveUploadWithLifetime(time.Duration(1+random.IntN(8)) * time.Minute)
+			pair.ground.apply(number, Command{Operation: &Release{Limit: 1, StagedUntil: pair.now.Add(4 * time.Minute)}}, 0)
+			if pending = append(pending, number); random.IntN(4) == 0 {
+				index := random.IntN(len(pending))
+				pair.ground.apply(pending[index], Command{Operation: &Cancel{}}, 0)
+				pending = slices.Delete(pending, index, index+1)
+			}
+		}
+		for index, number := range pending {
+			pair.requireExpiries(number, pending[:index])
+		}
+	}
+}
+
+func (p *testPair) requireExpiries(number uint64, predecessors []uint64) {
+	p.t.Helper()
+	stream := p.ground.getStream(number)
+	report := p.ground.BuildLinkStream(stream, p.boot).Report
+	for now := p.now.Add(DeadlineResolution); now < stream.Spec.ConnectDeadline; now = now.Add(time.Minute) {
+		actual, expected := report.After, uint64(0)
+		for _, expiry := range report.Wait.Expiries {
+			if expiry.Deadline != 0 && now > expiry.Deadline {
+				actual = expiry.After
+			}
+		}
+		for _, earlier := range predecessors {
+			if now <= p.ground.getStream(earlier).Spec.ConnectDeadline {
+				expected = earlier
+			}
+		}
+		if actual < expected || actual > expected && report.Wait.Expiries[MaxExpiryCount-1].Deadline == 0 {
+			p.t.Fatalf("at %s, stream %d waits for %d, expected %d; After is %d and Wait is %+v", now, number, actual, expected, report.After, report.Wait)
+		}
+	}
+}
+
+func TestCancellationChangesEveryReportThatNamesTheStream(t *testing.T) {
 	pair := newTestPair(t)
-	released, first, second, staged := pair.saveUpload(10), pair.saveUpload(10), pair.saveUpload(10), pair.saveUpload(10)
-	pair.ground.release(released, 10)
-	pair.ground.apply(staged, Command{Operation: &Release{Limit: 10, BootID: pair.boot.ID, StagedUntil: pair.now.Add(2 * testLifetime)}}, 0)
-	report := pair.ground.BuildLinkStream(pair.ground.getStream(staged), pair.boot).Report
-	if expected := (OrderFallback{pair.ground.getStream(second).Spec.ConnectDeadline, released}); report.After != second || report.Fallback != expected {
-		t.Errorf("the report has After %d and %+v, expected %d and %+v, which also skips %d", report.After, report.Fallback, second, expected, first)
+	cancelled, short, last := pair.saveUploadWithLifetime(time.Hour), pair.saveUploadWithLifetime(time.Minute), pair.saveUploadWithLifetime(time.Hour)
+	pair.ground.release(pair.saveUploadWithLifetime(time.Hour), 1)
+	if changed := pair.ground.apply(cancelled, Command{Operation: &Cancel{}}, 0).Changed; !slices.Equal(changed, []uint64{cancelled, short, last}) {
+		t.Errorf("Changed is %v, expected %d, %d and %d", changed, cancelled, short, last)
+	}
+}
+
+func TestSpacecraftResolvesADependencyFromItsOwnRecord(t *testing.T) {
+	for _, isDependencyFirst := range []bool{false, true} {
+		pair := newTestPair(t)
+		dependency := pair.saveUpload(10)
+		dependent := pair.ground.openStream(dependency)
+		pair.ground.apply(dependent, Command{Operation: &Append{IsFIN: true}}, 1)
+		if pair.ground.release(dependency, 9); pair.ground.getStream(dependent).NeedsLink() {
+			t.Fatal("the dependent needs the link before the last byte of its dependency")
+		}
+		pair.ground.release(dependency, 10)
+		pair.ground.release(dependent, 1)
+		if !isDependencyFirst {
+			pair.ground.transmit(dependent, pair.space)
+		}
+		pair.ground.transmit(dependency, pair.space)
+		if pair.deliverToPayload(dependency, 9); !isDependencyFirst && pair.space.getStream(dependent).Dependency != dependency {
+			t.Error("the dependency is resolved before its last byte is delivered")
+		}
+		if pair.deliverToPayload(dependency, 10); isDependencyFirst {
+			pair.ground.transmit(dependent, pair.space)
+		}
+		if onBoard := pair.space.getStream(dependent); onBoard.Dependency != 0 || onBoard.DeliveredDependency != dependency {
+			t.Errorf("Dependency is %d and DeliveredDependency is %d, expected 0 and %d", onBoard.Dependency, onBoard.DeliveredDependency, dependency)
+		}
 	}
 }

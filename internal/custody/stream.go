@@ -15,9 +15,11 @@ type Stream struct {
 	Label    string           `cbor:",omitempty"`
 	// RegistryVersion is as in Open.
 	RegistryVersion uint64 `cbor:",omitempty"`
-	// Dependency is the stream that must be delivered before this one is released.
-	Dependency    uint64 `cbor:",omitempty"`
-	HasDependents bool   `cbor:",omitempty"`
+	// Dependency is the stream that must be delivered before this one is connected. Its delivery moves it to DeliveredDependency.
+	Dependency, DeliveredDependency uint64 `cbor:",omitempty"`
+	// IsDependencyReleased says that all bytes and the FIN of Dependency are released, so that this stream may be too.
+	IsDependencyReleased bool `cbor:",omitempty"`
+	HasDependents        bool `cbor:",omitempty"`
 	// RetriedAs is the number of the stream to which a retry moved the bytes.
 	RetriedAs uint64 `cbor:",omitempty"`
 	// FirstAttempt is, for a retry, the number of the stream that first had its bytes.
@@ -55,7 +57,9 @@ type Stream struct {
 	ScheduleSequence uint64 `cbor:",omitempty"`
 	// OrderPosition, unless 0, replaces the stream's number in the order of connections.
 	OrderPosition uint64 `cbor:",omitempty"`
-	// OrderPriority is the priority at the first release, if that has changed since.
+	// OrderSpanStart is 0 until the position is fixed. No stream of the class from that position up to this one has a later Spec.ConnectDeadline.
+	OrderSpanStart uint64 `cbor:",omitempty"`
+	// OrderPriority is the priority with which the position was fixed, if that has changed since.
 	OrderPriority *fleet.Priority `cbor:",omitempty"`
 	// ReplyPriority is the priority that a user has set since the first release. On board it schedules the reply, while Spec.Priority orders the connection.
 	ReplyPriority OptionalPriority `cbor:",omitempty"`
@@ -65,8 +69,6 @@ type Stream struct {
 	In  Inbound
 
 	IsReleased bool `cbor:",omitempty"`
-	// IsOnlyOrdered says that the release only lets later, staged streams name this one as their predecessor. Nothing of it may be transmitted.
-	IsOnlyOrdered bool `cbor:",omitempty"`
 	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`
@@ -89,8 +91,8 @@ type Stream struct {
 	IsLinkDone bool `cbor:",omitempty"`
 	// ConnectAfter is the peer's Report.After.
 	ConnectAfter uint64 `cbor:",omitempty"`
-	// ConnectFallback is the peer's Report.Fallback.
-	ConnectFallback OrderFallback `cbor:",omitzero"`
+	// ConnectExpiries has the used Expiries of the peer's Report.Wait. Snapshots share the array.
+	ConnectExpiries []PredecessorExpiry `cbor:",omitempty"`
 }
 
 // Outbound is the direction from the local edge to the link.

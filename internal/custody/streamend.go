@@ -56,7 +56,7 @@ func (t *transaction) setDelivered(stream *Stream, isFINUnconfirmed bool) {
 
 // mayHaveSentFIN reports, on the ground, whether the payload can have been given every byte and the FIN.
 func (s *Stream) mayHaveSentFIN() bool {
-	return s.IsReleased && !s.IsOnlyOrdered && s.Out.End == EndFIN && s.Out.SendLimit == s.Out.Saved
+	return s.IsReleased && s.Out.End == EndFIN && s.Out.SendLimit == s.Out.Saved
 }
 
 // awaitsFINDelivery reports whether the receiver of a payload's stream, which has every byte, has yet to get the FIN.

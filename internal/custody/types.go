@@ -77,9 +77,8 @@ type Report struct {
 	// IsConnectOverdue says that the spacecraft connects the stream only if it gets a later ConnectDeadline.
 	IsConnectOverdue bool `cbor:",omitempty"`
 	// After, if not 0, is a stream whose first SYN must precede this one's.
-	After uint64 `cbor:",omitempty"`
-	// Fallback is set if After may never be transmitted.
-	Fallback OrderFallback `cbor:",omitzero"`
+	After uint64      `cbor:",omitempty"`
+	Wait  ConnectWait `cbor:",omitzero"`
 	// IsUnattended asks the peer to repeat a refused SYN. IsPortClosed says that the reporter does so.
 	IsUnattended, IsPortClosed bool `cbor:",omitempty"`
 
@@ -135,6 +134,8 @@ type LinkStream struct {
 	// IsReleased is false until a release has been committed. Until then the
 	// link transmits nothing about the stream, not even Report.
 	IsReleased bool
+	// HasFixedPosition says that the stream is released, or precedes one that is in the order of connections.
+	HasFixedPosition bool
 	// WasReleased says that IsReleased is false only because the spacecraft has restarted since the last release.
 	WasReleased bool
 	// The link may transmit bytes from SendStart, which the peer has durably,

@@ -43,7 +43,7 @@ type streamForecast struct {
 
 // forecastBacklog returns, by stream number, the forecasts of one spacecraft's backlog, which is sorted by last position.
 func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.BacklogStream, now fleet.Time) map[uint64]streamForecast {
-	forecasts, streams := map[uint64]streamForecast{}, map[uint64]*shard.BacklogStream{}
+	forecasts, dependencies := map[uint64]streamForecast{}, map[uint64]uint64{}
 	var expiringBytes uint64
 	for _, stream := range backlog {
 		pendingBytes := stream.Last.Position - stream.First.Position + 1
@@ -51,29 +51,15 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 		stream.Last.Position = stream.First.Position + pendingBytes - 1
 		arrival, _ := contactPlan.EstimateDelivery(spacecraft, now, stream.Last.Position)
 		number := stream.Info.ID.Number
-		forecasts[number], streams[number] = streamForecast{forecastDelivery(contactPlan, spacecraft, &stream, now), arrival}, &stream
+		forecasts[number], dependencies[number] = streamForecast{forecastDelivery(contactPlan, spacecraft, &stream, now), arrival}, stream.Dependency
 		if volumeBytes, _ := contactPlan.GetUplinkVolume(spacecraft, now, stream.Last.Deadline); volumeBytes < stream.Last.Position {
 			expiringBytes += min(stream.Last.Position-volumeBytes, pendingBytes)
 		}
 	}
-	releasedBytes := map[fleet.Time]uint64{}
-	// A dependency has a lower number.
-	for _, number := range slices.Sorted(maps.Keys(streams)) {
-		stream, own := streams[number], forecasts[number]
-		switch dependency := forecasts[stream.Dependency]; {
-		case dependency.forecast > own.forecast:
+	// A dependency has a lower number, and a lower position.
+	for _, number := range slices.Sorted(maps.Keys(dependencies)) {
+		if dependency := forecasts[dependencies[number]]; dependency.forecast > forecasts[number].forecast {
 			forecasts[number] = streamForecast{forecast: dependency.forecast}
-		case dependency.arrival != 0 && own.arrival != 0:
-			// The stream starts only after a downlink has reported the dependency's delivery.
-			reportTime := contactPlan.FindDownlinkTime(spacecraft, dependency.arrival)
-			firstPosition := releasedBytes[reportTime] + 1
-			releasedBytes[reportTime] += stream.Last.Position - stream.First.Position + 1
-			stream.First.Position, stream.Last.Position = firstPosition, releasedBytes[reportTime]
-			arrival, _ := contactPlan.EstimateDelivery(spacecraft, reportTime, stream.Last.Position)
-			if arrival != 0 {
-				arrival = max(arrival, own.arrival)
-			}
-			forecasts[number] = streamForecast{max(own.forecast, forecastDelivery(contactPlan, spacecraft, stream, reportTime)), arrival}
 		}
 	}
 	return forecasts

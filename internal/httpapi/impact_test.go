@@ -116,24 +116,12 @@ func TestForecastChecksTheMiddleOfAStream(t *testing.T) {
 	}
 }
 
-func TestForecastWaitsForTheReportOfADependency(t *testing.T) {
+func TestForecastHasADependentInTheUplinkOnlyPassOfItsDependency(t *testing.T) {
 	backlog := []shard.BacklogStream{buildBacklogStream(1, 1, 10, 500, 0), buildBacklogStream(2, 11, 20, 500, 1)}
 	oneWay := buildContact("gs-1", 100)
 	oneWay.Rates[0].DownlinkBPS = 0
-	for expected, twoWayStart := range map[deliveryForecast]time.Duration{forecastOnTime: 200, forecastLate: 1000} {
-		forecasts := forecastBacklog(buildPlan(t, oneWay, buildContact("gs-1", twoWayStart)), "sat-1", backlog, getPassTime(0))
-		if forecasts[1].forecast != forecastOnTime || forecasts[2].forecast != expected || forecasts[2].arrival < getPassTime(twoWayStart) {
-			t.Errorf("forecasts are %v, expected %d for stream 2, in the two-way pass at %d s", forecasts, expected, twoWayStart)
-		}
-	}
-}
-
-func TestDependentStreamsShareTheVolumeAfterTheReport(t *testing.T) {
-	backlog := []shard.BacklogStream{buildBacklogStream(1, 1, 10, 500, 0), buildBacklogStream(2, 11, 6010, 500, 1), buildBacklogStream(3, 6011, 12010, 500, 1)}
-	oneWay := buildContact("gs-1", 100)
-	oneWay.Rates[0].UplinkBPS, oneWay.Rates[0].DownlinkBPS = 1e6, 0
-	forecasts := forecastBacklog(buildPlan(t, oneWay, buildContact("gs-1", 200)), "sat-1", backlog, getPassTime(0))
-	if forecasts[2].forecast != forecastOnTime || forecasts[3].forecast != forecastLate {
-		t.Errorf("forecasts are %v, expected that the two-way pass carries only stream 2", forecasts)
+	forecasts := forecastBacklog(buildPlan(t, oneWay, buildContact("gs-1", 1000)), "sat-1", backlog, getPassTime(0))
+	if forecasts[2].forecast != forecastOnTime || forecasts[2].arrival > oneWay.End {
+		t.Errorf("forecasts are %v, expected stream 2 by %s", forecasts, oneWay.End)
 	}
 }

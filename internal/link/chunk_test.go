@@ -42,7 +42,11 @@ func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report
 	report.ConnectDeadline, report.IsConnectOverdue = fleet.Time(time.Duration(random.Int64N(2e12))*time.Millisecond), random.IntN(2) == 0
 	report.StopDetail = custody.StopDetail{IsFINUnacked: random.IntN(2) == 0, IsAborted: random.IntN(2) == 0}
 	report.ExpiredEnd = random.Uint64N(chunk.MaxOffset) >> random.IntN(100)
-	report.Fallback = custody.OrderFallback{Deadline: fleet.Time(time.Duration(random.Int64N(2e12)) * time.Millisecond), After: random.Uint64() >> random.IntN(100)}
+	drawNumber := func() uint64 { return random.Uint64() >> random.IntN(100) }
+	report.Wait = custody.ConnectWait{Dependency: drawNumber(), OrderPosition: drawNumber(), IsDependencyDelivered: random.IntN(2) == 0}
+	for index := range random.IntN(custody.MaxExpiryCount + 1) {
+		report.Wait.Expiries[index] = custody.PredecessorExpiry{Deadline: fleet.Time(time.Duration(1+random.Int64N(1.8e9-1)) * time.Second), After: drawNumber()}
+	}
 	return report
 }
 

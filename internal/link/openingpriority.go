@@ -23,7 +23,7 @@ func (o *outbox) ensureOrderNode(number uint64) *orderNode {
 
 // updateOrder takes the arguments of updateStream.
 func (o *outbox) updateOrder(number uint64, view *custody.LinkStream) {
-	if o.order[number] == nil && (view == nil || !view.IsReleased || view.Report.After == 0) {
+	if o.order[number] == nil && (view == nil || !view.HasFixedPosition || view.Report.After == 0) {
 		return
 	}
 	node := o.ensureOrderNode(number)

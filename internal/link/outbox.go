@@ -280,7 +280,7 @@ func (o *outbox) addPiece(builder *chunk.Builder, c *cursor, maxBytes int) (segm
 	}
 	var addedReport *custody.Report
 	if c.needsReport(added.end) {
-		addedReport, piece.HasReport = o.buildReport(c), true
+		addedReport, piece.HasReport = report, true
 		c.isOpened, c.reportedSaved, c.reportedEnd = report.Spec != nil, report.Saved, report.End
 	}
 	if added.end == report.Saved && report.End != custody.EndNone {

@@ -65,7 +65,7 @@ type class struct {
 // getBatchTime returns the time before which a class with waiting streams releases none.
 func (c *class) getBatchTime(limits horizon) time.Duration {
 	first, _ := c.waiting.Min()
-	isPredecessor := first.view.IsReleased && !first.isRequested
+	isPredecessor := first.view.HasFixedPosition && !first.isRequested
 	if !c.isSmall || c.isLive || first.hasDeparted || first.view.Report.Spec == nil || isPredecessor {
 		return 0
 	}
@@ -135,8 +135,8 @@ func (p *planner) updateCursor(c *cursor, rank schedule.Rank, nextPriority fleet
 	c.class.queuedBytes, p.unsealedBytes = c.class.queuedBytes+c.queuedBytes, p.unsealedBytes+c.unsealedBytes
 	c.class.unsealedBytes += c.unsealedBytes
 	switch {
-	case !c.isRequested && (view.IsReleased && c.needsOpening() || nextPriority > rank.Priority), isRefill:
-		// Custody may have released an opening because a later stream must connect after it.
+	case !c.isRequested && (view.HasFixedPosition && c.needsOpening() || nextPriority > rank.Priority), isRefill:
+		// A released stream may have to connect after this opening.
 		key.isSmall, key.isShort, key.priority = true, true, nextPriority
 		c.waitingIn = p.ensureClass(key)
 	case !c.isRequested || c.requested < view.SendEnd && !view.IsPaused && !isDelayed:

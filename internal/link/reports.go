@@ -75,6 +75,10 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	if current.After == 0 && sent.After != 0 {
 		hasProgress, sent.After = true, 0 // the peer has normally connected the predecessor, and no longer waits
 	}
+	if current.After == sent.After && (current.Wait.Expiries != sent.Wait.Expiries || current.Wait.Dependency != sent.Wait.Dependency) &&
+		(current.Wait.IsDependencyDelivered == sent.Wait.IsDependencyDelivered || current.Wait.Dependency == 0) {
+		hasProgress, sent.Wait = true, current.Wait // the earlier expiries stay true, and a connected stream has no use for its dependency
+	}
 	if current.IsClosed && !sent.IsClosed && current.Stop == custody.StopComplete {
 		hasProgress, sent = true, current // both directions have ended, so the close only frees storage
 	}

@@ -158,8 +158,10 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 			s.confirmed[number] = segmentcache.Finished
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
 			s.revokeStream(number)
-		case view.Report.Spec != nil && view.Report.After != before.Report.After && s.isCut(before.Report.After):
+		case view.Report.Spec != nil && s.hasLostPredecessor(&before.Report, &view.Report):
 			s.revokeStream(number) // Its sealed opening would wait on board for a predecessor that never arrives.
+		case view.Report.Spec != nil && view.Report.Wait.IsDependencyDelivered != before.Report.Wait.IsDependencyDelivered:
+			s.revokeStream(number) // The spacecraft may have deleted the dependency when the sealed opening arrives.
 		case view.SendStart > before.SendStart:
 			s.confirmed[number] = 1 + view.SendStart
 		}
@@ -177,9 +179,19 @@ func (s *stager) markAwaited(c *cursor) {
 	}
 }
 
+// hasLostPredecessor reports whether a stream that only the earlier report names was cut.
+func (s *stager) hasLostPredecessor(before, after *custody.Report) bool {
+	isLost := before.After != after.After && s.isCut(before.After)
+	for index, expiry := range before.Wait.Expiries {
+		isLost = isLost || expiry != after.Wait.Expiries[index] && s.isCut(expiry.After)
+	}
+	return isLost
+}
+
+// isCut takes 0 or a predecessor. One that was cut before its release has no view.
 func (s *stager) isCut(number uint64) bool {
 	view := readStream(s.ground.config.Store, number)
-	return view != nil && view.Report.IsCut
+	return number != 0 && (view == nil || view.Report.IsCut)
 }
 
 // revokeStream has the station drop a stream, and forgets its cursor.

@@ -1,6 +1,6 @@
 # witness-3: a stream with `--after` misses an uplink-only or staged pass
 
-Status: open. The estimate and admission are fixed for a planned uplink-only pass, with [witness-4](witness-4.md). The dependent still misses the pass, and can expire if a backhaul fails after its admission.
+Status: fixed later, by [order on board](../connection-order.md#order-on-board). The rest of this page describes the state before.
 
 Found by a model tester of recorded histories.
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file turns the state of release 0.3 into the current one. Each function gets the old value, and a current
@@ -19,6 +20,12 @@ func convertStream(old *frozen.Stream, stream *custody.Stream, isOnBoard bool) {
 		stream.Out.Cut, stream.Out.ExpiredEnd = custody.StateFailed, 0
 		stream.State, stream.Reason = custody.StateUnconfirmed, custody.ReasonOverridden
 		stream.IsReleased, stream.Dependency, stream.Out.SendLimit = true, 0, old.Out.Saved
+	}
+	if old.IsOnlyOrdered && stream.Out.IsSending() && !old.IsPeerKnown {
+		stream.IsReleased, stream.OrderSpanStart = false, stream.GetOrderPosition()
+	}
+	if fallback := old.ConnectFallback; fallback.Deadline != 0 {
+		stream.ConnectExpiries = []custody.PredecessorExpiry{{Deadline: fleet.Time(fallback.Deadline), After: fallback.After}}
 	}
 	if isOnBoard && old.ConnectLock.IsFinal && old.ConnectLock.IsActive() && !old.IsEstablished {
 		stream.ShutdownProof = old.ConnectBoot + old.ConnectLock.Epoch

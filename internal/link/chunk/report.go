@@ -74,25 +74,46 @@ type reportFields struct {
 	// These deadlines are in units of custody.DeadlineResolution.
 	lastDeadline, oldestDeadline, oldestEnd uint64
 	connectDeadlineMS                       uint64
-	// fallbackDistance is 0 or Number less Fallback.After.
-	fallbackDeadlineMS, fallbackDistance uint64
-	replyPriority                        uint64
+	replyPriority                           uint64
+	// dependencyDistance and positionDistance are like afterDistance.
+	dependencyDistance, positionDistance uint64
+	expiries                             [custody.MaxExpiryCount]expiryFields
+}
+
+// expiryFields is zero for an unused custody.PredecessorExpiry. lead is getExpiryBase less its deadline, in units of custody.DeadlineResolution.
+type expiryFields struct{ lead, afterDistance uint64 }
+
+// getExpiryBase returns a time that differs from each deadline of r.Wait.Expiries, and is near them if r has a Spec.
+func getExpiryBase(r *custody.Report) uint64 {
+	if r.Spec == nil {
+		return 0
+	}
+	return (uint64(r.Spec.ConnectDeadline) + DeadlineUnit - 1) / DeadlineUnit
+}
+
+// toggleDistance converts a stream number into its distance from that of the report, or the reverse. 0 stands for none in both.
+func (f *reportFields) toggleDistance(value uint64) uint64 {
+	if value == 0 {
+		return 0
+	}
+	return f.number - value
 }
 
 // listNumbers starts with the seven that differ most often. New ones go last.
 func (f *reportFields) listNumbers() []*uint64 {
 	return []*uint64{
 		&f.flags, &f.durable, &f.afterDistance, &f.device.low, &f.device.port, &f.engineer, &f.deadline,
-		&f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
+		&f.expiries[0].lead, &f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
 		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.shutdownProof,
-		&f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance, &f.replyPriority,
+		&f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.replyPriority, &f.dependencyDistance, &f.positionDistance,
+		&f.expiries[0].afterDistance, &f.expiries[1].lead, &f.expiries[1].afterDistance, &f.expiries[2].lead, &f.expiries[2].afterDistance,
 	}
 }
 
 func listReportFlags(r *custody.Report, hasSpec *bool) []*bool {
 	return []*bool{
 		&r.IsConnected, hasSpec, &r.IsUnattended, &r.IsUnknown, &r.IsPaused, &r.IsCut, &r.IsClosed,
-		&r.IsPortClosed, &r.IsConnectOverdue, &r.StopDetail.IsFINUnacked, &r.StopDetail.IsAborted,
+		&r.IsPortClosed, &r.IsConnectOverdue, &r.StopDetail.IsFINUnacked, &r.StopDetail.IsAborted, &r.Wait.IsDependencyDelivered,
 	}
 }
 
@@ -103,11 +124,12 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, shutdownProof: r.ShutdownProof, replyPriority: uint64(r.ReplyPriority),
 		lastDeadline: uint64(r.LastDeadline) / DeadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / DeadlineUnit,
 	}
-	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
-		f.afterDistance = r.Number - r.After
-	}
-	if f.fallbackDeadlineMS = roundUpToMilliseconds(int64(r.Fallback.Deadline)); r.Fallback.After != 0 {
-		f.fallbackDistance = r.Number - r.Fallback.After
+	f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline))
+	f.afterDistance, f.dependencyDistance, f.positionDistance = f.toggleDistance(r.After), f.toggleDistance(r.Wait.Dependency), f.toggleDistance(r.Wait.OrderPosition)
+	for index, expiry := range r.Wait.Expiries {
+		if expiry.Deadline != 0 {
+			f.expiries[index] = expiryFields{getExpiryBase(r) - uint64(expiry.Deadline)/DeadlineUnit, f.toggleDistance(expiry.After)}
+		}
 	}
 	if r.Spec != nil {
 		f.specFields = buildSpecFields(r.Spec)
@@ -125,18 +147,20 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 	for index, flag := range listReportFlags(&r, &hasSpec) {
 		*flag = f.flags&(1<<index) != 0
 	}
-	if f.afterDistance != 0 {
-		r.After = f.number - f.afterDistance
-	}
-	if r.Fallback.Deadline = fleet.Time(time.Duration(f.fallbackDeadlineMS) * time.Millisecond); f.fallbackDistance != 0 {
-		r.Fallback.After = f.number - f.fallbackDistance
-	}
+	r.After, r.Wait.Dependency, r.Wait.OrderPosition = f.toggleDistance(f.afterDistance), f.toggleDistance(f.dependencyDistance), f.toggleDistance(f.positionDistance)
 	if hasSpec {
 		r.Spec = f.buildSpec()
 	}
+	latestDeadline := max(f.lastDeadline, f.oldestDeadline)
+	for index, expiry := range f.expiries {
+		if deadline := getExpiryBase(&r) - expiry.lead; expiry.lead != 0 {
+			r.Wait.Expiries[index] = custody.PredecessorExpiry{Deadline: fleet.Time(deadline * DeadlineUnit), After: f.toggleDistance(expiry.afterDistance)}
+			latestDeadline = max(latestDeadline, deadline)
+		}
+	}
 	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) && f.replyPriority <= uint64(custody.MaxOptionalPriority) &&
 		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.oldestEnd, f.expiredEnd) <= MaxOffset &&
-		max(f.lastDeadline, f.oldestDeadline) <= 2*MaxOffset/DeadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
+		latestDeadline <= 2*MaxOffset/DeadlineUnit && f.connectDeadlineMS <= maxMilliseconds
 }
 
 func appendDifference(buffer []byte, value, previous uint64) []byte {

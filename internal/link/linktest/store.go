@@ -230,7 +230,9 @@ func (s *Store) OpenCursor() func(limit int) ([]uint64, bool) {
 // GetStream implements link.Store.
 func (s *Store) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := s.Streams[number]; stream != nil {
-		return stream.LinkStream, true
+		view := stream.LinkStream
+		view.HasFixedPosition = view.HasFixedPosition || view.IsReleased
+		return view, true
 	}
 	return custody.LinkStream{}, false
 }

@@ -2,7 +2,6 @@
 package estimate
 
 import (
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
@@ -39,29 +38,4 @@ func (f Forecast) EstimateQueued(byteCount, unreleasedBytes uint64) (arrival, pa
 		arrival = max(arrival, f.Now)
 	}
 	return arrival, passEnd
-}
-
-// A dependent is released only after a downlink has reported the delivery of its dependency. This file applies that to estimates and admission.
-
-// estimateAfterReport is estimateDelivery for bytes that wait for the report of a delivery at deliveredAt, which is 0 if there is none.
-func (f Forecast) estimateAfterReport(deliveredAt fleet.Time, byteCount uint64) (arrival, passEnd fleet.Time) {
-	if deliveredAt == 0 {
-		return 0, 0
-	}
-	if f.Now = f.Plan.FindDownlinkTime(f.Spacecraft, deliveredAt); f.Now == plan.MaxTime {
-		return 0, 0
-	}
-	return f.EstimateDelivery(byteCount)
-}
-
-// EstimateWait returns when the FinalBytes of wait arrive if no independent stream delays them, or zeros.
-func (p OneWayProgress) EstimateWait(current Forecast, wait custody.DependencyWait) (arrival, passEnd fleet.Time) {
-	arrival = current.Now
-	if byteCount := p.countRemainingBytes(wait.Root, wait.RootBytes, current.Now); byteCount > 0 || wait.RootUnreleasedBytes > 0 {
-		arrival, _ = current.EstimateQueued(byteCount, wait.RootUnreleasedBytes)
-	}
-	if wait.ChainBytes > 0 {
-		arrival, _ = current.estimateAfterReport(arrival, wait.ChainBytes)
-	}
-	return current.estimateAfterReport(arrival, wait.FinalBytes)
 }

@@ -129,15 +129,9 @@ func (p OneWayProgress) countRemainingBytes(number, positionBytes uint64, now fl
 	return positionBytes - min(positionBytes, carriedBytes)
 }
 
-// EstimatePosition is Forecast.EstimateQueued for the remaining bytes of position, or EstimateWait if that is later.
+// EstimatePosition is Forecast.EstimateQueued for the remaining bytes of position.
 func (p OneWayProgress) EstimatePosition(current Forecast, position custody.Position) (arrival, passEnd fleet.Time) {
-	arrival, passEnd = current.EstimateQueued(p.countRemainingBytes(position.Number, position.Bytes, current.Now), position.UnreleasedBytes)
-	if position.Wait.Root != 0 && arrival != 0 {
-		if waitArrival, waitPassEnd := p.EstimateWait(current, position.Wait); waitArrival == 0 || waitArrival > arrival {
-			return waitArrival, waitPassEnd
-		}
-	}
-	return arrival, passEnd
+	return current.EstimateQueued(p.countRemainingBytes(position.Number, position.Bytes, current.Now), position.UnreleasedBytes)
 }
 
 const EstimateInterval = 5 * time.Second

@@ -32,26 +32,24 @@ func (e *estimator) checkDependency(spec *custody.Spec, number, byteCount uint64
 func (e *estimator) estimateEarliestArrival(contactPlan *plan.Plan, dependency *custody.Stream, byteCount uint64) fleet.Time {
 	position := e.followDependencies(dependency, func(stream *custody.Stream) custody.Position {
 		own := buildIsolatedPosition(stream)
-		own.Bytes = min(own.Bytes, own.UnreleasedBytes)
+		own.PendingBytes = min(own.PendingBytes, own.UnreleasedBytes)
+		own.Bytes = own.PendingBytes
 		return own
 	})
 	planned := estimate.Forecast{Plan: contactPlan, Spacecraft: e.spacecraft.Name, Now: e.host.config.Clock.Now(), IsLowerBound: true}
-	arrival, _ := estimate.OneWayProgress{}.EstimateWait(planned, position.BuildDependentPosition(byteCount).Wait)
+	arrival, _ := planned.EstimateDelivery(position.Bytes + byteCount)
 	return arrival
 }
 
-// followDependencies returns getOwnPosition(stream). If that has no Wait, it derives one from up to loop.SliceLength dependencies.
+// followDependencies returns getOwnPosition(stream), behind up to loop.SliceLength dependencies.
 func (e *estimator) followDependencies(stream *custody.Stream, getOwnPosition func(*custody.Stream) custody.Position) (position custody.Position) {
 	var chain []custody.Position
 	for ; stream != nil && len(chain) < loop.SliceLength; stream = e.queue.GetStream(stream.Dependency) {
-		own := getOwnPosition(stream)
-		if chain = append(chain, own); own.Wait.Root != 0 {
-			break
-		}
+		chain = append(chain, getOwnPosition(stream))
 	}
 	for _, own := range slices.Backward(chain) {
 		if position.Number != 0 {
-			own.Wait = position.BuildDependentPosition(own.PendingBytes).Wait
+			own = own.FollowDependency(position)
 		}
 		position = own
 	}
@@ -64,7 +62,7 @@ func buildIsolatedPosition(stream *custody.Stream) custody.Position {
 	return custody.Position{Number: stream.ID.Number, Bytes: pendingBytes, PendingBytes: pendingBytes, UnreleasedBytes: stream.CountUnreleasedBytes()}
 }
 
-// countDependentVolume returns the planned volume between the earliest report of the stream's dependency and the deadline of a byte that is saved now.
+// countDependentVolume returns the planned volume between the earliest arrival of the stream's dependency and the deadline of a byte that is saved now.
 func (e *estimator) countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool) {
 	dependency := e.queue.GetStream(stream.Dependency)
 	if !isPendingUpload(dependency) {

@@ -20,8 +20,8 @@ func TestEstimateAndAdmissionFollowTheDependency(t *testing.T) {
 	}{
 		"same pass":        {[]int{100_000}, 1e6, 10 * time.Minute},
 		"long dependency":  {[]int{300_000}, 1e6, time.Hour},
-		"uplink-only pass": {[]int{10}, 0, time.Hour},
-		"chain":            {[]int{10, 300_000}, 0, 2 * time.Hour},
+		"uplink-only pass": {[]int{10}, 0, 10 * time.Minute},
+		"chain":            {[]int{10, 300_000}, 0, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, shardtest.NewRecords())

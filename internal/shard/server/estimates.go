@@ -71,10 +71,6 @@ func (e *estimator) buildPosition(stream *custody.Stream) custody.Position {
 		if own.PendingBytes > 0 {
 			own.Bytes = max(own.PendingBytes, e.getPosition(stream))
 		}
-		if stream.Dependency != 0 {
-			own.Wait = e.positions[own.Number].Wait
-			own.Wait.RootBytes -= min(own.Wait.RootBytes, e.queue.GetCarriedBytes()-e.carriedBytes)
-		}
 		return own
 	})
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -26,12 +28,26 @@ type offerer struct {
 	ordered recentSet
 	// successors has, by stream, the waiting streams that a change of that one may unblock.
 	successors map[uint64][]uint64
+	// siblings has, sorted by position, the waiting dependents that have had no offer.
+	siblings map[siblingKey][]sibling
 	// candidates has the streams that may be ready for their first offer, and repeats those that have had it.
 	candidates, repeats *loop.WorkQueue[uint64]
 }
 
+// siblingKey identifies the streams of one payload, engineer and priority that have the same dependency.
+type siblingKey struct {
+	dependency uint64
+	payload    netip.Addr
+	engineer   fleet.EngineerID
+	priority   fleet.Priority
+}
+
+type sibling struct{ position, number uint64 }
+
 type offer struct {
 	wasSent bool
+	// siblingKey is zero unless offerer.siblings has the stream.
+	siblingKey siblingKey
 	// awaitsTrickle says that only lacksTrickle delays the offer, so that a successor ends the delay.
 	awaitsTrickle bool
 	// blockers lists the keys of offerer.successors that have this stream.
@@ -41,6 +57,7 @@ type offer struct {
 func newOfferer(context *queueContext, writers *writerTable, pressure *backpressure) *offerer {
 	o := &offerer{
 		queueContext: context, writers: writers, pressure: pressure, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxOrderedCount}, successors: map[uint64][]uint64{},
+		siblings: map[siblingKey][]sibling{},
 	}
 	o.candidates = loop.NewWorkQueue(o.loop, 0, func(number uint64) { o.sendOffer(number, false) })
 	o.repeats = loop.NewWorkQueue(o.loop, offerRepeatInterval, func(number uint64) { o.sendOffer(number, true) })
@@ -50,9 +67,35 @@ func newOfferer(context *queueContext, writers *writerTable, pressure *backpress
 // restoreOffer must run for all streams before the first updateOffer, so that listBlockers knows every waiting one.
 func (o *offerer) restoreOffer(stream *custody.Stream) {
 	if o.waiting[stream.ID.Number] == nil && o.needsConnection(stream) {
-		o.waiting[stream.ID.Number] = &offer{}
+		o.addOffer(stream)
 	}
 }
+
+func (o *offerer) addOffer(stream *custody.Stream) *offer {
+	entry := &offer{}
+	if o.waiting[stream.ID.Number] = entry; stream.GetOrderDependency() != 0 {
+		entry.siblingKey = siblingKey{stream.GetOrderDependency(), stream.Spec.PayloadAddress.Addr(), stream.Spec.Engineer, stream.Spec.Priority}
+		siblings, added := o.siblings[entry.siblingKey], sibling{stream.GetOrderPosition(), stream.ID.Number}
+		index, _ := slices.BinarySearchFunc(siblings, added, func(a, b sibling) int { return cmp.Compare(a.position, b.position) })
+		o.siblings[entry.siblingKey] = slices.Insert(siblings, index, added)
+	}
+	return entry
+}
+
+// removeSibling lets the next stream with the same dependency be offered.
+func (o *offerer) removeSibling(number uint64, entry *offer) {
+	key, siblings := entry.siblingKey, o.siblings[entry.siblingKey]
+	if entry.siblingKey = (siblingKey{}); len(siblings) <= 1 {
+		delete(o.siblings, key)
+		return
+	}
+	index := slices.IndexFunc(siblings, func(other sibling) bool { return other.number == number })
+	o.siblings[key] = slices.Delete(siblings, index, index+1)
+	o.candidates.Add(o.siblings[key][0].number)
+}
+
+// awaitsDependency reports whether stream cannot be offered before another's delivery. Later streams overtake it meanwhile, except its siblings.
+func awaitsDependency(stream *custody.Stream) bool { return stream.Dependency != 0 && !stream.In.IsCut }
 
 func (o *offerer) needsConnection(stream *custody.Stream) bool {
 	return o.side.isIncoming(stream.ID) && !stream.IsEstablished && !stream.IsDetached &&
@@ -64,8 +107,7 @@ func (o *offerer) updateOffer(number uint64, stream *custody.Stream) {
 	switch entry := o.waiting[number]; {
 	case stream != nil && o.needsConnection(stream):
 		if entry == nil {
-			entry = &offer{}
-			o.waiting[number] = entry
+			entry = o.addOffer(stream)
 		}
 		if !entry.wasSent {
 			o.candidates.Add(number)
@@ -73,6 +115,7 @@ func (o *offerer) updateOffer(number uint64, stream *custody.Stream) {
 		o.side.observeWaiting(number, stream, true)
 	case entry != nil:
 		o.setBlockers(number, nil)
+		o.removeSibling(number, entry)
 		delete(o.waiting, number)
 		o.side.observeWaiting(number, stream, false)
 	}
@@ -104,7 +147,7 @@ func (o *offerer) setBlockers(number uint64, blockers []uint64) {
 
 // listBlockers returns nil if the edge has stream number and all of its predecessors, and otherwise the streams on which that depends.
 // ConnectAfter is also 0 for a stream that has left the ground's order. Its successor then waits for the ground to name another predecessor.
-func (o *offerer) listBlockers(number uint64) (chain []uint64) {
+func (o *offerer) listBlockers(number uint64, now fleet.Time) (chain []uint64) {
 	for number != 0 && !o.ordered.containsNumber(number) {
 		stream, entry := o.queue.GetStream(number), o.waiting[number]
 		if entry != nil && entry.wasSent && stream != nil && !stream.In.IsCut {
@@ -112,10 +155,10 @@ func (o *offerer) listBlockers(number uint64) (chain []uint64) {
 		}
 		chain = append(chain, number)
 		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || stream.IsEstablished && !o.hasUnsentOfferBefore(stream))
-		if entry != nil || !isChainKnown {
+		if (entry != nil || !isChainKnown) && (stream == nil || !awaitsDependency(stream)) {
 			return chain
 		}
-		predecessor := o.getPredecessor(stream)
+		predecessor := o.getPredecessor(stream, now)
 		if predecessor >= number && slices.Contains(chain, predecessor) {
 			return chain
 		}
@@ -124,18 +167,22 @@ func (o *offerer) listBlockers(number uint64) (chain []uint64) {
 	return nil
 }
 
-// getPredecessor skips the streams that were never transmitted, and can no longer be connected.
-func (o *offerer) getPredecessor(stream *custody.Stream) uint64 {
-	if fallback := stream.ConnectFallback; fallback.Deadline != 0 && o.host.config.Clock.Now() > fallback.Deadline && o.queue.GetStream(stream.ConnectAfter) == nil {
-		return fallback.After
+// getPredecessor skips the streams that can no longer be connected.
+func (o *offerer) getPredecessor(stream *custody.Stream, now fleet.Time) uint64 {
+	number := stream.ConnectAfter
+	for _, expiry := range stream.ConnectExpiries {
+		if earlier := o.queue.GetStream(number); now <= expiry.Deadline || o.ordered.containsNumber(number) || earlier != nil && !earlier.In.IsCut {
+			break
+		}
+		number = expiry.After
 	}
-	return stream.ConnectAfter
+	return number
 }
 
-// hasPendingFallback reports whether the time alone may still change the predecessor of stream number.
-func (o *offerer) hasPendingFallback(number uint64) bool {
-	stream, now := o.queue.GetStream(number), o.host.config.Clock.Now()
-	return stream != nil && stream.ConnectFallback.Deadline >= max(now, 1)
+// hasPendingExpiry reports whether the time alone may still change the predecessor of stream number.
+func (o *offerer) hasPendingExpiry(number uint64, now fleet.Time) bool {
+	stream := o.queue.GetStream(number)
+	return stream != nil && len(stream.ConnectExpiries) > 0 && stream.ConnectExpiries[len(stream.ConnectExpiries)-1].Deadline >= now
 }
 
 // hasUnsentOfferBefore reports whether an older stream of the same payload, engineer and priority has yet to be offered.
@@ -144,7 +191,7 @@ func (o *offerer) hasUnsentOfferBefore(stream *custody.Stream) bool {
 		if entry.wasSent || number >= stream.ID.Number {
 			continue
 		}
-		if older := o.queue.GetStream(number); older != nil && older.Spec.Engineer == stream.Spec.Engineer &&
+		if older := o.queue.GetStream(number); older != nil && !awaitsDependency(older) && older.Spec.Engineer == stream.Spec.Engineer &&
 			older.Spec.Priority == stream.Spec.Priority && older.Spec.PayloadAddress.Addr() == stream.Spec.PayloadAddress.Addr() {
 			return true
 		}
@@ -163,6 +210,9 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 	if entry == nil || stream == nil || entry.wasSent && !isRepeat {
 		return
 	}
+	if siblings := o.siblings[entry.siblingKey]; stream.Dependency != 0 || len(siblings) > 0 && siblings[0].number != number {
+		return
+	}
 	isDelayed := o.side.mustDelayOffer(stream)
 	entry.awaitsTrickle = !isDelayed && !entry.wasSent && len(o.successors[number]) == 0 && o.lacksTrickle(stream)
 	if isDelayed = isDelayed || entry.awaitsTrickle; entry.wasSent || isDelayed {
@@ -171,9 +221,12 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 	if isDelayed || !o.mayConnectStream(stream) {
 		return
 	}
-	if o.setBlockers(number, o.listBlockers(o.getPredecessor(stream))); entry.blockers != nil {
+	now := o.host.config.Clock.Now()
+	if o.setBlockers(number, o.listBlockers(o.getPredecessor(stream, now), now)); entry.blockers != nil {
 		// A blocker that waits itself repeats its own offer, and wakes this one.
-		if o.hasPendingFallback(number) || slices.ContainsFunc(entry.blockers, func(blocker uint64) bool { return o.waiting[blocker] == nil && o.hasPendingFallback(blocker) }) {
+		if o.hasPendingExpiry(number, now) || slices.ContainsFunc(entry.blockers, func(blocker uint64) bool {
+			return (o.waiting[blocker] == nil || o.waiting[blocker].siblingKey != siblingKey{}) && o.hasPendingExpiry(blocker, now)
+		}) {
 			o.repeats.Add(number)
 		}
 		return
@@ -183,6 +236,7 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 		o.ordered.addNumber(number)
 	}
 	o.repeats.Add(number)
+	o.removeSibling(number, entry)
 	o.wakeSuccessors(number)
 }
 

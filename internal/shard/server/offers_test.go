@@ -189,14 +189,18 @@ func TestNoStreamIsOfferedWithoutAClock(t *testing.T) {
 	}
 }
 
+func buildExpiringWait(deadline fleet.Time, after uint64) custody.ConnectWait {
+	return custody.ConnectWait{Expiries: [custody.MaxExpiryCount]custody.PredecessorExpiry{{Deadline: deadline, After: after}}}
+}
+
 func TestStreamIsOfferedOnceItsUntransmittedPredecessorHasExpired(t *testing.T) {
 	now := fleet.Time(1)
 	l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
 	l.group.store.StartSession(custody.PeerBoot{})
 	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
 	l.group.store.SaveReports([]custody.Report{
-		{Number: 6, After: 4, Fallback: custody.OrderFallback{Deadline: 100}, Spec: spec}, {Number: 8, After: 6, Spec: spec},
-		{Number: 14, After: 12, Fallback: custody.OrderFallback{Deadline: 100, After: 10}, Spec: spec},
+		{Number: 6, After: 4, Wait: buildExpiringWait(100, 0), Spec: spec}, {Number: 8, After: 6, Spec: spec},
+		{Number: 14, After: 12, Wait: buildExpiringWait(100, 10), Spec: spec},
 	})
 	if l.RunFor(5 * time.Second); len(l.offered) > 0 {
 		t.Errorf("offered streams are %v before the deadline, expected none", l.offered)
@@ -204,5 +208,20 @@ func TestStreamIsOfferedOnceItsUntransmittedPredecessorHasExpired(t *testing.T) 
 	now = 101
 	if l.RunFor(2 * offerRepeatInterval); len(l.offered) < 2 || !slices.Equal(l.offered[:2], []uint64{6, 8}) || slices.Contains(l.offered, 14) {
 		t.Errorf("offered streams are %v after the deadline, expected only 6 and 8", l.offered)
+	}
+}
+
+func TestPendingDependentIsOvertakenExceptByItsSiblings(t *testing.T) {
+	l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return 1 }) })
+	l.group.store.StartSession(custody.PeerBoot{})
+	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
+	pending, delivered := custody.ConnectWait{Dependency: 2}, custody.ConnectWait{Dependency: 2, IsDependencyDelivered: true}
+	l.group.store.SaveReports([]custody.Report{{Number: 4, Wait: pending, Spec: spec}, {Number: 6, After: 4, Spec: spec}, {Number: 8, After: 6, Wait: delivered, Spec: spec}})
+	if l.RunFor(100 * time.Millisecond); !slices.Equal(l.offered, []uint64{6}) {
+		t.Errorf("offered streams are %v before the report on stream 4, expected only 6", l.offered)
+	}
+	l.group.store.SaveReports([]custody.Report{{Number: 4, Wait: delivered}})
+	if l.RunFor(100 * time.Millisecond); !slices.Equal(l.offered, []uint64{6, 4, 8}) {
+		t.Errorf("offered streams are %v, expected 6, 4 and 8", l.offered)
 	}
 }

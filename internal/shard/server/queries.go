@@ -110,9 +110,7 @@ func describeStreams(f shard.StreamFilter, view *custody.View, forecast estimate
 		if awaitsDelivery(stream) {
 			position, isPending := getPositions()[stream.ID.Number]
 			if position.Number, position.UnreleasedBytes = stream.ID.Number, stream.CountUnreleasedBytes(); !isPending && stream.Dependency != 0 {
-				dependency := getPositions()[stream.Dependency]
-				dependency.Number = stream.Dependency
-				position.Wait = dependency.BuildDependentPosition(0).Wait
+				position = position.FollowDependency(getPositions()[stream.Dependency])
 			}
 			info.EstimatedDelivery, _ = progress.EstimatePosition(forecast, position)
 		}

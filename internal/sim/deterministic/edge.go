@@ -64,6 +64,9 @@ type observedService struct {
 func (o observedService) OpenStream(request shard.OpenRequest, done func(shard.EdgeAttachment, error)) {
 	owner := o.simulation.workload.transfersByFlow[flow{request.DeviceAddress, request.PayloadAddress}]
 	request.Lifetime, request.Priority, request.IsUnstaged = owner.request.Lifetime, owner.request.Priority, owner.request.IsUnstaged
+	if owner.dependency != nil {
+		request.After = owner.dependency.id.Number
+	}
 	o.EdgeService.OpenStream(request, func(attachment shard.EdgeAttachment, err error) {
 		if err != nil {
 			o.process.node.logger.Debug("open failed", "transfer", owner, "error", err)

@@ -148,6 +148,9 @@ func (a *application) advanceApplication() {
 	}
 	a.readContent()
 	state := a.conn.GetState()
+	if a.socket == owner.opener && a.ackedBytes == 0 && state.Acked > 0 {
+		owner.savedAt = s.scheduler.Now()
+	}
 	a.ackedBytes, a.isFINAcked = state.Acked, state.IsFINAcked
 	switch {
 	case state.Err != nil, a.isFINAcked && a.hasReceivedFIN:
@@ -181,6 +184,7 @@ func (a *application) openSocket() bool {
 			owner.earlierReceivedBytes, owner.hasSecondConnection = max(owner.earlierReceivedBytes, previous.receivedBytes), true
 		}
 		owner.acceptor, owner.acceptedAt = a.socket, s.scheduler.Now()
+		s.recordAcceptance(owner)
 	}
 	if a.isOpen, a.createdAt = true, s.scheduler.Now(); a.host.tunnel == nil || s.losesCommits {
 		a.conn.SetKeepaliveInterval(keepaliveInterval)

@@ -136,6 +136,7 @@ func (s *simulation) checkHistory() {
 		}
 	}
 	s.checkDatagramEvents(datagramEvents)
+	s.checkOrder(outcomes)
 	for _, expected := range s.workload.refusals {
 		if !refusals[expected] {
 			s.reportViolation(PropertyRefusal, "the %s refusal of traffic for %s has no event", expected.reason, expected.payload)
@@ -221,6 +222,10 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		s.result.Counts["stream "+string(event.Kind)+" across an override"]++
 	case s.losesCommits && finished.isFromSpace && event.Reason == "restored_from_backup":
 		// The spacecraft transmitted the stream in its session with a lost leader.
+	case event.Reason == "dependency_not_delivered":
+		if finished.dependency == nil || s.observed[finished.dependency.id].state == custody.StateDelivered {
+			report(PropertyOrder, "the stream has no dependency that failed")
+		}
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.
 	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN),

@@ -37,6 +37,8 @@ type scenario struct {
 	stagingLead   time.Duration
 	// hasUnstagedStreams makes a third of the streams from the ground opt out of staging.
 	hasUnstagedStreams bool
+	// hasDependents lets streams from the ground wait for the delivery of earlier ones.
+	hasDependents bool
 	// hasStockClients keeps every third device from failing over by itself.
 	hasStockClients bool
 	// accessLoss is the share of messages lost between devices and gateways.
@@ -88,6 +90,7 @@ func formatName(role fleet.Role, index int) string { return fmt.Sprintf("%s-%d",
 
 func drawSmallScenario(random randomSource, seed uint64) *scenario {
 	losesCommits, hasUplinkOnlyPasses := seed >= FirstOverrideSeed && seed < FirstClockSeed, seed >= FirstUplinkOnlySeed && seed < FirstOverrideSeed
+	hasDependents := seed >= FirstOrderSeed && seed < FirstRoamingSeed
 	size := clusterSize{
 		gatewayCount: drawElement(random, 3, 3, 3, 4, 5), shardCount: random.drawInt(1, 2),
 		stationCount: random.drawInt(1, 3), spacecraftCount: random.drawInt(1, 2),
@@ -113,7 +116,7 @@ func drawSmallScenario(random randomSource, seed uint64) *scenario {
 			for start := random.drawDuration(0, 20*time.Second); start < s.faultDuration-2*time.Second; {
 				end := min(start+random.drawDuration(2*time.Second, 25*time.Second), s.faultDuration)
 				contact := s.addContact(station, spacecraft, start, end)
-				if hasUplinkOnlyPasses && random.drawBool(0.5) {
+				if (hasUplinkOnlyPasses || hasDependents) && random.drawBool(0.5) {
 					contact.Rates[0].DownlinkBPS = 0
 				}
 				s.addUnreliablePass(random, contact, 0.2)
@@ -126,6 +129,10 @@ func drawSmallScenario(random randomSource, seed uint64) *scenario {
 	s.demotionDelay = []time.Duration{0, time.Second, 3 * time.Second}[s.datagramBurstCount%3]
 	s.stagingLead = []time.Duration{0, 5 * time.Second, 30 * time.Second, linkdriver.DefaultStagingLead, linkdriver.DefaultStagingLead}[s.streamCount%5]
 	s.hasUnstagedStreams, s.hasStockClients, s.accessLoss = s.datagramBurstCount%4 == 1, s.streamCount%2 == 1, []float64{0, 0.01}[s.datagramBurstCount%2]
+	if s.hasDependents = hasDependents; hasDependents {
+		s.hasUnstagedStreams, s.streamCount, s.maxUplinkBytes, s.maxDownlinkBytes = true, 3*s.streamCount, 64<<10, 32<<10
+		s.segmentBytes = max(s.segmentBytes, 256<<10) // The history of so many streams would fill a smaller one.
+	}
 	return s
 }
 

@@ -40,6 +40,7 @@ const (
 	PropertyRefusal     Property = "P3"
 	PropertyDatagrams   Property = "P4"
 	PropertyOutcomes    Property = "P5"
+	PropertyOrder       Property = "order"
 	PropertyConvergence Property = "convergence"
 	PropertyNoCrash     Property = "crash"
 )
@@ -63,6 +64,9 @@ type Options struct {
 	// LosesCounters adds faults of the counter to the restarts of the spacecraft.
 	LosesCounters bool
 }
+
+// FirstOrderSeed starts the seeds, up to FirstRoamingSeed, that have many small streams, some with dependencies, and uplink-only passes.
+const FirstOrderSeed = 15_000_000_000
 
 // FirstRoamingSeed starts the seeds, up to FirstUplinkOnlySeed, in which devices often change their gateway while payloads dial them.
 const FirstRoamingSeed = 30_000_000_000

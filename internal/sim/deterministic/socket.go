@@ -39,6 +39,11 @@ type transfer struct {
 	isCancelledUndelivered bool
 	// endedAt is when the monitor first saw the outcome, and acceptedAt when acceptor was set. Each is 0 before.
 	endedAt, acceptedAt time.Duration
+	// savedAt is when the opener first had a byte acknowledged. acceptanceIndex orders the handshakes of all acceptors.
+	savedAt         time.Duration
+	acceptanceIndex int
+	// dependency, unless nil, must be delivered first.
+	dependency *transfer
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
 	hasSecondConnection  bool

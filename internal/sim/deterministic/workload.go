@@ -28,6 +28,7 @@ type workloadState struct {
 	sockets         []*socket
 	datagrams       []*datagram
 	refusals        []refusal
+	acceptanceCount int
 }
 
 func (s *simulation) findTransfer(spec custody.Spec) *transfer {
@@ -112,7 +113,10 @@ func (s *simulation) startTransfer(random randomSource) {
 	if random.drawBool(0.12) {
 		s.scheduler.Schedule(s.drawLaterTime(random)-s.scheduler.Now(), func() { s.cancelTransfer(started, drawElement(random, s.gateways...).process) })
 	}
-	s.logger.Debug("transfer", "transfer", started, "lifetime", started.request.Lifetime, "opener", started.opener.behavior, "acceptor", started.acceptorBehavior)
+	if s.hasDependents {
+		started.dependency = s.drawDependency(random, started)
+	}
+	s.logger.Debug("transfer", "transfer", started, "dependency", started.dependency, "lifetime", started.request.Lifetime, "opener", started.opener.behavior, "acceptor", started.acceptorBehavior)
 	s.workload.transfers, s.workload.transfersByFlow[addresses] = append(s.workload.transfers, started), started
 	s.dialTransfer(started)
 }
