@@ -38,6 +38,10 @@ func buildQuery(parameters map[string]any) string {
 // OpenStream commits a new, empty stream. It is neither connected nor listed until its first Upload or read.
 // An error with api.CodeOutcomeUnknown means that the stream may exist. A repeat with the same IdempotencyKey returns it.
 func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) (api.Stream, error) {
+	return c.openStreamAt(ctx, "/v1/streams", request, request.IdempotencyKey != "")
+}
+
+func (c *Client) openStreamAt(ctx context.Context, path string, request any, hasKey bool) (api.Stream, error) {
 	if ctx.Err() != nil {
 		return api.Stream{}, context.Cause(ctx)
 	}
@@ -45,8 +49,8 @@ func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) 
 	callCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, func() { cancel(context.Cause(ctx)) }) })()
-	stream, isInDoubt, err := retryJSONCall[api.Stream](callCtx, c, http.MethodPost, "/v1/streams", request)
-	if err == nil && ctx.Err() != nil && request.IdempotencyKey == "" {
+	stream, isInDoubt, err := retryJSONCall[api.Stream](callCtx, c, http.MethodPost, path, request)
+	if err == nil && ctx.Err() != nil && !hasKey {
 		return c.abortAfterFailure(ctx, stream, context.Cause(ctx))
 	}
 	// A gateway without a quorum cannot know what became of an earlier attempt.

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 )
 
@@ -37,6 +34,9 @@ type downloadResult struct {
 	// Failed has the files of a pull that are not stored, and Skipped the entries of a directory that are no files.
 	Failed  []filetransfer.Omission `json:"failed,omitempty"`
 	Skipped []filetransfer.Omission `json:"skipped,omitempty"`
+	// NewBytes and Replaced are set by pull --append.
+	NewBytes *int64                      `json:"new_bytes,omitempty"`
+	Replaced []filetransfer.ReplacedFile `json:"replaced,omitempty"`
 }
 
 func describeDownload(download filetransfer.Download) downloadResult {
@@ -60,60 +60,31 @@ func (r downloadResult) String() string {
 	if r.FileCount != nil {
 		detail = english.Plural(*r.FileCount, "file", "")
 	}
+	if r.NewBytes != nil {
+		detail = formatBytes(*r.NewBytes) + " new, " + detail
+	}
 	return display.EscapeText(fmt.Sprintf("%s: %s, %s", r.LocalPath, formatBytes(r.FileBytes), detail))
 }
 
+type pullOptions struct {
+	sendOptions
+	isAppending bool
+}
+
 func newPullCommand() *cobra.Command {
-	var options sendOptions
-	command := newTransferCommand("pull TARGET:PATH... [FILE]", "Fetch files or directories from payloads; repeat the command to resume", options.runPull)
+	var options pullOptions
+	command := newTransferCommand("pull TARGET...:PATH... [FILE]", "Fetch files or directories from payloads; repeat the command to resume", options.runPull)
 	command.Args = cobra.MinimumNArgs(1)
 	command.Example = `  passvpn pull sat-001:logs/camera.log
-  passvpn pull sat-001:logs sat-001:settings.json existing-directory`
+  passvpn pull sat-001:logs sat-001:settings.json existing-directory
+  passvpn pull 'sat-*:logs/camera.log' fleet-logs --append`
 	options.addStreamFlags(command)
+	command.Flags().BoolVar(&options.isAppending, "append", false, "fetch only the bytes that follow each local file; keep a local file that was rotated, truncated or rewritten on board")
 	return command
 }
 
-type pullRequest struct{ target, remotePath, localPath string }
-
-func parsePullRequests(arguments []string) (requests []pullRequest, err error) {
-	sources, destination := arguments, "."
-	if len(arguments) > 1 {
-		sources, destination = arguments[:len(arguments)-1], arguments[len(arguments)-1]
-	}
-	info, err := os.Stat(destination)
-	isDirectory := err == nil && info.IsDir() || strings.HasSuffix(filepath.ToSlash(destination), "/")
-	firstTarget, _, _ := strings.Cut(sources[0], ":")
-	if len(sources) > 1 && !isDirectory || strings.HasPrefix(destination, firstTarget+":") || urlPattern.MatchString(destination) {
-		return nil, newUsageError("the last argument is %q, expected a local directory", destination)
-	}
-	isTaken := map[string]bool{}
-	for _, source := range sources {
-		targets, remotePath, err := parseDestinations([]string{source}, "")
-		if err != nil || len(targets) != 1 {
-			return nil, cmp.Or(err, newUsageError("found %d targets, expected 1", len(targets)))
-		}
-		if _, err := protocol.CleanPath(remotePath); err != nil {
-			return nil, err
-		}
-		localPath := destination
-		// The destination is a directory once an unfinished run of the same command has created it.
-		isRepeat := len(arguments) == 2 && destination != "." && !strings.HasSuffix(filepath.ToSlash(destination), "/") && filetransfer.HasUnfinishedDirectory(targets[0], remotePath, destination)
-		if isDirectory && !isRepeat {
-			localPath = filepath.Join(destination, filetransfer.LocalizePath(path.Base(path.Clean(remotePath))))
-		}
-		if info, err := os.Lstat(localPath); localPath == "-" || err == nil && !info.Mode().IsRegular() && !info.IsDir() {
-			return nil, newUsageError("FILE is %q, expected a regular file or a directory", localPath)
-		}
-		if isTaken[localPath] {
-			return nil, newUsageError("two sources would be written to %q", localPath)
-		}
-		isTaken[localPath], requests = true, append(requests, pullRequest{targets[0], remotePath, localPath})
-	}
-	return requests, nil
-}
-
-func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error {
-	requests, err := parsePullRequests(s.arguments)
+func (o *pullOptions) runPull(s *session, transfers *filetransfer.Client) error {
+	requests, err := parsePullRequests(s.arguments, func(targets []string) ([]string, error) { return transfers.ResolveTargets(s.ctx, targets) })
 	if err != nil {
 		return err
 	}
@@ -130,7 +101,7 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 		s.printNotice("%s", gap)
 	}
 	results, isSaved, err := o.pullFromTargets(s, transfers, requests)
-	switch failures := s.printPullResults(results, len(requests)); {
+	switch failures := s.printPullResults(results, len(requests) == 1 && !requests[0].hasOwnDirectory); {
 	case err == nil:
 		return failures
 	case errors.Is(err, filetransfer.ErrExpired):
@@ -145,12 +116,12 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 }
 
 // printPullResults returns an error that names each file that is not stored.
-func (s *session) printPullResults(results []downloadResult, sourceCount int) error {
+func (s *session) printPullResults(results []downloadResult, isSingle bool) error {
 	if len(results) == 0 {
 		return nil
 	}
 	var value any = map[string]any{"files": results}
-	if sourceCount == 1 {
+	if isSingle {
 		value = results[0]
 	}
 	errs := []error{s.printResult(value, func(output *table) {
@@ -167,6 +138,9 @@ func (s *session) printPullResults(results []downloadResult, sourceCount int) er
 		}
 	})}
 	for _, result := range results {
+		for _, file := range result.Replaced {
+			s.printNotice("%s:%s was rotated, truncated or rewritten; the earlier content is kept as %s, and may lack its last bytes", result.Target, file.Path, file.KeptAs)
+		}
 		for _, omission := range result.Failed {
 			errs = append(errs, errors.New(display.EscapeText(fmt.Sprintf("%s:%s is not stored: %s", result.Target, omission.Path, omission.Message))))
 		}
@@ -176,17 +150,22 @@ func (s *session) printPullResults(results []downloadResult, sourceCount int) er
 
 // pullFromTargets runs one pull for each target. It returns, in the order of requests, the results of the pulls that have ended.
 // isSaved says that the gateways have confirmed a request of each.
-func (o *sendOptions) pullFromTargets(s *session, transfers *filetransfer.Client, requests []pullRequest) (results []downloadResult, isSaved bool, err error) {
-	var directory string // All requests have the same.
-	sources, indexes := map[string][]filetransfer.PullSource{}, map[string]int{}
+func (o *pullOptions) pullFromTargets(s *session, transfers *filetransfer.Client, requests []pullRequest) (results []downloadResult, isSaved bool, err error) {
+	type pullKey struct{ target, directory string }
+	sources, indexes := map[pullKey][]filetransfer.PullSource{}, map[string]int{}
 	for index, request := range requests {
 		absolutePath, err := filepath.Abs(request.localPath)
+		if err == nil && request.hasOwnDirectory {
+			err = os.MkdirAll(filepath.Dir(absolutePath), 0o755)
+		}
 		if err != nil {
 			return nil, false, err
 		}
-		directory = filepath.Dir(absolutePath)
-		source := filetransfer.PullSource{RemotePath: request.remotePath, LocalName: filepath.Base(absolutePath), NeedsMarker: len(s.arguments) == 2 && request.localPath == s.arguments[1]}
-		sources[request.target], indexes[source.LocalName] = append(sources[request.target], source), index
+		source := filetransfer.PullSource{
+			RemotePath: request.remotePath, LocalName: filepath.Base(absolutePath), NeedsMarker: len(s.arguments) == 2 && request.localPath == s.arguments[1], IsAppending: o.isAppending,
+		}
+		key := pullKey{request.target, filepath.Dir(absolutePath)}
+		sources[key], indexes[absolutePath] = append(sources[key], source), index
 	}
 	bars := s.startProgressBars("received")
 	defer bars.stop()
@@ -195,12 +174,12 @@ func (o *sendOptions) pullFromTargets(s *session, transfers *filetransfer.Client
 	var savedCount int
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for target := range sources {
-		open := o.request
+	for key := range sources {
+		open, target := o.request, key.target
 		open.Target, open.LifetimeSeconds = target, o.lifetime.Seconds()
 		group.Go(func() {
 			var previous filetransfer.PullProgress
-			downloads, pullErr := transfers.Pull(s.ctx, open, sources[target], directory, func(progress filetransfer.PullProgress) {
+			downloads, pullErr := transfers.Pull(s.ctx, open, sources[key], key.directory, func(progress filetransfer.PullProgress) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if stream := progress.Stream; previous.Stream.ID == "" {
@@ -212,7 +191,7 @@ func (o *sendOptions) pullFromTargets(s *session, transfers *filetransfer.Client
 					s.printNotice("the reply to the interrupted pull from %s is stored; it may be outdated, so the payload is asked for what has changed", target)
 				}
 				totalBytes, writtenBytes, previous = totalBytes+progress.Bytes-previous.Bytes, writtenBytes+progress.WrittenBytes-previous.WrittenBytes, progress
-				bars.updateBars("request saved as stream "+progress.Stream.ID, totalBytes, writtenBytes)
+				bars.updateBars(selectText(len(sources) == 1, "request saved as stream "+progress.Stream.ID, fmt.Sprintf("%d of %d requests saved", savedCount, len(sources))), totalBytes, writtenBytes)
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -221,9 +200,11 @@ func (o *sendOptions) pullFromTargets(s *session, transfers *filetransfer.Client
 			}
 			err = errors.Join(err, pullErr)
 			for _, download := range downloads {
-				index := indexes[filepath.Base(download.LocalPath)]
+				index := indexes[download.LocalPath]
 				download.LocalPath = requests[index].localPath
-				results[index] = describeDownload(download)
+				if results[index] = describeDownload(download); o.isAppending {
+					results[index].NewBytes, results[index].Replaced = &download.NewBytes, download.Replaced
+				}
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package filetransfer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,6 +34,8 @@ type PullSource struct {
 	RemotePath, LocalName string
 	// NeedsMarker says that the caller takes an existing LocalName for the parent directory, unless HasUnfinishedDirectory holds.
 	NeedsMarker bool
+	// IsAppending fetches only what follows the content of each local file, and keeps a local file that the payload's no longer starts with.
+	IsAppending bool
 }
 
 // PullProgress describes a pull whose request is saved.
@@ -57,6 +58,9 @@ type Download struct {
 	IsEarlierReply bool
 	// Failed has the files that are not stored, and Skipped the entries that are no files.
 	Failed, Skipped []Omission
+	// NewBytes and Replaced are those of PullSource.IsAppending.
+	NewBytes int64
+	Replaced []ReplacedFile
 }
 
 // Omission is a path on the payload, and why it is not stored.
@@ -111,7 +115,6 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, sources [
 		return nil, err
 	}
 	defer store.close()
-	open.Port = protocol.Port
 	p := &pull{Client: c, open: open, recordName: path.Join(indexDirectory, store.id), store: store, report: report}
 	if err := p.loadRecord(ctx); err != nil {
 		return nil, err
@@ -205,15 +208,19 @@ func (p *pull) findOrSendRequest(ctx context.Context) (err error) {
 	}
 	p.store.endReply()
 	request := p.store.buildRequest()
-	p.progress.Stream, err = p.api.Send(ctx, p.open, bytes.NewReader(protocol.EncodePullRequest(request)), client.WithOpenHandler(func(opened api.Stream) error {
-		// The record precedes the request, because a reply that no repeat can find counts towards the downlink limit until it expires.
-		p.record = pullRecord{StreamID: opened.ID}
-		err := p.saveProgress()
-		if err != nil {
-			_, _ = p.api.CancelStream(ctx, opened.ID) // Otherwise the empty stream expires.
-		}
+	opened, err := p.api.OpenPull(ctx, api.OpenPullRequest{
+		Target: p.open.Target, Sources: request.Sources, Priority: p.open.Priority, LifetimeSeconds: p.open.LifetimeSeconds, Label: p.open.Label, IsUnstaged: p.open.IsUnstaged,
+	})
+	if err != nil {
 		return err
-	}))
+	}
+	// The record precedes the request, because a reply that no repeat can find counts towards the downlink limit until it expires.
+	p.record = pullRecord{StreamID: opened.ID}
+	if err := p.saveProgress(); err != nil {
+		_, _ = p.api.CancelStream(ctx, opened.ID) // Otherwise the empty stream expires.
+		return err
+	}
+	p.progress.Stream, err = p.api.SavePullRequest(ctx, opened, request)
 	return err
 }
 

@@ -41,6 +41,9 @@ type pulledFile struct {
 	NameError string    `cbor:",omitempty"`
 	// IsFromEarlierReply says that the current reply has no entry for the path yet.
 	IsFromEarlierReply bool `cbor:",omitempty"`
+	// PresentBytes is the start of the content that the local file had. KeptSuffix, unless empty, ends the new name of a local file that had other content.
+	PresentBytes int64  `cbor:",omitempty"`
+	KeptSuffix   string `cbor:",omitempty"`
 }
 
 type fileKey struct {
@@ -198,23 +201,6 @@ func (s *pullStore) endReply() {
 	s.collisions.groups.Clear()
 }
 
-// buildRequest returns a request that omits the content that this machine has.
-func (s *pullStore) buildRequest() protocol.PullRequest {
-	request := protocol.PullRequest{Prefixes: map[string]protocol.File{}}
-	for _, source := range s.sources {
-		request.Sources = append(request.Sources, source.RemotePath)
-	}
-	for _, file := range s.files {
-		switch file.State {
-		case stateStored:
-			request.Fingerprints = append(request.Fingerprints, protocol.File{Path: s.getRemotePath(file), Digest: file.Digest}.GetFingerprint())
-		case statePartial, stateUnnamed:
-			request.Prefixes[s.getRemotePath(file)] = protocol.File{Bytes: file.Offset, Digest: s.hashFile(s.getPartialName(file), file.Offset)}
-		}
-	}
-	return request
-}
-
 // storeEntry fails for a malformed entry, or with an error of isLocalError, after which another pullStore can store the same entry.
 func (s *pullStore) storeEntry(entry protocol.PullEntry) error {
 	key, data, dataOffset := fileKey{entry.SourceIndex, entry.Path}, entry.Data, entry.Offset
@@ -225,7 +211,7 @@ func (s *pullStore) storeEntry(entry protocol.PullEntry) error {
 		return s.storeStatus(key, entry)
 	}
 	if s.current == nil {
-		if err := s.startFile(key, entry); err != nil {
+		if err := s.startFile(key, entry, dataOffset); err != nil {
 			return err
 		}
 		s.neededBytes, s.announcedBytes, s.writtenBytes = dataOffset, s.announcedBytes+entry.Bytes, s.writtenBytes+dataOffset
@@ -257,14 +243,18 @@ func (s *pullStore) getInstallationError() error {
 }
 
 // startFile opens the partial file, unless the destination has the content. A second copy might not fit.
-func (s *pullStore) startFile(key fileKey, entry protocol.PullEntry) (err error) {
-	s.current = &pulledFile{PullEntry: entry, State: stateStored}
-	if s.files[key] = s.current; !s.isStored(s.current) {
-		s.current.State = statePartial
-		_ = s.root.MkdirAll(path.Dir(s.getPartialName(s.current)), 0o755) // The user may have removed it since its entry. OpenFile reports a failure.
-		s.partial, err = protocol.OpenFile(s.root, s.getPartialName(s.current), os.O_RDWR|os.O_CREATE, 0o666)
+func (s *pullStore) startFile(key fileKey, entry protocol.PullEntry, dataOffset int64) (err error) {
+	s.current = &pulledFile{PullEntry: entry, State: stateStored, KeptSuffix: cmp.Or(s.files[key], &pulledFile{}).KeptSuffix}
+	if s.files[key] = s.current; s.isStored(s.current) {
+		s.current.PresentBytes = entry.Bytes
+		return nil
 	}
-	return err
+	s.current.State = statePartial
+	_ = s.root.MkdirAll(path.Dir(s.getPartialName(s.current)), 0o755) // The user may have removed it since its entry. OpenFile reports a failure.
+	if s.partial, err = protocol.OpenFile(s.root, s.getPartialName(s.current), os.O_RDWR|os.O_CREATE, 0o666); err != nil {
+		return err
+	}
+	return s.copyLocalPrefix(dataOffset)
 }
 
 // storeStatus stores an entry without content.
@@ -308,7 +298,14 @@ func (s *pullStore) installFile(file *pulledFile, partial *os.File) error {
 	if file.ModifiedAt != nil {
 		_ = s.root.Chtimes(contentName, time.Time{}, time.Unix(0, *file.ModifiedAt))
 	}
-	err := s.collisions.createFile(s.root, name, func() error { return protocol.RenameDurably(s.root, contentName, name) })
+	err := s.collisions.createFile(s.root, name, func() error {
+		if s.sources[file.SourceIndex].IsAppending && contentName != name {
+			if err := s.keepReplacedFile(file); err != nil {
+				return err
+			}
+		}
+		return protocol.RenameDurably(s.root, contentName, name)
+	})
 	if err == nil || contentName == name && !isStorageError(err) {
 		file.State = stateStored
 		return nil
@@ -359,6 +356,9 @@ func (s *pullStore) listDownloads(common Download) []Download {
 	}
 	for key, file := range s.files {
 		download, omission := &downloads[key.sourceIndex], Omission{s.getRemotePath(file), s.describeOmission(file)}
+		if file.KeptSuffix != "" {
+			download.Replaced = append(download.Replaced, ReplacedFile{omission.Path, path.Base(s.getLocalName(file)) + file.KeptSuffix})
+		}
 		switch {
 		case file.IsFromEarlierReply && file.State != stateUnnamed:
 			if delete(s.files, key); file.State == statePartial {
@@ -367,6 +367,7 @@ func (s *pullStore) listDownloads(common Download) []Download {
 			continue
 		case file.Kind == protocol.EntryFile && file.State == stateStored:
 			download.FileCount, download.Bytes, download.Digest = download.FileCount+1, download.Bytes+file.Bytes, file.Digest
+			download.NewBytes += file.Bytes - file.PresentBytes
 		case file.Kind == protocol.EntrySkipped:
 			download.Skipped = append(download.Skipped, omission)
 		case file.Kind != protocol.EntryDirectory:
@@ -375,6 +376,7 @@ func (s *pullStore) listDownloads(common Download) []Download {
 		download.IsDirectory = download.IsDirectory || file.Kind == protocol.EntryDirectory || file.Path != protocol.RootPath
 	}
 	for _, download := range downloads {
+		slices.SortFunc(download.Replaced, func(a, b ReplacedFile) int { return cmp.Compare(a.Path, b.Path) })
 		for _, omissions := range [][]Omission{download.Failed, download.Skipped} {
 			slices.SortFunc(omissions, func(a, b Omission) int { return cmp.Compare(a.Path, b.Path) })
 		}

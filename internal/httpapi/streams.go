@@ -123,6 +123,10 @@ func (r *request) openStream() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
+	return r.openRequestedStream(body)
+}
+
+func (r *request) openRequestedStream(body api.OpenStreamRequest) (any, error) {
 	body.IdempotencyKey = cmp.Or(body.IdempotencyKey, r.incoming.Header.Get(api.IdempotencyKeyHeader))
 	open, err := r.parseOpenRequest(body)
 	if err != nil {

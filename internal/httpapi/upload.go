@@ -39,7 +39,9 @@ type upload struct {
 	decided chan struct{}
 }
 
-func (r *request) uploadData() (any, error) {
+func (r *request) uploadData() (any, error) { return r.saveUpload(r.incoming.Body) }
+
+func (r *request) saveUpload(body io.Reader) (any, error) {
 	u := &upload{
 		request: r, offset: r.parseUint("offset", math.MaxInt64),
 		isFinal: r.parseBool("final", true), hasProgress: r.parseBool("progress", false),
@@ -62,7 +64,7 @@ func (r *request) uploadData() (any, error) {
 	}
 	u.startAdmission()
 	defer u.admission.Close()
-	stopReading := u.startReading()
+	stopReading := u.startReading(body)
 	err = u.saveBody()
 	if hasLostClient := r.incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF); err != nil && hasLostClient && !u.isFINQueued {
 		u.attachment.Abandon()
@@ -114,7 +116,7 @@ func (u *upload) compareContent(info *custody.StreamInfo) error {
 }
 
 // startReading passes the body to chunks from a goroutine, which stop waits for.
-func (u *upload) startReading() (stop func()) {
+func (u *upload) startReading(body io.Reader) (stop func()) {
 	controller := http.NewResponseController(u.writer)
 	_ = controller.EnableFullDuplex()
 	chunks, stopped := make(chan []byte), make(chan struct{})
@@ -123,7 +125,7 @@ func (u *upload) startReading() (stop func()) {
 		defer close(chunks)
 		for buffer := make([]byte, minUploadChunkBytes); u.bodyErr == nil; {
 			var byteCount int
-			if byteCount, u.bodyErr = u.incoming.Body.Read(buffer); byteCount == 0 {
+			if byteCount, u.bodyErr = body.Read(buffer); byteCount == 0 {
 				continue
 			}
 			select {

@@ -26,7 +26,6 @@ const (
 	frameWindowBytes     = 1 << 20
 	frameHeaderBytes     = 4
 	maxPullRequestBytes  = 16 << 20
-	maxFingerprintCount  = 1 << 20
 )
 
 // PullRequest follows the Request of a pull.
@@ -45,9 +44,8 @@ func (f File) GetFingerprint() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// EncodePullRequest returns all bytes that the client sends.
+// EncodePullRequest returns all bytes of the stream of a pull.
 func EncodePullRequest(request PullRequest) []byte {
-	request.Fingerprints = request.Fingerprints[:min(len(request.Fingerprints), maxFingerprintCount)] // The other files come down again.
 	body := wire.Encode(request)
 	return append(EncodeMessage(Request{Operation: OperationPull, BodyBytes: int64(len(body))}.StampVersion()), body...)
 }
