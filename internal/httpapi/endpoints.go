@@ -83,6 +83,8 @@ var endpoints = []endpoint{
 	{"GET", "/v1/targets/{target}/files", accessEngineer, "path", (*request).getManifest},
 	{"POST", "/v1/targets/{target}/files/refresh", accessEngineer, "", (*request).refreshManifest},
 	{"POST", "/v1/targets/{target}/files/delete", accessEngineer, "", (*request).deleteFiles},
+	{"POST", "/v1/pulls", accessEngineer, "", (*request).openPull},
+	{"PUT", "/v1/pulls/{id}/request", accessEngineer, "", (*request).savePullRequest},
 	{"POST", "/v1/fleet/customers/{name}/bucket", accessAdministrator, "", (*request).setBucket},
 	{"DELETE", "/v1/fleet/customers/{name}/bucket", accessAdministrator, "", (*request).removeBucket},
 
