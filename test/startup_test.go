@@ -96,7 +96,7 @@ func TestSingleGatewayOnACopyThatLacksOnlyTrafficNeedsAnOverride(t *testing.T) {
 	checkOverrideOfLostTraffic(t, false)
 }
 
-func TestStationThatReturnsAfterASingleGatewayHasResumedRevealsItsRollback(t *testing.T) {
+func TestStationThatReturnsAfterASingleGatewayHasResumedStopsItUntilAnOverride(t *testing.T) {
 	checkOverrideOfLostTraffic(t, true)
 }
 
@@ -118,24 +118,27 @@ func checkOverrideOfLostTraffic(t *testing.T, isStationLate bool) {
 	d.startNodes("gateway", "gateway-1")
 	d.waitForReplicas("gateway-1")
 	d.runAsEngineer(new(any), "stream", "cancel", cancelled.ID)
-	markPath := filepath.Join(d.root, "data", "gs-01", "mark")
-	earlierMark := readFile(t, markPath)
-	lost := d.sendStream("sat-001:7", []byte("lost"))
-	waitUntil(d.ctx, t, "the station has stored a later mark", func() bool { return !bytes.Equal(readFile(t, markPath), earlierMark) })
+	var lost api.Stream
+	d.waitForLaterMark(func() { lost = d.sendStream("sat-001:7", []byte("lost")) })
 	d.stopNodes(syscall.SIGKILL, "gs-01")
 	if restartOnSnapshot(); isStationLate {
 		d.waitForProblem("stations_awaited")
 		d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
+		d.startNodes("station", "gs-01")
+		waitUntil(d.ctx, t, "gateway-1 has exited", d.nodes["gateway-1"].hasExited)
+		requireText(t, d.nodes["gateway-1"].stderr.String(), "gs-01 knows of commits")
+		d.stopNodes(syscall.SIGKILL, "gs-01") // The gateway must not need a second report.
+		d.startNodes("gateway", "gateway-1")
+	} else {
+		d.startNodes("station", "gs-01")
 	}
-	d.startNodes("station", "gs-01")
 	d.waitForProblem("gateway_rolled_back")
 	requireText(t, d.runAsOperator(1, "cluster", "resume-access", "gateway-1").stderr.String(), "override-recovery gateway-1")
 
-	d.runAsOperator(0, "cluster", "override-recovery", "gateway-1")
-	waitUntil(d.ctx, t, "the gateway serves again", func() bool {
-		isError := func(problem api.Problem) bool { return problem.Severity == api.SeverityError }
-		return d.fetchReport(new(any), "cluster", "show") && !slices.ContainsFunc(d.fetchProblems(), isError)
-	})
+	if isStationLate {
+		d.startNodes("station", "gs-01")
+	}
+	d.overrideSingleGateway()
 	d.addContact("gs-01", "sat-002")
 	if repeated := d.sendStream("sat-001:7", []byte("new")); repeated.ID == lost.ID {
 		t.Errorf("the new stream has the ID %s of a lost one", lost.ID)
@@ -144,6 +147,22 @@ func checkOverrideOfLostTraffic(t *testing.T, isStationLate bool) {
 	content := []byte("later command")
 	d.sendStream("sat-002:9000", content)
 	d.waitForSinkContent(content)
+}
+
+// waitForLaterMark returns once gs-01 has stored a traffic mark during or after commitChange.
+func (d *deployment) waitForLaterMark(commitChange func()) {
+	markPath := filepath.Join(d.root, "data", "gs-01", "mark")
+	earlierMark := readFile(d.t, markPath)
+	commitChange()
+	waitUntil(d.ctx, d.t, "the station has stored a later mark", func() bool { return !bytes.Equal(readFile(d.t, markPath), earlierMark) })
+}
+
+func (d *deployment) overrideSingleGateway() {
+	d.runAsOperator(0, "cluster", "override-recovery", "gateway-1")
+	waitUntil(d.ctx, d.t, "the gateway serves again", func() bool {
+		isError := func(problem api.Problem) bool { return problem.Severity == api.SeverityError }
+		return d.fetchReport(new(any), "cluster", "show") && !slices.ContainsFunc(d.fetchProblems(), isError)
+	})
 }
 
 func TestRolledBackSingleGatewayExitsWhenALaterOneDialsIt(t *testing.T) {

@@ -30,6 +30,7 @@ func (s *State) recordOverride(command Command) {
 	}
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()
+	s.acceptLostMarks(now)
 	switch {
 	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}):
 		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0

@@ -80,6 +80,7 @@ func (s *State) applySeed(seed Seed, now fleet.Time) error {
 		max(last.Spacecraft, saved.Spacecraft), max(last.Customer, saved.Customer), max(last.Engineer, saved.Engineer), max(last.Device, saved.Device), saved.DeviceAddress,
 	}
 	s.auditLog = slices.Clip(seed.History.AuditLog)
+	s.acceptLostMarks(now)
 	if !seed.Records.Recovery.IsSuspended() {
 		s.logChange(nil, now)
 	}

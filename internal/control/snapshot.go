@@ -19,6 +19,7 @@ type snapshot struct {
 	OverrideEpoch uint64                   `cbor:",omitempty"`
 	Unjoined      UnjoinedReplicas         `cbor:",omitempty"`
 	TrafficMark   fleet.Time               `cbor:",omitempty"`
+	Marks         markHistory              `cbor:",omitzero"`
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -31,7 +32,7 @@ type storedPlan struct {
 func (s *State) Snapshot() (encode func() []byte) {
 	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog, OverrideEpoch: s.overrideEpoch}
 	captured.ReplayShards = s.replayShards
-	captured.Unjoined, captured.TrafficMark = s.unjoined, s.trafficMark
+	captured.Unjoined, captured.TrafficMark, captured.Marks = s.unjoined, s.trafficMark, s.marks
 	encodeHistory := s.encodeHistory
 	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
 }
@@ -62,7 +63,7 @@ func RestoreState(data []byte) (*State, error) {
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
 	state.auditLog, state.overrideEpoch, state.unjoined = stored.AuditLog, stored.OverrideEpoch, stored.Unjoined
-	state.replayShards, state.trafficMark = stored.ReplayShards, stored.TrafficMark
+	state.replayShards, state.trafficMark, state.marks = stored.ReplayShards, stored.TrafficMark, stored.Marks
 	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

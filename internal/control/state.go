@@ -70,6 +70,10 @@ type Command struct {
 	Join *Join `cbor:",omitempty"`
 	// TrafficMark also excludes the other changes. A sole voter commits it after traffic, and it changes no revision.
 	TrafficMark fleet.Time `cbor:",omitempty"`
+	// TrafficRun accompanies TrafficMark, as TrafficMark.Run.
+	TrafficRun uint64 `cbor:",omitempty"`
+	// LaterStations also excludes the other changes. They have proved that this log is an old copy.
+	LaterStations []string `cbor:",omitempty"`
 	// TracksJoins says that the replicas of the shards that the command adds commit a Join before they vote.
 	TracksJoins bool `cbor:",omitempty"`
 }
@@ -105,6 +109,7 @@ type State struct {
 	overrideEpoch uint64
 	unjoined      UnjoinedReplicas
 	trafficMark   fleet.Time
+	marks         markHistory
 	// replayShards has the merged Command.SpacecraftShards, for the spacecraft that a replay adds. It is immutable.
 	replayShards map[string]fleet.GroupID
 	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
@@ -126,9 +131,6 @@ func (s *State) GetView() View { return s.view }
 
 // GetHistory returns the retained plan versions.
 func (s *State) GetHistory() History { return s.history }
-
-// GetTrafficMark returns the highest Command.TrafficMark.
-func (s *State) GetTrafficMark() fleet.Time { return s.trafficMark }
 
 // IsSeeded reports whether a Seed has been applied.
 func (s *State) IsSeeded() bool { return s.view.Registry.Version > 0 }
@@ -152,7 +154,9 @@ func (s *State) Apply(command Command) (Result, error) {
 	case command.SupersededRevision != 0:
 		s.skipSupersededRevision(command.SupersededRevision)
 	case command.TrafficMark != 0:
-		s.trafficMark = max(s.trafficMark, command.TrafficMark)
+		s.recordMark(TrafficMark{Run: command.TrafficRun, Time: command.TrafficMark})
+	case command.LaterStations != nil:
+		s.recordLaterStations(command.LaterStations)
 	case command.Join != nil:
 		result.Unjoined = s.applyJoin(*command.Join)
 	case command.Plan != nil:

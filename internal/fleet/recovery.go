@@ -103,8 +103,6 @@ type StationWait struct {
 	LaterStations, SilentStations []string
 	// MissingCount is how many more reports a read quorum needs.
 	MissingCount int
-	// IsServing says that the wait had ended when LaterStations reported.
-	IsServing bool
 }
 
 // CountMissingReports returns how many more stations must report before the reports intersect every write quorum.

@@ -93,13 +93,6 @@ func describeSuspension(registry *fleet.Registry) api.Problem {
 }
 
 func describeStationWait(gateway string, wait *fleet.StationWait) api.Problem {
-	if wait.IsServing {
-		return api.Problem{
-			Code: "gateway_rolled_back", Severity: api.SeverityError,
-			Message: fmt.Sprintf("%s has resumed on a disk that lacks commits known to %s, so saved streams and cancellations may be lost", gateway, strings.Join(wait.LaterStations, ", ")),
-			Remedy:  "run `passvpn cluster override-recovery " + gateway + "`, which fails its pending streams; a restart only clears this problem",
-		}
-	}
 	if len(wait.LaterStations) > 0 {
 		return api.Problem{
 			Code: "gateway_rolled_back", Severity: api.SeverityError,

@@ -67,7 +67,7 @@ type message struct {
 	Change   fleet.ChangeID `cbor:",omitzero"`
 	Stations []string       `cbor:",omitempty"`
 	// TrafficMark, in a notice, is the last that a sole voter has committed, and in a subscription the last that the station has received.
-	TrafficMark fleet.Time `cbor:",omitempty"`
+	TrafficMark control.TrafficMark `cbor:",omitzero"`
 	payload     []byte
 }
 
@@ -97,7 +97,7 @@ type distributor struct {
 	submitChange func(change control.RegistryChange, done func())
 	// knownChangeVersion is control.RecoveryStep.KnownVersion.
 	knownChangeVersion uint64
-	trafficMark        fleet.Time
+	trafficMark        control.TrafficMark
 }
 
 type fetchRequest struct {

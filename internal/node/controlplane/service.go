@@ -61,11 +61,12 @@ type Service struct {
 	overrideBarrier atomic.Pointer[overrideBarrier]
 	// recordedMembership is nil unless the latest recovery override has supplied one.
 	recordedMembership atomic.Pointer[control.RecordedMembership]
-	// stationReports has the last subscription of each station since the start. It is nil if no report is needed.
+	// stationReports has a subscription of each station since the start. It is nil if no report is needed.
 	stationReports map[string]message
 	stationWait    atomic.Pointer[fleet.StationWait]
-	// unheardStations has, after the wait, each station that has not reported, with the traffic mark that the disk had then.
-	unheardStations map[string]fleet.Time
+	isWaitEnded    bool
+	// onRollback is that of EnableStationWait.
+	onRollback func(error)
 }
 
 // New starts a gateway's control plane, which handles transport.ProtocolControl.
@@ -101,7 +102,9 @@ func New(config Config) *Service {
 				service.recordStationReport(from.Name, received)
 			}
 			follower.handleMessage(from, received)
-			distributor.handleMessage(from, received)
+			if service.GetStationWait() == nil { // A notice would replace the mark with which a station has proved a rollback.
+				distributor.handleMessage(from, received)
+			}
 		}
 	})
 	proposeMethod.Handle(config.Router, service.handlePropose)

@@ -78,7 +78,7 @@ func (f stationFilter) SetHandler(protocol transport.Protocol, handler transport
 	f.Network.SetHandler(protocol, func(from transport.Peer, data []byte) {
 		registry := f.source.GetRegistry()
 		isBlocked := isStationBlocked(registry, from) || from.Role == fleet.RoleRecorder && registry.Recovery.IsSuspended()
-		if !isBlocked && !f.source.needsStationReports() {
+		if !isBlocked && !f.source.needsStationReports() && f.source.GetStationWait() == nil {
 			handler(from, data)
 		}
 	})

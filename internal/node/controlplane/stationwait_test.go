@@ -11,15 +11,18 @@ import (
 )
 
 // restartLeader starts the only voter again from snapshot, with EnableStationWait.
-func (c *testCluster) restartLeader(snapshot []byte) {
+// The result gets the error with which the process would exit.
+func (c *testCluster) restartLeader(snapshot []byte) (exitErr *error) {
+	exitErr = new(error)
 	c.leader.config.Loop.(interface{ Kill() }).Kill()
 	c.leader = startService(c.t, leaderName, c.NewLoop(), c.memory, func(service *Service) {
-		service.EnableStationWait(func() uint64 { return 0 })
+		service.EnableStationWait(func() uint64 { return 0 }, func(err error) { *exitErr = err })
 		if err := service.machine.Restore(snapshot); err != nil {
 			c.t.Fatal(err)
 		}
 	})
 	c.RunFor(time.Minute)
+	return exitErr
 }
 
 // markTraffic lets the leader see one commit of a shard.
@@ -60,7 +63,7 @@ func TestRestartedSoleVoterIsCurrentOnlyAfterAReadQuorumOfStations(t *testing.T)
 	}
 }
 
-func TestStationThatReportsAfterTheWaitRevealsARollbackUntilAnOverride(t *testing.T) {
+func TestStationThatReportsAfterTheWaitStopsARolledBackVoterUntilAnOverride(t *testing.T) {
 	for _, isRollback := range []bool{false, true} {
 		cluster := newTestCluster(t)
 		otherLoop := cluster.NewLoop()
@@ -83,16 +86,24 @@ func TestStationThatReportsAfterTheWaitRevealsARollbackUntilAnOverride(t *testin
 		if cluster.restartLeader(snapshot); !cluster.leader.IsCurrent() {
 			t.Fatalf("with isRollback %t, the report of gs-1 leaves the wait %+v, expected none", isRollback, cluster.leader.GetStationWait())
 		}
+		// The proof must outlast a second start, whose disk has later marks than the lost one.
 		cluster.markTraffic()
-		cluster.markTraffic()
+		exitErr := cluster.restartLeader(cluster.leader.machine.Snapshot()())
 		cluster.restartStation()
-		cluster.RunFor(time.Minute)
-		if wait := cluster.leader.GetStationWait(); (wait != nil) != isRollback || isRollback && !wait.IsServing {
-			t.Errorf("with isRollback %t, the wait is %+v", isRollback, wait)
+		if cluster.RunFor(time.Minute); (*exitErr != nil) != isRollback {
+			t.Fatalf("with isRollback %t, the process exits with %v", isRollback, *exitErr)
+		}
+		cluster.stationLoop.Kill()
+		cluster.restartLeader(cluster.leader.machine.Snapshot()())
+		if wait := cluster.leader.GetStationWait(); cluster.leader.IsCurrent() == isRollback || isRollback && !slices.Equal(wait.LaterStations, []string{stationName}) {
+			t.Errorf("with isRollback %t, the next start has the wait %+v", isRollback, wait)
 		}
 		cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 2, Term: 1})
 		if cluster.RunFor(time.Minute); cluster.leader.GetStationWait() != nil {
 			t.Errorf("with isRollback %t, the override leaves the wait %+v, expected none", isRollback, cluster.leader.GetStationWait())
+		}
+		if len(cluster.leader.machine.state.ListLaterStations()) > 0 {
+			t.Errorf("with isRollback %t, the proof outlasts the override", isRollback)
 		}
 	}
 }

@@ -4,37 +4,38 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// A view's revision reveals only a rollback that loses a registry or plan change. So a sole voter also commits
-// a traffic mark after its shards' commits, and the stations store it. A disk that lacks a station's mark is old.
+// A view's revision reveals only a rollback that loses a registry or plan change, and only until the next such change. So a sole voter
+// also commits a traffic mark after its other commits, and the stations store it. A disk that lacks a station's mark is old.
 
 const trafficMarkInterval = 250 * time.Millisecond
 
-// startTrafficMarks commits a mark in each interval in which countShardCommits has changed, while this gateway serves as the sole voter.
+// startTrafficMarks commits a mark in each interval in which countShardCommits or the revision has changed, while this gateway serves as the sole voter.
 func (s *Service) startTrafficMarks(countShardCommits func() uint64) {
 	var markedCount uint64
 	var isSubmitting bool
+	run := rand.Uint64()
 	loop.StartTicker(s.config.Loop, trafficMarkInterval, func() {
 		if isSubmitting || !s.IsCurrent() || !s.isSoleVoter() || s.machine == nil {
 			return
 		}
-		count := countShardCommits()
+		count := countShardCommits() + s.GetView().GetRevision()
 		if count == markedCount {
 			return
 		}
 		// A time, unlike a count, exceeds the marks from before a restore or an override.
-		mark := max(s.config.Clock.Now(), s.machine.state.GetTrafficMark()+1)
+		markTime := max(s.config.Clock.Now(), s.machine.state.GetLatestMarkTime()+1)
 		isSubmitting = true
-		s.SubmitCommand(control.Command{TrafficMark: mark}, func(_ control.Result, err error) {
+		s.SubmitCommand(control.Command{TrafficMark: markTime, TrafficRun: run}, func(_ control.Result, err error) {
 			if isSubmitting = false; err == nil {
-				markedCount, s.distributor.trafficMark = count, mark
+				markedCount, s.distributor.trafficMark = count, control.TrafficMark{Run: run, Time: markTime}
 				s.distributor.notifySubscribers()
 			}
 		})
@@ -44,7 +45,7 @@ func (s *Service) startTrafficMarks(countShardCommits func() uint64) {
 // markFile keeps a station's latest traffic mark. A disk error is only logged, since other stations and the memory have it too.
 type markFile struct {
 	config        *FollowerConfig
-	latest, saved fleet.Time
+	latest, saved control.TrafficMark
 	isSaving      bool
 }
 
@@ -58,8 +59,8 @@ func (f *markFile) loadMark() {
 	}
 }
 
-// recordMark runs one write at a time. It ignores a mark of 0.
-func (f *markFile) recordMark(mark fleet.Time) {
+// recordMark runs one write at a time. It ignores the zero mark.
+func (f *markFile) recordMark(mark control.TrafficMark) {
 	if f.latest = cmp.Or(mark, f.latest); f.isSaving || f.latest == f.saved || f.config.MarkStore == nil {
 		return
 	}
@@ -70,6 +71,6 @@ func (f *markFile) recordMark(mark fleet.Time) {
 		if f.isSaving = false; err != nil {
 			f.config.Logger.Warn("cannot store the traffic mark", "error", err)
 		}
-		f.recordMark(0)
+		f.recordMark(control.TrafficMark{})
 	})
 }
