@@ -89,7 +89,7 @@ func Generate(description Description) (*Deployment, error) {
 	records.Stations, records.Recorders = description.Stations, description.Recorders
 	customerIDs := map[string]fleet.CustomerID{}
 	for index, customer := range description.Customers {
-		customer.ID = fleet.CustomerID(index + 1)
+		customer.ID, customer.Bucket = fleet.CustomerID(index+1), pki.SealBucket(deployment.GetBucketKey(), customer.Bucket)
 		customerIDs[customer.Name] = customer.ID
 		records.Customers = append(records.Customers, customer)
 	}

@@ -148,7 +148,7 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 		config.APIListenAddress, config.WireGuardListenAddress = getListenAddress(record.APIAddress), getListenAddress(record.WireGuardAddress)
 		config.BootstrapFile, config.GenerationFile = bootstrapFile, "generation"
 		config.WireGuardPrivateKey, config.PreviousWireGuardPrivateKey = d.WireGuardPrivateKey, d.PreviousWireGuardPrivateKey
-		config.LinkPrivateKey, config.LinkCertificate = d.LinkPrivateKey, d.signLinkCertificate()
+		config.LinkPrivateKey, config.LinkCertificate, config.BucketKey = d.LinkPrivateKey, d.signLinkCertificate(), d.GetBucketKey()
 		config.DeadGatewayTimeoutSeconds, config.CertificateLifetimeSeconds = d.DeadGatewayTimeoutSeconds, d.CertificateLifetimeSeconds
 	})
 }

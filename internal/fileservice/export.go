@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -91,7 +92,20 @@ func (s *Service) acquireExportSlot(export *customerExport, lane inbox.Lane) (re
 }
 
 func (s *Service) openBucket(config fleet.Bucket) (*bucket.Bucket, error) {
+	config, err := pki.OpenBucket(s.BucketKey, config)
+	if err != nil {
+		return nil, err
+	}
 	return bucket.New(config, "", bucket.AddressPolicy{AllowedNetworks: s.BucketNetworks, ListLocalAddresses: net.InterfaceAddrs}.CheckAddress)
+}
+
+// SealBucket returns config as the registry stores it. A gateway that still has the configuration of release 0.3 cannot encrypt the secret.
+func (s *Service) SealBucket(config fleet.Bucket) fleet.Bucket {
+	if s.BucketKey == (fleet.Key{}) {
+		s.Logger.Warn("a bucket's secret is not encrypted, because bucket_key is missing; run `passvpn cluster install-keys`, and set a new secret", "bucket", config.URL)
+		return config
+	}
+	return pki.SealBucket(s.BucketKey, config)
 }
 
 // CheckBucket fails unless this gateway may reach the bucket, and the credentials work.

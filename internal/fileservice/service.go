@@ -29,7 +29,9 @@ type Config struct {
 	Clock       fleet.Clock
 	// BucketNetworks are bucket.AddressPolicy.AllowedNetworks.
 	BucketNetworks []netip.Prefix
-	Logger         *slog.Logger
+	// BucketKey is that of pki.SealBucket, or zero.
+	BucketKey fleet.Key
+	Logger    *slog.Logger
 }
 
 // Service is one gateway's part in the exports to buckets.

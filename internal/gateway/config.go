@@ -42,6 +42,8 @@ type Config struct {
 	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
 	// LinkCertificate is an encoded session.Certificate for LinkPrivateKey, once that has been rotated.
 	LinkCertificate []byte `json:"link_certificate,omitempty"`
+	// BucketKey encrypts the buckets' secrets in the registry, and is the same on every gateway. A configuration of release 0.3 has none.
+	BucketKey fleet.Key `json:"bucket_key,omitzero"`
 	// DeadGatewayTimeoutSeconds is how long a gateway is unreachable before its replicas are rebuilt elsewhere. 0 means 600.
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
 	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.

@@ -23,6 +23,7 @@ type SharedKeys struct {
 	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
 	LinkPrivateKey              fleet.Key `json:"link_private_key"`
 	LinkCertificate             []byte    `json:"link_certificate,omitempty"`
+	BucketKey                   fleet.Key `json:"bucket_key,omitzero"`
 }
 
 // RunFromFile is Run for the configuration that was read from path. It accepts key updates:
@@ -45,7 +46,7 @@ func RunFromFile(ctx context.Context, config Config, path string) (needsRestart 
 // writeKeys stores the keys of update in the file at path, unless c already has them.
 func (c *Config) writeKeys(path string, update api.KeyUpdate) (isChanged bool, err error) {
 	keys, err := c.verifyKeyUpdate(update)
-	if err != nil || reflect.DeepEqual(keys, SharedKeys{c.WireGuardPrivateKey, c.PreviousWireGuardPrivateKey, c.LinkPrivateKey, c.LinkCertificate}) {
+	if err != nil || reflect.DeepEqual(keys, SharedKeys{c.WireGuardPrivateKey, c.PreviousWireGuardPrivateKey, c.LinkPrivateKey, c.LinkCertificate, c.BucketKey}) {
 		return false, err
 	}
 	var stored Config
@@ -53,7 +54,7 @@ func (c *Config) writeKeys(path string, update api.KeyUpdate) (isChanged bool, e
 		return false, err
 	}
 	stored.WireGuardPrivateKey, stored.PreviousWireGuardPrivateKey = keys.WireGuardPrivateKey, keys.PreviousWireGuardPrivateKey
-	stored.LinkPrivateKey, stored.LinkCertificate = keys.LinkPrivateKey, keys.LinkCertificate
+	stored.LinkPrivateKey, stored.LinkCertificate, stored.BucketKey = keys.LinkPrivateKey, keys.LinkCertificate, keys.BucketKey
 	content, err := json.MarshalIndent(stored, "", "  ")
 	if err = errors.Join(err, stored.Validate()); err == nil {
 		err = vfs.ReplaceFile(path, append(content, '\n'))

@@ -209,7 +209,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	}
 	filesContext, stopFiles := context.WithCancel(context.Background())
 	files := fileservice.Start(filesContext, fileservice.Config{
-		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
+		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, BucketKey: config.BucketKey, Logger: runtime.Logger,
 	})
 	blobs := blob.Start(filesContext, blob.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
 	bodies, err := encoder.Start(encoder.Config{

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/kovarra-orbital/passvpn/internal/connlimit"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/keylimit"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -17,6 +18,7 @@ const maxUnauthenticatedCount = 8192
 type retainConnectionKey struct{}
 
 // limitConnections keeps clients without a token from exhausting the server's file descriptors or its UDP streams.
+// It also limits the bytes of each connection.
 func limitConnections(server *http.Server, maxCount int) {
 	silent, anonymous := &connlimit.Limiter{MaxCount: maxCount}, &connlimit.Limiter{MaxCount: maxCount}
 	removeConnection := func(socket net.Conn) {
@@ -33,7 +35,7 @@ func limitConnections(server *http.Server, maxCount int) {
 	}
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		socket := getSocket(connection)
-		if stream, isUDP := socket.(tunnel.AcceptedUDPStream); isUDP {
+		if stream, isUDP := getUncountedSocket(socket).(tunnel.AcceptedUDPStream); isUDP {
 			return context.WithValue(ctx, retainConnectionKey{}, stream.PreventEviction)
 		}
 		silent.AddConnection(socket)
@@ -44,6 +46,14 @@ func limitConnections(server *http.Server, maxCount int) {
 			removeConnection(getSocket(connection))
 		}
 	}
+	keylimit.ConfigureServer(server)
+}
+
+func getUncountedSocket(socket net.Conn) net.Conn {
+	if counted, isCounted := socket.(*keylimit.Conn); isCounted {
+		return counted.Conn
+	}
+	return socket
 }
 
 // getSocket returns the connection below TLS, whose Close does not wait for the peer.

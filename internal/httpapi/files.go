@@ -73,13 +73,14 @@ func (r *request) setBucket() (any, error) {
 	if err := cmp.Or(err, r.decodeBody(&body, maxBodyBytes)); err != nil {
 		return nil, err
 	}
-	if err := r.Files.CheckBucket(r.ctx, fleet.Bucket(body)); err != nil {
+	sealed := r.Files.SealBucket(fleet.Bucket(body))
+	if err := r.Files.CheckBucket(r.ctx, sealed); err != nil {
 		return nil, newError(api.CodeInvalidRequest, "%.2000s", err)
 	}
-	if err := r.Files.CheckBucketChange(r.ctx, r.registry, present, fleet.Bucket(body)); err != nil {
+	if err := r.Files.CheckBucketChange(r.ctx, r.registry, present, sealed); err != nil {
 		return nil, newError(api.CodeConflict, "%.4000s", err)
 	}
-	return r.updateCustomer(func(customer *fleet.Customer) { customer.Bucket = fleet.Bucket(body) })
+	return r.updateCustomer(func(customer *fleet.Customer) { customer.Bucket = sealed })
 }
 
 func (r *request) removeBucket() (any, error) {

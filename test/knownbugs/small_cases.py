@@ -1,38 +1,11 @@
 """Short reproductions. Usage: small_cases.py CASE [--control], where CASE is a key of CASES."""
-import glob
-import http.server
-import os
 import sys
-import time
 
 from harness.cluster import Cluster
 from harness.network import RecordingServer
 from harness.passes import plan_passes, start_pass
-from harness.script import require_result, run_reproduction, sleep_until, start_thread
-from harness.streams import run_json_command, send_stream
-
-
-def check_bucket_secret(cluster, is_control):
-    """A bucket's secret is plain text on the gateways' disks. --control sets no bucket."""
-    class StoreHandler(http.server.BaseHTTPRequestHandler):
-        def do_HEAD(self):
-            self.send_response_only(200)
-            self.end_headers()
-
-    with cluster.core.enter_namespace():
-        store = http.server.ThreadingHTTPServer(("192.0.2.1", 9000), StoreHandler, bind_and_activate=False)
-    store.socket.bind(("192.0.2.1", 9000))
-    store.socket.listen()
-    start_thread(store.serve_forever)
-    secret = os.urandom(16).hex()
-    cluster.environment |= {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": secret}
-    if not is_control:
-        run_json_command(cluster, "bucket", "set", "alpha", "s3://imagery/raw", "--endpoint", "http://192.0.2.1:9000", account="operator")
-    cluster.run_command("operator", "cluster", "write-config", "gateway-1")
-    cluster.run_command("operator", "cluster", "backup", "backup.json")
-    time.sleep(2)
-    paths = sorted(os.path.relpath(path, cluster.directory) for path in glob.glob(cluster.directory + "/**", recursive=True) if os.path.isfile(path) and secret.encode() in open(path, "rb").read(1 << 24))
-    return bool(paths), f"the secret is plain text in {paths}"
+from harness.script import require_result, run_reproduction, sleep_until
+from harness.streams import send_stream
 
 
 def check_staged_cancellation(cluster, is_control):
@@ -66,11 +39,11 @@ def check_first_contact(cluster, is_control):
     return not server.connections, f"the command ran {len(server.connections)} times in that pass"
 
 
-CASES = {"L21": check_first_contact, "L23": check_staged_cancellation, "48": check_bucket_secret}
+CASES = {"L21": check_first_contact, "L23": check_staged_cancellation}
 
 
 def reproduce_bug(is_control):
-    with Cluster(gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
+    with Cluster() as cluster:
         return CASES[sys.argv[1]](cluster, is_control)
 
 

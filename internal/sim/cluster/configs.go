@@ -147,7 +147,7 @@ func (c *Cluster) listGatewaySpecs() (specs []nodeSpec) {
 			return gateway.Config{
 				Config:        common,
 				BootstrapFile: c.getBootstrapFile(), APIListenAddress: record.APIAddress, WireGuardListenAddress: record.WireGuardAddress,
-				WireGuardPrivateKey: deployment.WireGuardPrivateKey, LinkPrivateKey: deployment.LinkPrivateKey,
+				WireGuardPrivateKey: deployment.WireGuardPrivateKey, LinkPrivateKey: deployment.LinkPrivateKey, BucketKey: deployment.GetBucketKey(),
 				BucketNetworks: c.listBucketNetworks(),
 			}
 		}})
