@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
@@ -102,14 +101,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		_ = a.root.Remove(name)
 		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
 	}
-	writeContent := request.VerifyContent(func(output io.Writer) error {
-		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
-			if base != nil {
-				return delta.Apply(output, base, input)
-			}
-			return protocol.CopyFrom(input)(output)
-		})
-	})
+	writeContent := request.DecodeBody(io.NewSectionReader(body, 0, request.BodyBytes), base)
 	receipt, err = a.installFile(ctx, request, func(output io.Writer) error {
 		err := writeContent(output)
 		if err == nil && base != nil {

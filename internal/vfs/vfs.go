@@ -58,17 +58,24 @@ func (f AtomicFile) Save(data []byte) error { return f.SaveParts(slices.Values([
 
 // SaveParts is Save for the concatenation of parts.
 func (f AtomicFile) SaveParts(parts iter.Seq[[]byte]) error {
+	return f.SaveFrom(func(output io.Writer) error {
+		for part := range parts {
+			if _, err := output.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// SaveFrom is Save for the output of write. It changes nothing if write fails.
+func (f AtomicFile) SaveFrom(write func(io.Writer) error) error {
 	temporaryName := f.Name + ".new"
 	writer, err := f.FS.OpenWriter(temporaryName, 0)
 	if err != nil {
 		return err
 	}
-	for part := range parts {
-		if _, err = writer.Write(part); err != nil {
-			break
-		}
-	}
-	if err := errors.Join(err, writer.Sync(), writer.Close()); err != nil {
+	if err := errors.Join(write(writer), writer.Sync(), writer.Close()); err != nil {
 		_ = f.FS.Remove(temporaryName) // It may hold the last free space.
 		return err
 	}

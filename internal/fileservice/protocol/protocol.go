@@ -80,7 +80,7 @@ const (
 
 var operationNames = map[Operation]string{
 	OperationPush: "push", OperationPushImage: "push_image", OperationPushDirectory: "push_directory", OperationDelete: "delete", OperationList: "list",
-	OperationRun: "run",
+	OperationRun: "run", OperationUpdate: "update",
 }
 
 // GetName returns "" for an operation that cannot be a job.
@@ -98,7 +98,7 @@ func ParseOperation(name string) Operation {
 
 // IsPush reports whether a body follows the request.
 func (o Operation) IsPush() bool {
-	return o == OperationPush || o == OperationPushImage || o == OperationPushDirectory
+	return o == OperationPush || o == OperationPushImage || o == OperationPushDirectory || o == OperationUpdate
 }
 
 // Request opens a transfer.
@@ -112,6 +112,7 @@ type Request struct {
 	Version int64   `cbor:",omitempty"`
 	Command Command `cbor:",omitzero"`
 	Program Program `cbor:",omitzero"`
+	Update  Update  `cbor:",omitzero"`
 	Check   Check   `cbor:",omitzero"`
 	// Cursor and CursorDigest have no effect. A stored job record may have them.
 	Cursor       string `cbor:",omitempty"`
