@@ -39,6 +39,7 @@ It hands over only complete streams. An upload then runs at the store's speed an
   Nothing repeats them before a pass with a backhaul. They now wait for the gate and for the recorder (`TestPausesAtASiteWithoutABackhaulLeaveNoGapInItsRecording`).
 - A file whose lifetime ended during a slow upload was reported `expired` with no byte in doubt, and then appeared in the bucket. A cancellation did the same. The read limit was committed only after the upload,
   which saved a commit's delay and broke the rule that no byte leaves above that limit. The offer now waits for it. A cut from the spacecraft also stores the buffer first, so a file that arrived in time does not expire.
+  An export from the replicas had the same fault, since it reads without a connection or a read limit. A commit before each such export was not worth its cost: every complete inbox stream now counts as in doubt when it is cut.
 
 ## Speed
 

@@ -65,3 +65,9 @@ Not built: a transport class for expedited segments, since the send queues are a
 | Handing that pass over | About 2.6 Gbit/s |
 
 That pass yielded only 0.48 to 0.53, because the spacecraft sent no faster.
+
+## Handover times
+
+A handover time promises that a gateway will take the bytes. The report counted every segment, although a restart on board, a restore or an override replaces the key, and the old segments are deleted only after a minute beside a leader with the new one.
+Deleting them at once was rejected, because a deposed leader can subscribe with an old key. The report now omits the keys that the leader lacks, and flags a spacecraft to which no leader subscribes, as from an override until its next two-way pass.
+Flagged bytes are shown without a time, and no longer lower the measured rate.

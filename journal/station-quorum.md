@@ -123,3 +123,23 @@ The problem is only in memory and in the log. This fix has had no second reader.
 
 Commits that no station has heard of are lost without a trace, so that is no limit with an explicit outcome. It is accepted as an assumption about the disk, like that about a spacecraft's counter:
 the only remedy is to wait for a station before each acknowledgement, which would refuse all traffic while the stations are cut off.
+
+### A late station stops the gateway
+
+**Invariant.** Once any station has shown a lost commit, nothing is saved or transmitted until an override, across restarts.
+The warning above broke it three times: the gateway kept serving, a restart cleared the warning, and a second restart before the late station's return hid the rollback,
+because the disk's own marks were by then later than the lost one.
+
+| Option | Assessment |
+|---|---|
+| An automatic override | It fails pending streams without a person's decision, and loses the chance to start on the current disk |
+| Make the view not current again | The edge, the API and the renewal rely on that flag never falling |
+| A file with the disk's mark for each unheard station | Up to one fsync for each station at each start, before its first notice |
+| Store the gaps between the marks of two processes | It needs the lost marks to precede the new ones, and a rolled-back machine's clock may not give that |
+| **A mark names its process; the proof is committed, and the process exits** | Chosen. The next start is in the wait that an early station causes, so the serving variant and its table are deleted |
+
+A process was first named by the time of its first mark. With a clock that stood still, two starts from one copy got the same name, so it is now random.
+A registry or plan change also causes a mark, since a late station's revision proves nothing after the next change. Only a station's first report to each process counts, so a dishonest station can stop the gateway no more often than before.
+
+A suspicion that a waiting gateway transmits through a station that never stopped was wrong: `FilterStations` drops that station's messages, which a run with real processes confirmed.
+What remains is the time before the late station's report, and the commits that no station heard of. Both are in the guarantees. The example fleet has three gateways, and so has neither.

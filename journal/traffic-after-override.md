@@ -66,3 +66,12 @@ One relaxation was too wide: `mayHaveLostCommits` held in every seed for a trans
 
 Nine runs of separate processes combined a restore, an override and two overrides with a two-way pass, an uplink-only one and one without a backhaul. Each had a staged pending stream, a cancelled one, a forgotten one and a job. None of those arrived.
 A new stream arrived once. After a restore it missed the uplink-only pass and the one without a backhaul, since the session is lost; `old-L21` now says so.
+
+## Two wrong answers after an override
+
+**`spacecraft_state_lost` without a restart.** Any contradiction between the two records of a stream was blamed on the spacecraft. If lost commands had finished a stream, the spacecraft had rightly deleted it.
+Most pending streams had already failed with `recovery_overridden`, but not one that awaited the confirmation of its cut, nor a delivered one with a pending reply.
+The reason now follows the record that is known to be old. If such a stream is later really lost on board, it also gets `recovery_overridden`; the ground cannot tell the two apart.
+
+**An agent's confirmations that stayed queued.** The inbox's answer has bytes only after a restore or an override. If its connection was gone, as after a restart of the agent, they were kept until their deadline,
+like a user's undelivered bytes, and so was their stream. They are now freed once they cannot be sent. With real processes, an override and a payload's restart in a gap left 5 bytes and a stream in `queue list` after 25 s of the next pass, and now leave none.
