@@ -39,7 +39,7 @@ successor's established connection, and TCP's rule for a half-open connection re
   In 1 of 1,100 further seeds that RST waited a second for a WireGuard handshake, and arrived after the acceptance. It now needs the commit too.
 - Both owners had also restarted their handshakes at the same ISN. The step now depends on the clock.
 - The client's TCP let such a SYN end its TIME-WAIT, after which the successor could not learn that its last bytes had arrived. It now answers an earlier ISN with an ACK.
-  A former owner's later ISN can still do that. The stream then stays readable, although it was delivered.
+  A former owner's later ISN can still do that, so [the FIN now waits](true-refusals.md#the-last-ack-and-a-former-owners-syn).
 
 ## CPU time
 

@@ -14,3 +14,34 @@ With two gateways paused, both of two such datagrams were in fact delivered afte
 
 A datagram's call that was repeated after a leader change logged its refusal twice, in several runs. The event is now part of the deciding command. The first fix guessed the reason
 for the repeat's reply, which the simulator caught; the sender's mark now keeps it. Six further runs had no violation.
+
+## An event needs a refused sender
+
+**Invariant.** A `refused` event counts only traffic that a sender offered, and that was stopped. Three mechanisms guessed instead.
+
+**A SYN without quorum.** An isolated gateway refused after 5 s, although the device had long moved, and its next owner had accepted the repeated SYN.
+
+| Option | Verdict |
+|---|---|
+| Give the event the SYN's key, and let custody drop it at the commit | The isolated gateway lists it before that. Finished TCP streams are archived after 10 s, and their keys have no index |
+| Refuse only while the transmit gate is open | The gate stays open for 8 s after the device was last heard, in which a floating address can move |
+| `outcome_unknown` | True, but a plain loss of quorum would then have no `refused` event for its RSTs |
+| **Refuse only within 0.75 s of a repeat of that SYN** | A client that repeats its SYN here has no connection elsewhere. Nothing is stored |
+
+Linux repeats at 5 and 7 s, or at 7 s in older versions, so the RST came after 5.26 s, against 5.0. A SYN that first arrives late in its backoff waits for its next repeat.
+
+**A pause.** The edge reported a zero window for overload like a refused SYN. An event for each stream would have been 32,000 in the `overload` scenario, against 240.
+Pauses now have a stored reason of their own, which the API shows as `is_pause`. Four a second name their stream for each sender and port, so an engineer with a few connections sees all of them.
+The benchmark's checker no longer lets pauses stand in for the events of refused SYNs.
+
+**A receiver.** A payload's stream with a short lifetime got `refused` with `contact_volume`. The recorder and the expiry were coincidences: the stream was connected in a gap,
+so the *reply* had no credit, and every zero window counted. Linux's window probe cannot be told from a keepalive. Exempting the first bytes from the contact volume would have left `queue_full`.
+A dialled host now gets 128 bytes of window that custody has not granted. Bytes in it stay unacknowledged until there is credit, and cause the event. Its FIN passes too, which a zero window had blocked.
+
+**The inbox.** Its address passed the isolation rule for datagrams too, which crossed the link and expired. A payload sends one by itself: the ICMP error for a late answer to a time query. The spacecraft now forbids them.
+
+## The last ACK and a former owner's SYN
+
+A device that closed first acknowledged the last bytes from TIME-WAIT. If that ACK was lost, and a former owner's SYN ended the state, the stream stayed `abandoned`. The first attempt to reproduce it failed,
+because the FIN of a stream of under 8 bytes is already withheld, against SYN cookies. With 100 bytes it failed every time.
+A stock TCP cannot be told to ignore that SYN, and a new port for each owner would not cover the payload's next stream from the old one. So a dialled device gets its FIN only once it has acknowledged every byte, at the cost of one round trip.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -22,6 +23,8 @@ type opening struct {
 	finishAdmission func()
 	// isStarted says that the stream was requested, and isRefused that this has failed.
 	isStarted, isRefused bool
+	// waitsUntil is the loop time up to which a repeat of the SYN shows that no other gateway has accepted it.
+	waitsUntil atomic.Int64
 }
 
 func (p *peer) handleSYN(request *tcp.Request) {
@@ -37,6 +40,7 @@ func (p *peer) handleSYN(request *tcp.Request) {
 func (p *peer) acceptSYN(request *tcp.Request, finishAdmission func()) {
 	p.lastOpening++
 	o := &opening{peer: p, request: request, sequence: p.lastOpening, finishAdmission: finishAdmission}
+	request.OnRepeat = o.recordRepeat
 	if p.openings[request.Record] = o; p.isEnded {
 		o.abandonOpening()
 		return
@@ -45,6 +49,15 @@ func (p *peer) acceptSYN(request *tcp.Request, finishAdmission func()) {
 		p.runAfter(p.timing.ClaimTimeout, o.startOpen)
 	}
 }
+
+func (o *opening) recordRepeat() {
+	if p := o.peer; p.edge.side.mayTransmitTo(p.address) {
+		o.waitsUntil.Store(int64(p.loop.Now() + p.timing.RepeatedSYNValidity))
+	}
+}
+
+// isClientWaiting decides when a gateway without a quorum may refuse. It cannot ask custody whether the client has been accepted elsewhere.
+func (o *opening) isClientWaiting() bool { return int64(o.peer.loop.Now()) < o.waitsUntil.Load() }
 
 func (o *opening) startOpen() {
 	if !o.isStarted {
@@ -55,7 +68,7 @@ func (o *opening) startOpen() {
 
 func (o *opening) openStream(key string) {
 	p, flow := o.peer, o.request.Flow
-	request := shard.OpenRequest{Key: key, Connection: o.request.Record.Encode(), OwnerEpoch: p.epoch, IsConfirmedLater: true}
+	request := shard.OpenRequest{Key: key, Connection: o.request.Record.Encode(), OwnerEpoch: p.epoch, IsConfirmedLater: true, IsClientWaiting: o.isClientWaiting}
 	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(flow.Peer, flow.Local)
 	p.edge.service.OpenStream(request, func(attachment shard.EdgeAttachment, err error) {
 		switch {
@@ -64,6 +77,9 @@ func (o *opening) openStream(key string) {
 		case p.isEnded:
 		case errors.Is(err, shard.ErrFenced):
 			p.endPeer(err)
+		case errors.Is(err, shard.ErrUnavailable): // The client has stopped repeating the SYN here.
+			o.finishOpening()
+			o.request.Ignore()
 		case err != nil:
 			p.edge.counters[refusedConnections]++
 			o.refuseSYN()

@@ -32,7 +32,8 @@ func (p *peer) admitSYN(request *tcp.Request) {
 		case p.isEnded:
 			request.Ignore() // The device's next owner answers a repeat.
 		default:
-			p.reportOverload(request.Flow, refusedConnections)
+			p.edge.counters[refusedConnections]++
+			p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: request.Flow.Peer, PayloadAddress: request.Flow.Local, Reason: shard.ReasonOverloaded})
 			request.RefuseOnce()
 		}
 	})
@@ -50,11 +51,6 @@ func (p *peer) admitRebuild(s *stream, onCommit func()) {
 			}
 		})
 	})
-}
-
-func (p *peer) reportOverload(flow tcp.Flow, index counter) {
-	p.edge.counters[index]++
-	p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: flow.Peer, PayloadAddress: flow.Local, Reason: shard.ReasonOverloaded})
 }
 
 // admitDatagram saves or refuses a datagram, and then calls release. It sends an admitted one from within the limiter, so that datagrams keep their order.
@@ -91,10 +87,24 @@ func (p *pump) startAdmission() {
 	}
 }
 
+// firstWindowBytes is the smallest window that the edge's window scale can express.
+const firstWindowBytes = 128
+
+// computeWindowEnd gives a dialled host a first window even without credit. Only its use shows that the host has bytes to refuse.
+func (p *pump) computeWindowEnd() uint64 {
+	if p.id.IsFromSpace() == p.peer.isPayload() {
+		return p.status.Credit
+	}
+	return max(p.status.Credit, firstWindowBytes)
+}
+
 // admitBytes reports whether the peer's unread bytes may be saved now. The connection has a zero window while they are refused.
 func (p *pump) admitBytes() bool {
-	if p.writer.Limiter == nil {
-		return true
+	if p.status.Credit < min(p.conn.CountReceivedBytes(), firstWindowBytes) {
+		if p.setPaused(true) {
+			p.attachment.ReportBlockedByte(firstWindowBytes - 1)
+		}
+		return false
 	}
 	if p.status.IsFINSaved {
 		p.writer.RecordSaved(p.status.Saved + 1)
@@ -102,15 +112,21 @@ func (p *pump) admitBytes() bool {
 		p.writer.RecordSaved(p.status.Saved)
 	}
 	verdict := p.writer.AdmitBytes(p.conn.PeekReceivedEnd())
-	switch isRefused := verdict == overload.Refused; {
-	case isRefused == p.isPaused:
-	case isRefused:
-		p.isPaused = true
-		p.conn.PauseSender()
-		p.peer.reportOverload(tcp.Flow{Peer: p.info.Spec.DeviceAddress, Local: p.info.Spec.PayloadAddress}, pausedConnections)
-	default:
-		p.isPaused = false
-		p.conn.ResumeSender()
+	if p.setPaused(verdict == overload.Refused) && p.isPaused {
+		p.peer.edge.counters[pausedConnections]++
+		p.peer.edge.service.ReportRefusal(shard.BuildPause(p.info, p.status.Saved))
 	}
 	return verdict == overload.Admitted
+}
+
+func (p *pump) setPaused(isPaused bool) (hasChanged bool) {
+	if isPaused == p.isPaused {
+		return false
+	}
+	if p.isPaused = isPaused; isPaused {
+		p.conn.PauseSender()
+	} else {
+		p.conn.ResumeSender()
+	}
+	return true
 }

@@ -53,13 +53,13 @@ func TestOverloadedGatewayAnswersSYNsWritesAndDatagramsAndLosesNoByte(t *testing
 	}
 	f.waitUntil("each refusal has its event", func() bool {
 		events, _, err := f.Ground.ListEvents(f.ctx, shard.EventFilter{Limit: 1000})
-		var count uint64
+		counts := map[string]uint64{}
 		for _, event := range requireValue(events, err) {
-			if event.Kind == custody.EventRefused && event.Reason == shard.ReasonOverloaded && event.Engineer != 0 {
-				count += event.Count
+			if event.Kind == custody.EventRefused && event.Engineer != 0 && (event.Reason == shard.ReasonOverloadPause) == (event.Stream.Number != 0) {
+				counts[event.Reason] += event.Count
 			}
 		}
-		return count == 3
+		return counts[shard.ReasonOverloaded] == 2 && counts[shard.ReasonOverloadPause] == 1
 	})
 	if acked, _ := client.GetAckedBytes(); acked != 0 || f.gateway.GetCounters().Totals["paused_connections"] != 1 {
 		t.Errorf("%d bytes are acknowledged with counters %v, expected none and one paused connection", acked, f.gateway.GetCounters().Totals)

@@ -7,6 +7,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -49,6 +50,10 @@ func (p *peer) rejectIncompleteDatagram(fragment header.IPv4) {
 
 // saveDatagram takes ownership of packet.
 func (p *peer) saveDatagram(packet header.IPv4) {
+	if getDestination(packet) == fleet.InboxAddress { // It takes only streams.
+		p.rejectDatagram(packet, reply.Forbidden, forbiddenPackets)
+		return
+	}
 	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
 	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, shard.CountFrames(packet)
 	if p.edge.pendingFrames >= maxPendingFrames && p.pendingFrames >= minPendingFrames {

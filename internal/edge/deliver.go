@@ -70,7 +70,7 @@ func (p *pump) deliverNext() (hasAdvanced bool) {
 	}
 	limit, trickleAt := p.computeDeliveryLimit()
 	switch {
-	case d.offset >= limit && d.offset == status.Readable && status.ReadEnd == custody.EndFIN && !p.conn.IsConnecting():
+	case d.offset >= limit && d.offset == status.Readable && status.ReadEnd == custody.EndFIN && p.maySendFIN():
 		d.isFinished = true
 		_ = p.conn.CloseWrite() // The connection's state has the error.
 		return false
@@ -91,6 +91,13 @@ func (p *pump) deliverNext() (hasAdvanced bool) {
 		p.readRange(limit)
 	}
 	return true
+}
+
+// maySendFIN keeps a dialled device out of TIME-WAIT until it has acknowledged every byte. A former
+// owner's SYN can end that state, after which a lost ACK could not be asked for again.
+func (p *pump) maySendFIN() bool {
+	isDialledDevice := !p.peer.isPayload() && p.id.IsFromSpace()
+	return !p.conn.IsConnecting() && (!isDialledDevice || p.conn.GetState().Acked >= p.delivery.offset)
 }
 
 // computeDeliveryLimit returns the end of the bytes that may be written now, and when one more may be, or zero.

@@ -28,7 +28,7 @@ type pump struct {
 	isTentative   bool
 	orderDeadline time.Time
 	delivery      delivery
-	// writer admits the peer's bytes. isPaused says that conn has a zero window because it has refused them.
+	// writer admits the peer's bytes. isPaused says that conn has a zero window because they are refused.
 	writer   overload.Writer
 	isPaused bool
 }
@@ -75,9 +75,9 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	if errors.Is(status.Err, shard.ErrFenced) {
 		return true, status.Err
 	}
-	if point := (commitPoint{status.Saved, status.Credit, status.IsFINSaved}); point != p.committed {
+	if point := (commitPoint{status.Saved, p.computeWindowEnd(), status.IsFINSaved}); point != p.committed {
 		p.committed = point
-		p.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
+		p.conn.Commit(point.saved, point.isFINSaved, point.credit)
 	}
 	if status.ReadDeadlines != p.readDeadlines && !status.IsReadCut { // The status of a cut stream has no deadline.
 		p.setReadDeadlines(status.ReadDeadlines)
@@ -120,7 +120,7 @@ func (p *pump) setReadDeadlines(marks custody.ReadDeadlines) {
 	})
 }
 
-// saveBytes passes the peer's bytes to custody. The TCP window limits them to the credit.
+// saveBytes passes the peer's bytes to custody. admitBytes limits them to the credit.
 func (p *pump) saveBytes() {
 	for !p.status.IsFINSaved && !p.isFINRead {
 		offset, data, err := p.conn.Read()

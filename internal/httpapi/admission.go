@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"errors"
-	"net/netip"
 
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -10,18 +9,18 @@ import (
 
 // This file asks the overload.Limiter before a request adds traffic. Reads, cancellations and administration never wait.
 
-// admitTraffic waits for the turn of the caller's customer. The caller then calls finish at its commit.
-func (r *request) admitTraffic(cost int, device, payload netip.AddrPort) (finish func(), err error) {
+// admitTraffic waits for the turn of the caller's customer. The caller then calls finish at its commit. refusal becomes the event of a refusal.
+func (r *request) admitTraffic(cost int, refusal shard.Refusal) (finish func(), err error) {
 	finish, err = r.Limiter.Wait(r.ctx, r.account.Customer, cost)
 	if errors.Is(err, overload.ErrRefused) {
-		return nil, r.refuseOverload(device, payload)
+		return nil, r.refuseOverload(refusal)
 	}
 	return finish, err
 }
 
 // refuseOverload adds the event of a refusal, and returns its error.
-func (r *request) refuseOverload(device, payload netip.AddrPort) error {
-	r.Shards.ReportRefusal(shard.Refusal{DeviceAddress: device, PayloadAddress: payload, Reason: shard.ReasonOverloaded})
+func (r *request) refuseOverload(refusal shard.Refusal) error {
+	r.Shards.ReportRefusal(refusal)
 	return &shard.RefusalError{Reason: shard.ReasonOverloaded, RetryAt: r.Clock.Now().Add(shard.LocalRetryDelay)}
 }
 
@@ -42,8 +41,7 @@ func (u *upload) admitBytes(status *shard.Status, end uint64) (isAdmitted bool, 
 	u.admission.RecordSaved(status.Saved)
 	verdict := u.admission.AdmitBytes(end)
 	if verdict == overload.Refused && status.Saved >= u.offset {
-		spec := u.attachment.GetInfo().Spec
-		return false, u.refuseOverload(spec.DeviceAddress, spec.PayloadAddress)
+		return false, u.refuseOverload(shard.BuildPause(new(u.attachment.GetInfo()), status.Saved))
 	}
 	return verdict == overload.Admitted, nil
 }

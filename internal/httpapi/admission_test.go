@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -50,12 +51,16 @@ func TestOverloadGets507WithRetryAfterAndTheSavedOffset(t *testing.T) {
 	}
 	c.pollUntil(func() bool {
 		var count uint64
+		pausedAt := map[string]uint64{}
 		for _, event := range fetchJSON[api.EventPage](c, http.StatusOK, "GET /v1/events", "").Events {
 			if event.Kind == "refused" && event.Reason == "overloaded" {
 				count += event.Count
 			}
+			if event.IsPause {
+				pausedAt["/v1/streams/"+event.StreamID] = event.SavedBytes
+			}
 		}
-		return count == 3
+		return count == 3 && maps.Equal(pausedAt, map[string]uint64{running: 5, idle: 0})
 	})
 
 	limiter.Finish(backlog)

@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // convertAll never returns nil, so that an empty list is [] in JSON.
@@ -131,6 +132,9 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 	}
 	if converted.Reason, converted.IsFINUnconfirmed = splitReason(event.Reason); event.Stream.Number != 0 {
 		converted.StreamID = event.Stream.String()
+	}
+	if converted.IsPause = event.Reason == shard.ReasonOverloadPause; converted.IsPause {
+		converted.Reason = shard.ReasonOverloaded
 	}
 	return converted
 }

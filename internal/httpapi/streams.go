@@ -132,7 +132,7 @@ func (r *request) openRequestedStream(body api.OpenStreamRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	finishAdmission, err := r.admitTraffic(overload.OpenCost, open.DeviceAddress, open.PayloadAddress)
+	finishAdmission, err := r.admitTraffic(overload.OpenCost, shard.Refusal{DeviceAddress: open.DeviceAddress, PayloadAddress: open.PayloadAddress, Reason: shard.ReasonOverloaded})
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +244,7 @@ func (r *request) attachStream(action streamAction) (shard.Attachment, error) {
 		return nil, err
 	}
 	if action == actionWrite {
-		finishAdmission, err := r.admitTraffic(overload.RebuildCost, info.Spec.DeviceAddress, info.Spec.PayloadAddress)
+		finishAdmission, err := r.admitTraffic(overload.RebuildCost, shard.BuildPause(&info, info.SavedBytes))
 		if err != nil {
 			failure := r.convertError(err)
 			failure.StreamID, failure.SavedBytes = info.ID.String(), &info.SavedBytes

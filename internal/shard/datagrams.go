@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 )
 
 // ErrDatagramSize reports an empty datagram, or one above the 65,535 bytes of an IP packet.
@@ -36,6 +38,9 @@ func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort
 // ReasonOverloaded is the reason of a refusal by gateways that lack CPU time.
 const ReasonOverloaded = "overloaded"
 
+// ReasonOverloadPause is ReasonOverloaded in the event of a stream that stays open, and may continue.
+const ReasonOverloadPause = "overload_pause"
+
 // LocalRetryDelay gives the retry time of a refusal that no leader has decided.
 const LocalRetryDelay = 5 * time.Second
 
@@ -46,4 +51,14 @@ type Refusal struct {
 	IsDatagram                    bool
 	// Count, if above 1, is the number of such refusals.
 	Count uint64
+	// StreamNumber and SavedBytes are set for ReasonOverloadPause.
+	StreamNumber, SavedBytes uint64
+}
+
+// BuildPause describes the refusal, for overload, of the bytes of an open stream that follow savedBytes.
+func BuildPause(stream *custody.StreamInfo, savedBytes uint64) Refusal {
+	return Refusal{
+		DeviceAddress: stream.Spec.DeviceAddress, PayloadAddress: stream.Spec.PayloadAddress, Reason: ReasonOverloadPause,
+		StreamNumber: stream.ID.Number, SavedBytes: savedBytes,
+	}
 }

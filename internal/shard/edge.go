@@ -69,7 +69,8 @@ type EdgeAttachment interface {
 
 	// Write is Attachment.Write that copies data.
 	Write(offset uint64, data []byte)
-	// CloseWrite, MarkDelivered, Confirm and Close are as in Attachment.
+	// ReportBlockedByte, CloseWrite, MarkDelivered, Confirm and Close are as in Attachment.
+	ReportBlockedByte(offset uint64)
 	CloseWrite(length uint64)
 	MarkDelivered(offset uint64, isComplete bool)
 	Confirm()

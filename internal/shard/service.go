@@ -149,6 +149,9 @@ type OpenRequest struct {
 	Label      string
 	Connection []byte
 	OwnerEpoch uint64
+	// IsClientWaiting, unless nil, reports on any goroutine whether the client is known to wait for this gateway's answer.
+	// A refusal for lack of a quorum is postponed until it does. If it never does, the call fails with ErrUnavailable.
+	IsClientWaiting func() bool
 }
 
 // Attachment is the local end of a stream. It is safe for concurrent use.
@@ -164,7 +167,7 @@ type Attachment interface {
 	Write(offset uint64, data []byte)
 	// SetWriterDevice names the device of later writes. The default is the one that opened the stream.
 	SetWriterDevice(device fleet.DeviceID)
-	// ReportBlockedByte says that an API upload has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
+	// ReportBlockedByte says that an API upload or a dialled host has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
 	ReportBlockedByte(offset uint64)
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)

@@ -5,6 +5,11 @@ func (c *Conn) PeekReceivedEnd() uint64 {
 	return uint64(c.machine.receiver.next)
 }
 
+// CountReceivedBytes is PeekReceivedEnd without the FIN.
+func (c *Conn) CountReceivedBytes() uint64 {
+	return uint64(min(c.machine.receiver.next, c.machine.receiver.finOffset))
+}
+
 // PauseSender advertises a zero window, at once and in answer to each retransmission or probe.
 // Bytes within the earlier window are still accepted (RFC 9293, section 3.8.6).
 func (c *Conn) PauseSender() {

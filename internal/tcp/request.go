@@ -18,6 +18,8 @@ type Request struct {
 	Flow Flow
 	// Record is set for a SYN. The caller commits it before Accept.
 	Record Record
+	// OnRepeat, if set, is called for each further SYN of the flow until the request is resolved.
+	OnRepeat func()
 
 	stack *Stack
 	// first is the segment that raised the request, without its payload.
@@ -106,6 +108,9 @@ func (s *Stack) raiseRequest(inbound *segment) {
 	if s.isRefusedSYN(inbound) {
 		s.sendSegment(new(inbound.buildReset()))
 		return
+	}
+	if pending := s.requests[inbound.getInboundFlow()]; pending != nil && pending.OnRepeat != nil && !inbound.hasFlag(flagACK) {
+		pending.OnRepeat()
 	}
 	request := s.addRequest(inbound)
 	switch {

@@ -132,7 +132,7 @@ func (r *run) addRecord(record *history.Record) {
 
 func (r *run) addRowRecord(record *history.Record) {
 	if record.Type == history.TypeEvent {
-		if event := record.Notice; event.Kind == kindRefused || event.Kind == kindDatagramExpired {
+		if event := record.Notice; event.Kind == kindRefused && !event.IsPause || event.Kind == kindDatagramExpired {
 			r.getTally(eventKey{event.Kind, event.Engineer, event.Spacecraft}, event.IsDatagram).reportedCount += max(event.Count, 1)
 		}
 		if event := record.Notice; event.IsDatagram && (event.Kind == kindDatagramExpired || event.Kind == kindOutcomeUnknown) {

@@ -240,6 +240,7 @@ type Notice struct {
 	Spacecraft     string `json:"spacecraft"`
 	Engineer       string `json:"engineer"`
 	IsDatagram     bool   `json:"is_datagram,omitempty"`
+	IsPause        bool   `json:"is_pause,omitempty"`
 	SavedBytes     int64  `json:"saved_bytes,omitempty"`
 	DeliveredBytes int64  `json:"delivered_bytes,omitempty"`
 	InDoubtBytes   int64  `json:"in_doubt_bytes,omitempty"`

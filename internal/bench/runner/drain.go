@@ -221,7 +221,7 @@ func (r *runner) followEvents(ctx context.Context) {
 		notice := &history.Notice{
 			Kind: event.Kind, Reason: event.Reason, StreamID: event.StreamID, Spacecraft: event.Spacecraft, Engineer: event.Engineer,
 			SavedBytes: int64(event.SavedBytes), DeliveredBytes: int64(event.DeliveredBytes), InDoubtBytes: int64(event.InDoubtBytes),
-			IsDatagram: event.IsDatagram, Count: int64(event.Count),
+			IsDatagram: event.IsDatagram, IsPause: event.IsPause, Count: int64(event.Count),
 		}
 		if event.Kind == "refused" {
 			notice.Customer, notice.OccurredAt = event.Customer, r.toSeconds(event.Time)

@@ -66,6 +66,9 @@ func FormatEvent(event api.Event) string {
 	case event.IsDatagram:
 		line += ", datagram"
 	}
+	if event.IsPause {
+		line += ", paused and still open"
+	}
 	if event.InDoubtBytes > 0 {
 		line += ", " + humanize.IBytes(event.InDoubtBytes) + " in doubt"
 	}

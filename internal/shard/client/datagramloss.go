@@ -94,6 +94,7 @@ func (s queryService) reportExpiredDatagram(packet header.IPv4, reason string) {
 func (s queryService) ReportRefusal(refusal shard.Refusal) {
 	if spacecraft, event := s.buildDatagramEvent(refusal.DeviceAddress, refusal.PayloadAddress); spacecraft != 0 {
 		event.Kind, event.IsDatagram, event.Count = custody.EventRefused, refusal.IsDatagram, refusal.Count
+		event.Stream.Number, event.SavedBytes = refusal.StreamNumber, refusal.SavedBytes
 		_ = s.LocalEvents.RefuseLocally(spacecraft, event, refusal.Reason)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	localRepeatWindow        = 10 * time.Second
 	LocalEventCommitInterval = time.Second
 	maxCommittedEventCount   = 1024
+	// maxNamedPauseCount bounds the pauses of one sender and port that name their streams, in each LocalEventCommitInterval.
+	maxNamedPauseCount = 4
 	// RefusalSaveTimeout is how long a refusal waits for a stalled disk.
 	RefusalSaveTimeout = 2 * time.Second
 )
@@ -39,6 +41,8 @@ type localEvents struct {
 	// unlisted has the index in events of the latest event of each kind that no reader has seen.
 	unlisted     map[custody.RepeatKey]int
 	lastSequence uint64
+	// pauseCounts counts the pauses since the last commit, by the key of an event without their streams.
+	pauseCounts map[custody.RepeatKey]int
 	// committing has the one command in flight for each spacecraft, so that sequences reach the log in order.
 	committing        map[fleet.SpacecraftID][]custody.LocalEvent
 	timer             loop.Timer
@@ -50,7 +54,7 @@ type localEvents struct {
 }
 
 func openLocalEvents(host *Host) *localEvents {
-	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
+	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, pauseCounts: map[custody.RepeatKey]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
 	l.timer = host.config.Loop.NewTimer(l.commitLocalEvents)
 	l.loadLocalEvents()
 	return l
@@ -102,6 +106,14 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	if isFull {
 		event.RemovePort()
 	}
+	if event.Reason == shard.ReasonOverloadPause {
+		unnamed := event
+		unnamed.Stream.Number, unnamed.SavedBytes = 0, 0
+		key := unnamed.BuildRepeatKey()
+		if l.pauseCounts[key]++; isFull || l.pauseCounts[key] > maxNamedPauseCount {
+			event = unnamed
+		}
+	}
 	if index, isRepeat := l.unlisted[event.BuildRepeatKey()]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
 		l.Events[index].CountRepeat(&event)
 		return
@@ -150,6 +162,7 @@ func (l *localEvents) commitLocalEvents() {
 	})
 	for _, spacecraft := range slices.Sorted(maps.Keys(batches)) {
 		clear(l.unlisted)
+		clear(l.pauseCounts)
 		l.committing[spacecraft] = batches[spacecraft]
 		host := l.host.GetSpacecraftHost(spacecraft)
 		host.config.Loop.Post(func() {

@@ -22,6 +22,8 @@ type quorumTimer struct {
 	host       *Host
 	spacecraft fleet.SpacecraftID
 	onLoss     func()
+	// isDue, unless nil, postpones onLoss while it returns false.
+	isDue func() bool
 	// ledAt is the latest poll that found a leader, or the time of the first poll.
 	startedAt, ledAt time.Duration
 	// Until its first poll, a running timer is in its host's quorumTimers. pollTimer is nil before.
@@ -65,7 +67,7 @@ func (t *quorumTimer) pollLeader() {
 	if t.host.router.HasLeader(t.host.FindShard(t.spacecraft)) && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout {
 		t.ledAt = now
 	}
-	if now-t.ledAt < leaderlessTimeout {
+	if now-t.ledAt < leaderlessTimeout || t.isDue != nil && !t.isDue() {
 		t.pollTimer.Reset(quorumPollInterval)
 	} else {
 		t.stop()

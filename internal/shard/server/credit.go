@@ -230,8 +230,12 @@ func (w *writer) isRefusalPending() bool {
 	return w.refusal != nil && w.loggedRefusal == nil || w.awaitsInheritedCredit
 }
 
-// needsCredit reports whether a lack of further credit refuses a byte. A TCP sender cannot say whether it has one, so its zero window always counts.
-func (w *writer) needsCredit(stream *custody.Stream) bool {
+// needsCredit reports whether a lack of further credit refuses a byte. A TCP sender cannot say whether it has one, so its zero window
+// always counts. A dialled host may only be receiving, so its edge leaves the window open until it sends.
+func (t *writerTable) needsCredit(stream *custody.Stream, w *writer) bool {
+	if t.side.isIncoming(stream.ID) && stream.Out.Saved == 0 {
+		return w.credit < w.blockedEnd
+	}
 	return stream.Spec.DeviceAddress.Port() != 0 || w.credit < max(stream.ExpectedBytes, w.blockedEnd)
 }
 
@@ -274,7 +278,7 @@ func (t *writerTable) grantCredit(stream *custody.Stream, w *writer) {
 		t.starved.Add(stream.ID.Number)
 	}
 	switch {
-	case !isStarved || freeBytes > 0, !w.needsCredit(stream):
+	case !isStarved || freeBytes > 0, !t.needsCredit(stream, w):
 		w.refusal = nil
 	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
 		w.refusal = t.admission.logRefusal(stream.BuildEvent(custody.EventRefused), reason, func(logged *shard.RefusalError) {
