@@ -75,7 +75,7 @@ type JobTarget struct {
 	// State is planned, waiting, saving, queued, active, unconfirmed, delivered, installed, completed, command_failed, superseded, interrupted, failed, expired, cancelled, halted or rolled_back.
 	State   JobState `json:"state"`
 	Message string   `json:"message,omitempty"`
-	// Reply answers the command that follows a push. Operators do not see it.
+	// Reply answers the command that follows a push, or is the output of a failed check. Operators do not see it.
 	Reply             string     `json:"reply,omitempty"`
 	StreamID          string     `json:"stream_id,omitempty"`
 	IsDelta           bool       `json:"is_delta"`
@@ -107,6 +107,7 @@ type JobOptions struct {
 	// Mode has the file's permission bits. The default is 420, which is 644 in octal.
 	Mode    *uint32     `json:"mode,omitempty"`
 	Command *JobCommand `json:"command,omitempty"`
+	Check   *JobCheck   `json:"check,omitempty"`
 	RolloutOptions
 }
 

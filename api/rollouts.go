@@ -31,3 +31,11 @@ type Rollout struct {
 	// StageSizes has the number of targets of each stage.
 	StageSizes []int `json:"stage_sizes"`
 }
+
+// JobCheck is a command that the agent runs with sh -c in its directory after it has installed a push.
+// Unless it exits with code 0, the previous version returns, and JobOptions.Command is not sent.
+type JobCheck struct {
+	Command string `json:"command"`
+	// TimeoutSeconds is 300 by default, and at most 3600.
+	TimeoutSeconds float64 `json:"timeout_s,omitempty"`
+}

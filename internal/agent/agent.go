@@ -122,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("another agent uses the directory %s", config.Directory)
 	}
 	a.removeTemporaryFiles()
+	a.rollBackInterruptedPush()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
 		return err

@@ -16,25 +16,26 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
-// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content, or the push has a command.
-func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
+// visitBatch passes visit, concurrently, each file of a verified batch with its path in the agent's directory.
+func (a *agent) visitBatch(request protocol.Request, batchName string, visit func(protocol.File, io.Reader) error) error {
 	batch, err := protocol.OpenForReading(a.root, batchName)
 	if err != nil {
 		return err
 	}
 	defer batch.Close()
-	visitFiles := func(visit func(protocol.File, io.Reader) error) error {
-		err := protocol.ReadBatch(bufio.NewReaderSize(io.NewSectionReader(batch, 0, request.Bytes), protocol.MaxSmallFileBytes), func(entry protocol.Receipt, content io.Reader) error {
-			entry.Path = path.Join(request.Path, entry.Path)
-			return visit(entry.File, content)
-		})
-		return err
-	}
+	return protocol.ReadBatch(bufio.NewReaderSize(io.NewSectionReader(batch, 0, request.Bytes), protocol.MaxSmallFileBytes), func(entry protocol.Receipt, content io.Reader) error {
+		entry.Path = path.Join(request.Path, entry.Path)
+		return visit(entry.File, content)
+	})
+}
+
+// unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
+// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content, or the push has a command.
+func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
 	directories, versions := a.newDirectoryVersions(), map[string]int64{}
 	var mutex sync.Mutex
 	var supersededErr error
-	if err := visitFiles(func(file protocol.File, _ io.Reader) error {
+	if err := a.visitBatch(request, batchName, func(file protocol.File, _ io.Reader) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		receipt := a.findReceipt(protocol.Request{File: file, Operation: protocol.OperationPush, Version: request.Version}, directories)
@@ -65,7 +66,7 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 	if err := directories.saveVersions(request.Path, versions); err != nil {
 		return err
 	}
-	if err := visitFiles(func(file protocol.File, content io.Reader) error {
+	if err := a.visitBatch(request, batchName, func(file protocol.File, content io.Reader) error {
 		if versions[file.Path] == 0 {
 			return nil
 		}

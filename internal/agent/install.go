@@ -36,6 +36,12 @@ func getVersionName(request protocol.Request) string {
 // findReceipt returns the zero receipt if the request is still to be installed.
 func (a *agent) findReceipt(request protocol.Request, directories directoryVersions) protocol.Receipt {
 	receipt := a.compareVersion(request)
+	hasCheck := request.Check.Command != ""
+	if hasCheck && (receipt.Status == 0 || receipt.Status == protocol.StatusSuperseded) {
+		if rollback := a.findRollbackReceipt(request); rollback.Status != 0 {
+			return rollback
+		}
+	}
 	if receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0 {
 		return a.findCommandReceipt(request)
 	} else if receipt.Status != 0 {
@@ -47,6 +53,8 @@ func (a *agent) findReceipt(request protocol.Request, directories directoryVersi
 	}
 	if isOvertaken {
 		receipt.Status = protocol.StatusSuperseded
+	} else if hasCheck && !a.IsExecutionAllowed {
+		return protocol.BuildFailure(errExecutionNotAllowed)
 	}
 	return receipt
 }
@@ -164,15 +172,17 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
 	}
-	if err := a.replacePath(request, verifiedName); errors.Is(err, errSuperseded) {
-		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
-	} else if err != nil {
-		return receipt, err
-	}
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
 		receipt.Status = protocol.StatusCommandPending
 	}
-	if err := a.saveVersion(request, receipt); err != nil || receipt.Status == protocol.StatusOK {
+	if request.Check.Command != "" {
+		receipt, err = a.installWithCheck(ctx, request, verifiedName, receipt)
+	} else if err = a.replacePath(request, verifiedName); err == nil {
+		err = a.saveVersion(request, receipt)
+	}
+	if errors.Is(err, errSuperseded) {
+		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
+	} else if err != nil || receipt.Status != protocol.StatusCommandPending {
 		return receipt, err
 	}
 	return a.tryCommand(ctx, request, time.Now().Add(commandTimeout))

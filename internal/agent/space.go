@@ -18,6 +18,10 @@ const failedPrefix = "failed-"
 // archiveDirectory has, by path, the protocol.File of the latest directory or image push. No hard link shows that its base is installed.
 const archiveDirectory = protocol.StateDirectory + "/archives"
 
+func getArchiveRecordName(remotePath string) string {
+	return path.Join(archiveDirectory, protocol.HashNames(remotePath))
+}
+
 func getFailedPrefix(remotePath string) string { return failedPrefix + protocol.HashNames(remotePath) }
 
 type cachedFile struct {
@@ -55,7 +59,7 @@ func (a *agent) evictFiles(files []cachedFile, byteCount int64) {
 }
 
 func (a *agent) recordInstalledArchive(file protocol.File) {
-	if err := a.writeRecord(path.Join(archiveDirectory, protocol.HashNames(file.Path)), wire.EncodeFile(file)); err != nil {
+	if err := a.writeRecord(getArchiveRecordName(file.Path), wire.EncodeFile(file)); err != nil {
 		a.Logger.Warn("cannot record the delta base of a directory", "path", file.Path, "error", err)
 	}
 }

@@ -31,9 +31,17 @@ func (s *session) printJob(job api.Job) error {
 		for _, target := range job.Targets {
 			output.addRow(target.Target, target.State, selectText(target.IsDelta, "delta", selectText(job.SHA256 == "", "", "zstd")), formatBytes(target.UplinkBytes),
 				formatBytes(target.DeliveredBytes), *cmp.Or(target.EstimatedDelivery, &time.Time{}), target.StreamID,
-				cmp.Or(target.Message, strings.TrimSpace(target.Reply)))
+				describeDetail(target))
 		}
 	})
+}
+
+func describeDetail(target api.JobTarget) string {
+	reply := strings.TrimSpace(target.Reply)
+	if target.State == api.JobRolledBack && reply != "" {
+		return target.Message + ": " + reply
+	}
+	return cmp.Or(target.Message, reply)
 }
 
 // runJob follows the job that start creates or retries until it is admitted, or with isWaiting has its receipts, and prints the result.
@@ -89,7 +97,7 @@ func getJobError(job api.Job) error {
 	if job.Rollout != nil && job.Rollout.State == api.RolloutHalted {
 		return fmt.Errorf("%w; %s; to try again from the first stage that failed, run: passvpn job retry %s", err, describeRolloutState(job.Rollout), job.ID)
 	}
-	if filetransfer.NeedsRetry(failures[0]) {
+	if filetransfer.NeedsRetry(failures[0]) && failures[0].State != api.JobRolledBack {
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job.ID)
 	}
 	if failures[0].State == api.JobExpired {

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +55,8 @@ type pushOptions struct {
 	sendOptions
 	basePath, command string
 	isRaw, isDryRun   bool
+	check             api.JobCheck
+	checkTimeout      time.Duration
 	rollout           api.RolloutOptions
 }
 
@@ -63,7 +67,8 @@ func newPushCommand() *cobra.Command {
 	command.Example = `  passvpn push firmware.bin sat-001:firmware/main.bin --wait
   passvpn push firmware.bin sat-001,sat-002:firmware/
   passvpn push tables settings.json sat-001:camera/
-  passvpn push detector.tar 'sat-*:images/detector' --dry-run`
+  passvpn push detector.tar 'sat-*:images/detector' --dry-run
+  passvpn push firmware.bin 'sat-*:firmware/' --check ./health --stages 1,10%,100%`
 	options.addQueueFlags(command)
 	addRolloutFlags(command, &options.rollout)
 	flags := command.Flags()
@@ -73,7 +78,9 @@ func newPushCommand() *cobra.Command {
 	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
 	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
 	flags.StringVar(&options.command, "then", "", "`PORT=TEXT`: once the file is installed, send the line TEXT to that port of the payload")
-	rejectEmptyFlags(command, "after", "then", "base")
+	flags.StringVar(&options.check.Command, "check", "", "a shell `COMMAND` that must succeed on the payload after the installation, or the previous version returns")
+	flags.DurationVar(&options.checkTimeout, "check-timeout", protocol.DefaultExecutionTimeout, "fail the check after this `DURATION`")
+	rejectEmptyFlags(command, "after", "then", "base", "check")
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return command
 }
@@ -169,7 +176,12 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 	operation, defaultName := o.selectOperation(s.arguments[:sourceCount])
 	push := filetransfer.PushOptions{SourcePaths: s.arguments[:sourceCount], Operation: operation, BasePath: o.basePath, IsAttended: o.isWaiting}
 	push.JobOptions = api.JobOptions{Priority: o.request.Priority, LifetimeSeconds: o.lifetime.Seconds(), After: o.request.After, IsUnstaged: o.request.IsUnstaged}
-	push.RolloutOptions = o.rollout
+	if push.RolloutOptions = o.rollout; o.check.Command != "" || o.checkTimeout != protocol.DefaultExecutionTimeout {
+		push.Check, o.check.TimeoutSeconds = &o.check, o.checkTimeout.Round(time.Millisecond).Seconds()
+		if _, err := protocol.ConvertCheck(push.Check); err != nil || o.check.TimeoutSeconds == 0 {
+			return newUsageError("%w", cmp.Or(err, errors.New("--check-timeout is 0, expected a positive duration")))
+		}
+	}
 	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[sourceCount:], defaultName); err != nil {
 		return err
 	}

@@ -61,6 +61,9 @@ func (r *request) describeJob(t *job.Transfer, targets []api.JobTarget) api.Job 
 	if t.Rollout != nil {
 		described.RolloutOptions = api.RolloutOptions{Stages: t.Rollout.Stages, MaxFailures: t.Rollout.MaxFailures}
 	}
+	if check := t.Request.Check; check.Command != "" {
+		described.Check = &api.JobCheck{Command: check.Command, TimeoutSeconds: check.Timeout.Seconds()}
+	}
 	if t.Priority != nil {
 		described.Priority = t.Priority.String()
 	}

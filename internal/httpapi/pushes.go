@@ -73,8 +73,9 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 		Operation: protocol.ParseOperation(cmp.Or(body.Operation, protocol.OperationPush.GetName())), Version: 1,
 		File: protocol.File{Path: protocol.RootPath, Bytes: content.Bytes, Digest: content.Digest, Mode: fs.FileMode(*cmp.Or(body.Mode, new(uint32(0o644))))},
 	}
+	check, checkErr := protocol.ConvertCheck(body.Check)
 	var err error
-	if body.Command != nil {
+	if message.Check = check; body.Command != nil {
 		message.Command = protocol.Command(*body.Command)
 	}
 	switch {
@@ -87,7 +88,7 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 	case message.Operation != protocol.OperationPushDirectory || !protocol.IsRootPath(body.Path):
 		message.Path, err = protocol.CleanPath(body.Path)
 	}
-	if err := cmp.Or(err, message.Validate()); err != nil {
+	if err := cmp.Or(err, checkErr, message.Validate()); err != nil {
 		return message, newError(api.CodeInvalidRequest, "%v", err)
 	}
 	return message.StampVersion(), nil

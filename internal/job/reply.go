@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -10,11 +11,19 @@ import (
 // A longer reply has a record and a limit of its own, so that it evicts no job.
 const maxInlineReplyBytes = 128
 
+// getReplyKey differs for each round of a check, which has its own output.
+func (t *Transfer) getReplyKey() string {
+	if round := t.Request.Check.Round; round > 0 {
+		return fmt.Sprintf("%s%d/", t.getKey(), round)
+	}
+	return t.getKey()
+}
+
 func (s *Service) separateReply(ctx context.Context, t *Transfer) error {
 	if len(t.Reply) <= maxInlineReplyBytes {
 		return nil
 	}
-	record := custody.Record{RecordScope: t.scope, Key: t.getKey(), Value: t.Reply}
+	record := custody.Record{RecordScope: t.scope, Key: t.getReplyKey(), Value: t.Reply}
 	record.Kind, t.Reply, t.HasSeparateReply = kindReply, nil, true
 	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }
@@ -24,6 +33,6 @@ func (s *Service) GetReply(ctx context.Context, t *Transfer) (reply []byte, isEv
 	if !t.HasSeparateReply {
 		return t.Reply, false, nil
 	}
-	record, err := shard.GetRecord(ctx, s.Shards, kindReply, t.scope, t.getKey())
+	record, err := shard.GetRecord(ctx, s.Shards, kindReply, t.scope, t.getReplyKey())
 	return record.Value, record.Version == 0, err
 }

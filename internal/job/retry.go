@@ -113,7 +113,7 @@ func (s *Service) prepareRetry(ctx context.Context, t *Transfer, retry Retry) (i
 	t.Sender, t.IsAttended, t.Content, t.IsInDoubt = retry.Sender, retry.IsAttended, cmp.Or(retry.Content, t.Content), t.IsInDoubt || isUnconfirmed
 	t.Outcome, t.Request.Offset, t.BaseRank = Outcome{ResumeOffset: progress.ResumeOffset}, progress.ResumeOffset, min(t.BaseRank, rankWhole)
 	t.IsCancelled, t.IsDiscarded, t.IsAwaitingDependency, t.StalledCount, t.EndedAt = false, false, false, 0, 0
-	t.IsWaiting, t.HaltReason = t.Rollout != nil, ""
+	t.IsWaiting, t.HaltReason, t.HasSeparateReply = t.Rollout != nil, "", false
 	err = s.startLifetime(t)
 	return err == nil, err
 }

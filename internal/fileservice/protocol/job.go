@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/kovarra-orbital/passvpn/api"
 )
@@ -20,6 +22,8 @@ func (r Request) Validate() error {
 		return fmt.Errorf("invalid request: offset %d, body length %d, version %d", r.Offset, r.BodyBytes, r.Version)
 	case len(r.Command.Text) > MaxCommandBytes:
 		return fmt.Errorf("the command has %d bytes, expected at most %d", len(r.Command.Text), MaxCommandBytes)
+	case r.Check != Check{} && r.Check.Validate() != nil:
+		return r.Check.Validate()
 	case r.Operation == OperationRun:
 		return r.Program.validate()
 	case err == nil && cleaned == r.Path, r.Path == RootPath && (r.Operation == OperationPushDirectory || r.Operation == OperationList):
@@ -27,6 +31,29 @@ func (r Request) Validate() error {
 	default:
 		return cmp.Or(err, fmt.Errorf("path is %q, expected %q", r.Path, cleaned))
 	}
+}
+
+// maxCheckTimeout is limited, because a check delays the payload's other pushes and deletions.
+const maxCheckTimeout = time.Hour
+
+// Validate rejects the zero value.
+func (c Check) Validate() error {
+	switch {
+	case strings.TrimSpace(c.Command) == "" || len(c.Command) > MaxCommandBytes || strings.ContainsRune(c.Command, 0) || !utf8.ValidString(c.Command):
+		return fmt.Errorf("the check is %.40q, expected a shell command of at most %d bytes of UTF-8 without NUL", c.Command, MaxCommandBytes)
+	case c.Timeout < 0 || c.Timeout > maxCheckTimeout:
+		return fmt.Errorf("the timeout of the check is %s, expected at most %s", c.Timeout, maxCheckTimeout)
+	}
+	return nil
+}
+
+// ConvertCheck returns the zero value for nil.
+func ConvertCheck(check *api.JobCheck) (converted Check, err error) {
+	if check != nil {
+		converted = Check{Command: check.Command, Timeout: time.Duration(math.Round(min(max(check.TimeoutSeconds, -1e9), 1e9) * float64(time.Second)))}
+		err = converted.Validate()
+	}
+	return converted, err
 }
 
 // CountStreamBytes returns the length of the request with the body that follows it.

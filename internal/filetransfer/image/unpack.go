@@ -50,6 +50,21 @@ func ListEntries(root *os.Root, archiveName string) (map[string]int64, error) {
 	})
 }
 
+// ListChangedNames returns the files that Unpack may write or remove.
+func ListChangedNames(root *os.Root, archiveName, layoutDirectory string) (names []string, err error) {
+	sizes, err := ListEntries(root, archiveName)
+	for name := range sizes {
+		names = append(names, path.Join(layoutDirectory, name))
+	}
+	blobs, _ := fs.ReadDir(root.FS(), path.Join(layoutDirectory, blobDirectory)) // Unpack reports any error but that of a missing layout.
+	for _, blob := range blobs {
+		if name := blobDirectory + blob.Name(); blobNamePattern.MatchString(name) {
+			names = append(names, path.Join(layoutDirectory, name))
+		}
+	}
+	return names, err
+}
+
 // hasDurableBlob reports whether name is a regular file of byteCount bytes whose digest is its base name.
 // It syncs the file and both blob directories, which a killed Unpack may not have done.
 func hasDurableBlob(root *os.Root, name string, byteCount int64) bool {

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file installs a push that has a check. The push counts as installed only once the check has passed, and until then a restart rolls it back.
+
+// getRollbackName has the receipt of a rollback, because the record of the path returns to the previous version.
+func getRollbackName(request protocol.Request) string {
+	return path.Join(versionDirectory, protocol.HashNames(getVersionName(request), "rollback", fmt.Sprint(request.Version, request.Digest, request.Check.Round)))
+}
+
+// findRollbackReceipt returns the zero receipt unless this round of the request has been rolled back.
+func (a *agent) findRollbackReceipt(request protocol.Request) (receipt protocol.Receipt) {
+	encoded, err := a.root.ReadFile(getRollbackName(request))
+	if err == nil {
+		err = wire.DecodeFile(encoded, &receipt)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return protocol.BuildFailure(fmt.Errorf("the agent's file %s: %w", getRollbackName(request), err))
+	}
+	return receipt
+}
+
+// installWithCheck needs installMutex. It saves and returns success if the check passes. After an error, the path is unchanged.
+func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, verifiedName string, success protocol.Receipt) (protocol.Receipt, error) {
+	previous, err := a.takeSnapshot(request, verifiedName)
+	if err != nil {
+		return protocol.Receipt{}, fmt.Errorf("keep the previous version: %w", err)
+	}
+	if err = a.replacePath(request, verifiedName); err == nil {
+		result := a.executeProgram(ctx, []string{"sh", "-c", request.Check.Command}, request.Check.Timeout)
+		if !result.IsSuccess() {
+			output := slices.Concat(result.Stderr.Data, result.Stdout.Data)
+			return a.rollBackPush(previous, "the check failed: "+result.DescribeEnding(), output[:min(len(output), protocol.MaxCommandBytes)]), nil
+		}
+		if err = a.saveVersion(request, success); err == nil {
+			err = a.dropSnapshot()
+		}
+	}
+	if err != nil {
+		return protocol.Receipt{}, errors.Join(err, a.restoreSnapshot(previous), a.dropSnapshot())
+	}
+	return success, nil
+}
+
+// rollBackPush drops the snapshot also after an error, because it would otherwise block, or later undo, the push that repairs the payload.
+func (a *agent) rollBackPush(previous *snapshot, reason string, output []byte) protocol.Receipt {
+	receipt := protocol.Receipt{Status: protocol.StatusRolledBack, Message: reason}
+	err := a.restoreSnapshot(previous)
+	if receipt.CommandReply = output; err != nil {
+		receipt = protocol.BuildFailure(fmt.Errorf("%s; the previous version is not completely restored: %w", reason, err))
+	} else {
+		err = a.writeRecord(getRollbackName(previous.Request), wire.EncodeFile(receipt))
+	}
+	a.Logger.Warn("rolled back a push", "path", previous.Request.Path, "reason", reason, "error", cmp.Or(err, a.dropSnapshot()))
+	return receipt
+}
+
+// rollBackInterruptedPush precedes the agent's first request.
+func (a *agent) rollBackInterruptedPush() {
+	var previous snapshot
+	encoded, err := a.root.ReadFile(snapshotName)
+	if err == nil {
+		err = wire.DecodeFile(encoded, &previous)
+	}
+	if err == nil && a.findRollbackReceipt(previous.Request).Status != protocol.StatusRolledBack {
+		a.rollBackPush(&previous, "the agent restarted before the check had passed", nil)
+	} else if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = a.dropSnapshot()
+	}
+	if err != nil {
+		a.Logger.Error("cannot roll back an interrupted push", "file", snapshotName, "error", err)
+	}
+}
