@@ -371,3 +371,8 @@ By a model that wrote none of them. Tests of pushes and jobs, and whether each c
 The fix of the missing `delayed` event is right: a leader that loses its term before the commit does not reply.
 Accepted as limits, since each is explicit or only a delay, and loses no saved byte: [history-3](bugs/history-3.md), the rate of ICMP errors under overload, the silence until a rebuild,
 a site without a recorder, a bucket's remaining parts, and the agent's reported backlog. The repeats of a restarted agent are avoidable, so they are the bug `outbox-1`.
+
+## Refusals of a dialled device
+
+The simulator took a lack of credit for a zero window, and required its refusal at once. That was [the wrong event](true-refusals.md#an-event-needs-a-refused-sender) for a device that only receives.
+For a dialled device without a saved byte, `watchFirstWindow` now requires the refusal once its socket has sent a byte, and forbids it before. All other connections keep the old rule.

@@ -145,6 +145,35 @@ type observedAttachment struct {
 	service   observedService
 	owner     *transfer
 	isRefused bool
+	// isWatched says that watchFirstWindow has started.
+	isWatched, isClosed bool
+}
+
+// firstWindowTimeout covers the round trips from a dialled device's first byte to the commit of its refusal.
+const firstWindowTimeout = 5 * time.Second
+
+// watchFirstWindow requires a refusal for a dialled device without credit, but only once that has sent a byte.
+func (a *observedAttachment) watchFirstWindow(k *socket) {
+	s := a.service.simulation
+	hadSent := k.sentBytes > 0 && s.isUndisturbedNow()
+	a.isWatched = true
+	s.scheduler.Schedule(firstWindowTimeout, func() {
+		switch status := a.EdgeAttachment.PeekStatus(); {
+		case a.isClosed || a.service.process.node.process != a.service.process || !k.isActive:
+		case status.Err != nil || status.Credit > 0 || status.IsWriteCut || status.IsFINSaved:
+		case status.Refusal == nil && hadSent && s.isUndisturbedNow():
+			s.reportViolation(PropertyRefusal, "%s: the dialled device has sent %d bytes without credit or a refusal", a.owner, k.sentBytes)
+		case status.Refusal != nil && k.sentBytes == 0 && !a.owner.hasSecondConnection:
+			s.reportViolation(PropertyRefusal, "%s: the dialled device is refused, but has sent nothing", a.owner)
+		default:
+			a.watchFirstWindow(k)
+		}
+	})
+}
+
+func (a *observedAttachment) Close() {
+	a.isClosed = true
+	a.EdgeAttachment.Close()
 }
 
 func (a *observedAttachment) PeekStatus() shard.Status {
@@ -162,7 +191,13 @@ func (a *observedAttachment) PeekStatus() shard.Status {
 	if status.Refusal != nil && !a.isRefused {
 		s.recordRefusal(a.service.process, a.owner.request.PayloadAddress, status.Refusal)
 	}
-	if a.isRefused = status.Refusal != nil; status.Credit == status.Saved && !a.isRefused && (!status.IsStalled || s.isUndisturbedNow()) && !isOnBoard {
+	switch a.isRefused = status.Refusal != nil; {
+	case status.Credit > status.Saved || isOnBoard:
+	case a.owner.isFromSpace && status.Saved == 0:
+		if !a.isWatched {
+			a.watchFirstWindow(k)
+		}
+	case !a.isRefused && (!status.IsStalled || s.isUndisturbedNow()):
 		s.reportViolation(PropertyRefusal, "%s: zero window at offset %d without a refusal", a.owner, status.Saved)
 	}
 	return status
