@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 )
 
 const (
@@ -59,6 +60,10 @@ type Config struct {
 	IsExecutionAllowed bool
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
+	// RegistryListeners each open one address of the read-only registry.
+	RegistryListeners []func() (net.Listener, error)
+	// Platform selects the image of an index. It is a result of layout.ParsePlatform, and the default is this program's.
+	Platform string
 	// Dial connects to the inbox, or to the listener's address for a command. The connection must have
 	// a CloseWrite method, and TCP keepalive, which detects a spacecraft that has lost an outbox file.
 	Dial func(context.Context, netip.AddrPort) (net.Conn, error)
@@ -73,6 +78,7 @@ type agent struct {
 	removalMutex sync.Mutex
 	reserveMutex sync.Mutex
 	root         *os.Root
+	images       *imageServer
 	codecSlots   chan struct{}
 	requestSlots chan struct{}
 	pullSlots    chan struct{}
@@ -109,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
+	config.Platform = cmp.Or(config.Platform, layout.GetOwnPlatform())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots, a.pullSlots = make(chan struct{}, maxConnectionCount), make(chan struct{}, maxConnectionCount)
@@ -124,6 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	a.removeTemporaryFiles()
 	a.rollBackInterruptedPush()
 	a.fillReserve()
+	defer a.startImageServer(ctx)()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -183,12 +191,18 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 			return ctx.Err() // Without a receipt, the gateways repeat the request.
 		}
 	case request.Operation.IsPush():
+		request = request.SelectContent()
 		if receipt, err = a.receivePush(ctx, connection, request); err == nil && receipt.Status == protocol.StatusCommandPending {
 			releaseSlot()
 			receipt, err = a.redialCommand(ctx, request)
 		}
 		if err == nil && receipt.Status == protocol.StatusCommandPending {
 			return ctx.Err() // Without a receipt, the gateways repeat the request.
+		}
+		if receipt.Status == protocol.StatusOK {
+			if err := a.serveImage(request); err != nil {
+				receipt.Message = fmt.Sprintf("the image is installed, but not served on every address: %.500s", err)
+			}
 		}
 		receipt.IsCommandUnsent = receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0
 	}
@@ -197,6 +211,7 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 		receipt = protocol.BuildFailure(err)
 		receipt.Offset = storedBytes
 	}
+	receipt.Platform = a.Platform
 	_, writeErr := connection.Write(protocol.EncodeMessage(receipt))
 	return errors.Join(err, writeErr)
 }

@@ -17,7 +17,7 @@ import (
 
 // getRollbackName has the receipt of a rollback, because the record of the path returns to the previous version.
 func getRollbackName(request protocol.Request) string {
-	return path.Join(versionDirectory, protocol.HashNames(getVersionName(request), "rollback", fmt.Sprint(request.Version, request.Digest, request.Check.Round)))
+	return path.Join(versionDirectory, protocol.HashNames(getVersionName(request), "rollback", fmt.Sprint(request.Version, request.GetJobDigest(), request.Check.Round)))
 }
 
 // findRollbackReceipt returns the zero receipt unless this round of the request has been rolled back.

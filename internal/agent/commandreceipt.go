@@ -43,7 +43,7 @@ func (a *agent) findCommandReceipt(request protocol.Request) protocol.Receipt {
 		err = wire.DecodeFile(encoded, &record)
 	}
 	switch {
-	case err == nil && record.Digest == request.Digest:
+	case err == nil && record.Digest == request.GetJobDigest():
 		return record.Receipt
 	case err == nil || errors.Is(err, fs.ErrNotExist):
 		return protocol.Receipt{Status: protocol.StatusSuperseded}

@@ -198,7 +198,7 @@ func (a *agent) isDeletedLater(push protocol.Request) bool {
 
 // sendListing sends the regular files outside the agent's state. It lists the rest after a directory that it cannot read.
 func (a *agent) sendListing(output io.Writer) error {
-	header := protocol.Receipt{Status: protocol.StatusOK, ModifiedAt: time.Now().UnixNano()}
+	header := protocol.Receipt{Status: protocol.StatusOK, Platform: a.Platform, ModifiedAt: time.Now().UnixNano()}
 	if _, err := output.Write(protocol.EncodeMessage(header)); err != nil {
 		return err
 	}

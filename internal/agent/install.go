@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -86,7 +86,7 @@ func (a *agent) isAncestorReplacedLater(request protocol.Request) bool {
 // isInLaterImage reports whether a file at name belongs to the layout of an image with a higher version.
 func (a *agent) isInLaterImage(name string, version int64) bool {
 	for directory := path.Dir(name); directory != protocol.RootPath; directory = path.Dir(directory) {
-		if image.IsLayoutName(strings.TrimPrefix(name, directory+"/")) && a.isReplacedLater(directory, version) {
+		if layout.IsLayoutName(strings.TrimPrefix(name, directory+"/")) && a.isReplacedLater(directory, version) {
 			return true
 		}
 	}
@@ -100,7 +100,7 @@ func (a *agent) compareVersion(request protocol.Request) protocol.Receipt {
 	switch err := wire.DecodeFile(encoded, &installed); {
 	case errors.Is(err, wire.ErrUnknownFormat):
 		return protocol.Receipt{Status: protocol.StatusFailed, Message: fmt.Sprintf("the agent's file %s: %v", getVersionName(request), err)}
-	case err == nil && installed.Version == request.Version && installed.Digest == request.Digest:
+	case err == nil && installed.Version == request.Version && installed.Digest == request.GetJobDigest():
 		return installed.Receipt
 	case err == nil && installed.Version > request.Version:
 		return protocol.Receipt{Status: protocol.StatusSuperseded}
@@ -110,7 +110,7 @@ func (a *agent) compareVersion(request protocol.Request) protocol.Receipt {
 }
 
 func (a *agent) saveVersion(request protocol.Request, receipt protocol.Receipt) error {
-	return a.writeRecord(getVersionName(request), wire.EncodeFile(installedVersion{request.Version, request.Digest, receipt}))
+	return a.writeRecord(getVersionName(request), wire.EncodeFile(installedVersion{request.Version, request.GetJobDigest(), receipt}))
 }
 
 // raiseVersion precedes a change of the request's path, so that a crash after that change cannot admit an earlier job.
@@ -228,7 +228,7 @@ func (a *agent) keepBase(name string, digest protocol.Digest) {
 
 // unpackImage replaces the file or OCI layout at request.Path by the image's layout. Other files below that path stay.
 func (a *agent) unpackImage(request protocol.Request, archiveName string) (isReplaced bool, err error) {
-	entrySizes, err := image.ListEntries(a.root, archiveName)
+	entrySizes, err := layout.ListEntries(a.root, archiveName)
 	if err != nil {
 		return false, err
 	}
@@ -244,8 +244,9 @@ func (a *agent) unpackImage(request protocol.Request, archiveName string) (isRep
 			return false, err
 		}
 	}
-	if err := image.Unpack(a.root, partialDirectory, archiveName, request.Path); err != nil {
+	if err := layout.Unpack(a.root, partialDirectory, archiveName, request.Path); err != nil {
 		return false, err
 	}
+	_ = a.serveImage(request) // A check may pull it. The receipt reports an error.
 	return true, nil
 }

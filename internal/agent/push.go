@@ -14,7 +14,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -69,6 +71,9 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	a.installMutex.Lock()
 	receipt = a.findReceipt(request, a.newDirectoryVersions())
 	a.installMutex.Unlock()
+	if receipt.Status == 0 {
+		receipt = a.checkPlatform(request)
+	}
 	if receipt.Status != 0 {
 		_ = a.root.Remove(name)
 		return receipt, nil
@@ -79,10 +84,9 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		receipt, err = a.installVerifiedFile(ctx, request, verifiedName)
 		return a.finishInstallation(request, name, receipt, err)
 	}
-	base := a.waitForBase(ctx, active)
-	if base != nil {
-		defer base.Close()
-	} else if !request.Base.IsZero() {
+	base, closeBase := a.waitForBase(ctx, active)
+	defer closeBase()
+	if base == nil && !request.Base.IsZero() {
 		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
 	}
 	protocol.PruneDirectory(a.root, partialDirectory, 0, partialRetention)
@@ -104,8 +108,8 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	writeContent := request.DecodeBody(io.NewSectionReader(body, 0, request.BodyBytes), base)
 	receipt, err = a.installFile(ctx, request, func(output io.Writer) error {
 		err := writeContent(output)
-		if err == nil && base != nil {
-			_ = base.Close() // An open file keeps its space.
+		if err == nil {
+			closeBase() // An open file keeps its space.
 		}
 		return err
 	})
@@ -119,6 +123,9 @@ func (a *agent) finishInstallation(request protocol.Request, bodyName string, re
 	}
 	if _ = a.root.Remove(bodyName); err != nil {
 		receipt = protocol.Receipt{Status: protocol.StatusCorrupt, Message: fmt.Sprintf("%.2000s", err)}
+	}
+	if errors.Is(err, layout.ErrNotReproduced) {
+		receipt.Status = protocol.StatusArchiveRejected
 	}
 	return receipt, nil
 }
@@ -144,7 +151,7 @@ func storeBody(body *os.File, input io.Reader, request protocol.Request) (int64,
 }
 
 // waitForBase is openBase after the earlier push that installs the base, if one is in progress.
-func (a *agent) waitForBase(ctx context.Context, delta *activePush) *os.File {
+func (a *agent) waitForBase(ctx context.Context, delta *activePush) (base io.ReaderAt, closeBase func()) {
 	waitForPushes := func() {
 		a.pushMutex.Lock()
 		pushes := slices.Collect(maps.Values(a.pushes))
@@ -159,25 +166,45 @@ func (a *agent) waitForBase(ctx context.Context, delta *activePush) *os.File {
 		}
 	}
 	waitForPushes()
-	if base := a.openBase(delta.request); base != nil || delta.request.Base.IsZero() || sleep.For(ctx, requestDelay) != nil {
-		return base
+	if base, closeBase = a.openBase(delta.request); base != nil || delta.request.Base.IsZero() || sleep.For(ctx, requestDelay) != nil {
+		return base, closeBase
 	}
 	waitForPushes()
 	return a.openBase(delta.request)
 }
 
-// openBase returns nil unless it finds a file with the digest request.Base.
-func (a *agent) openBase(request protocol.Request) *os.File {
-	if request.Base.IsZero() {
-		return nil
+// openBase returns the concatenation of the request's bases, or nil unless it finds them all.
+func (a *agent) openBase(request protocol.Request) (base io.ReaderAt, closeBase func()) {
+	var files []*os.File
+	closeBase = func() {
+		for _, file := range files {
+			_ = file.Close()
+		}
 	}
-	for _, name := range []string{path.Join(baseDirectory, request.Base.String()), request.Path} {
+	for _, digest := range slices.Backward(request.ListBases()) {
+		file, byteCount := a.openVersion(digest, request.Path)
+		if file == nil {
+			closeBase()
+			return nil, closeBase
+		}
+		if files = append(files, file); base == nil {
+			base = file
+		} else {
+			base = delta.Concatenation{First: io.NewSectionReader(file, 0, byteCount), Rest: base}
+		}
+	}
+	return base, closeBase
+}
+
+// openVersion returns nil unless it finds a file with digest, among the bases or at remotePath.
+func (a *agent) openVersion(digest protocol.Digest, remotePath string) (_ *os.File, byteCount int64) {
+	for _, name := range []string{path.Join(baseDirectory, digest.String()), remotePath} {
 		if file, receipt, err := a.openDownload(protocol.Request{File: protocol.File{Path: name}}); err == nil {
-			if receipt.Digest == request.Base {
-				return file
+			if receipt.Digest == digest {
+				return file, receipt.Bytes
 			}
 			_ = file.Close()
 		}
 	}
-	return nil
+	return nil, 0
 }

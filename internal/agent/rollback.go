@@ -13,7 +13,7 @@ import (
 	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func (a *agent) listChangedNames(request protocol.Request, verifiedName string) 
 			pushedLinks, err = a.newDirectoryVersions().loadRecord(request.Path)
 		}
 	case protocol.OperationPushImage:
-		names, err = image.ListChangedNames(a.root, verifiedName, request.Path)
+		names, err = layout.ListChangedNames(a.root, verifiedName, request.Path)
 	default:
 		names = []string{request.Path}
 	}

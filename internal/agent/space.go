@@ -64,9 +64,8 @@ func (a *agent) recordInstalledArchive(file protocol.File) {
 	}
 }
 
-// listUninstalledBases omits the latest base of each directory or image that still exists.
-func (a *agent) listUninstalledBases() []cachedFile {
-	isInstalled := map[string]bool{}
+// listArchives returns the latest push to each directory or image that still exists.
+func (a *agent) listArchives() (files []protocol.File) {
 	entries, _ := fs.ReadDir(a.root.FS(), archiveDirectory)
 	for _, entry := range entries {
 		var file protocol.File
@@ -74,8 +73,17 @@ func (a *agent) listUninstalledBases() []cachedFile {
 			continue
 		}
 		if info, err := a.root.Stat(file.Path); err == nil && info.IsDir() {
-			isInstalled[file.Digest.String()] = true
+			files = append(files, file)
 		}
+	}
+	return files
+}
+
+// listUninstalledBases omits those of listArchives.
+func (a *agent) listUninstalledBases() []cachedFile {
+	isInstalled := map[string]bool{}
+	for _, file := range a.listArchives() {
+		isInstalled[file.Digest.String()] = true
 	}
 	return slices.DeleteFunc(a.listCachedFiles(baseDirectory, ""), func(file cachedFile) bool { return isInstalled[path.Base(file.name)] })
 }
@@ -129,7 +137,9 @@ func (a *agent) freeSpaceForPush(request protocol.Request, bodyName string) {
 		return
 	}
 	files := slices.Concat(a.listCachedFiles(partialDirectory, failedPrefix), a.listCachedFiles(baseDirectory, ""))
-	files = slices.DeleteFunc(files, func(file cachedFile) bool { return path.Base(file.name) == request.Base.String() })
+	files = slices.DeleteFunc(files, func(file cachedFile) bool {
+		return slices.ContainsFunc(request.ListBases(), func(base protocol.Digest) bool { return path.Base(file.name) == base.String() })
+	})
 	if sumFileBytes(files) >= missingBytes {
 		a.evictFiles(files, missingBytes+marginBytes)
 	}

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 )
 
 // agentConfig is the configuration file of passvpn agent.
@@ -25,6 +28,8 @@ type agentConfig struct {
 	// OutboxSettleSeconds is agent.Config.OutboxSettleTime.
 	OutboxSettleSeconds uint32             `json:"outbox_settle_s"`
 	OutboxRules         []outboxRuleConfig `json:"outbox_rules"`
+	Platform            string             `json:"platform"`
+	RegistryPort        uint16             `json:"registry_port"`
 	IsExecutionAllowed  bool               `json:"allow_exec"`
 }
 
@@ -50,6 +55,16 @@ func (c outboxRuleConfig) parseRule() (agent.OutboxRule, error) {
 	return rule, rule.Validate()
 }
 
+// listRegistryListeners includes the loopback address, from which container runtimes pull without TLS.
+func (c agentConfig) listRegistryListeners() (listeners []func() (net.Listener, error)) {
+	for _, address := range slices.Compact([]netip.Addr{c.Address, netip.AddrFrom4([4]byte{127, 0, 0, 1})}) {
+		listeners = append(listeners, func() (net.Listener, error) {
+			return net.Listen("tcp", netip.AddrPortFrom(address, cmp.Or(c.RegistryPort, protocol.RegistryPort)).String())
+		})
+	}
+	return listeners
+}
+
 func newAgentCommand() *cobra.Command {
 	var configPath string
 	command := &cobra.Command{Use: "agent --config FILE", Short: "Run the file agent on a payload", Args: cobra.NoArgs}
@@ -72,6 +87,12 @@ func newAgentCommand() *cobra.Command {
 			}
 			rules = append(rules, rule)
 		}
+		var err error
+		if config.Platform != "" {
+			if config.Platform, err = layout.ParsePlatform(config.Platform); err != nil {
+				return fmt.Errorf("%s: platform: %w", configPath, err)
+			}
+		}
 		config.Directory = resolveConfigPath(configPath, config.Directory)
 		listener, err := net.Listen("tcp", netip.AddrPortFrom(config.Address, protocol.Port).String())
 		if err != nil {
@@ -83,6 +104,7 @@ func newAgentCommand() *cobra.Command {
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
 			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second, OutboxRules: rules, IsExecutionAllowed: config.IsExecutionAllowed,
+			Platform: config.Platform, RegistryListeners: config.listRegistryListeners(),
 			DialUDP: func(address netip.AddrPort) (net.Conn, error) {
 				return net.DialUDP("udp", &net.UDPAddr{IP: config.Address.AsSlice()}, net.UDPAddrFromAddrPort(address))
 			},

@@ -135,3 +135,22 @@ func applyWindow(output io.Writer, base io.ReaderAt, differences io.Reader, cont
 	}
 	return nil
 }
+
+// Concatenation is a base of two parts.
+type Concatenation struct {
+	First interface {
+		io.ReaderAt
+		Size() int64
+	}
+	Rest io.ReaderAt
+}
+
+// ReadAt reads First, and then Rest.
+func (c Concatenation) ReadAt(data []byte, offset int64) (int, error) {
+	firstBytes, err := c.First.ReadAt(data, offset)
+	if !errors.Is(err, io.EOF) {
+		return firstBytes, err
+	}
+	restBytes, err := c.Rest.ReadAt(data[firstBytes:], max(offset-c.First.Size(), 0))
+	return firstBytes + restBytes, err
+}

@@ -7,7 +7,6 @@ import (
 	"compress/zlib"
 	"debug/elf"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -89,21 +88,6 @@ func listInflated(sections []zlibSection) (parts [][]byte) {
 	return parts
 }
 
-// extendedBase is the inflated sections of a base, followed by the base.
-type extendedBase struct {
-	sections []byte
-	base     io.ReaderAt
-}
-
-func (e extendedBase) ReadAt(data []byte, offset int64) (int, error) {
-	sectionBytes, err := bytes.NewReader(e.sections).ReadAt(data, offset)
-	if !errors.Is(err, io.EOF) {
-		return sectionBytes, err
-	}
-	baseBytes, err := e.base.ReadAt(data[sectionBytes:], max(offset-int64(len(e.sections)), 0))
-	return sectionBytes + baseBytes, err
-}
-
 // deflateSection uses the settings of Go's linker.
 func deflateSection(output io.Writer, input io.Reader, byteCount int64) error {
 	encoder, _ := zlib.NewWriterLevel(output, zlib.BestSpeed) // The level is valid.
@@ -136,7 +120,7 @@ func inflatePair(base, target []byte, joinParts func(...[]byte) ([]byte, error))
 }
 
 func applyInflated(output io.Writer, base io.ReaderAt, patch io.Reader, spans []sectionSpan) error {
-	base = extendedBase{slices.Concat(listInflated(findZlibSections(base))...), base}
+	base = Concatenation{bytes.NewReader(slices.Concat(listInflated(findZlibSections(base))...)), base}
 	inflated, writer := io.Pipe()
 	applied := make(chan struct{})
 	go func() {

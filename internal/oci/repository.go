@@ -275,7 +275,7 @@ func (r Repository) IterateReferrers(ctx context.Context, subject fleet.Digest) 
 			}
 			descriptor := entry.GetDescriptor()
 			if err == nil {
-				descriptor.ArtifactType, descriptor.Annotations = cmp.Or(parsed.ArtifactType, parsed.Config.MediaType), parsed.Annotations
+				descriptor = parsed.DescribeReferrer(descriptor)
 			}
 			if !errors.Is(err, blob.ErrNotFound) && !yield(descriptor, err) {
 				return

@@ -52,8 +52,13 @@ func SelectLevel(byteCount int64) zstd.EncoderLevel {
 
 // CompressFile writes the body of a push that is no delta, on several cores. Equal content gives equal bytes on every machine.
 func CompressFile(output io.Writer, content *io.SectionReader) error {
+	return CompressStream(output, content.Size(), CopyFrom(content))
+}
+
+// CompressStream is CompressFile for what write writes, which is about byteCount bytes.
+func CompressStream(output io.Writer, byteCount int64, write func(io.Writer) error) error {
 	// With a concurrency of 1, the encoder would not divide the input.
-	return Compress(output, SelectLevel(content.Size()), func(encoder *zstd.Encoder) error { return CopyFrom(content)(encoder) },
+	return Compress(output, SelectLevel(byteCount), func(encoder *zstd.Encoder) error { return write(encoder) },
 		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(min(max(runtime.GOMAXPROCS(0), 2), maxEncoderCount)), zstd.WithWindowSize(fileWindowBytes))
 }
 

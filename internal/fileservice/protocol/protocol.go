@@ -130,6 +130,8 @@ type Conditions struct {
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
 	After JobKey `cbor:",omitzero"`
+	// Archive is set for an image of the gateways' registry.
+	Archive Archive `cbor:",omitzero"`
 }
 
 // JobKey has the fields of a Request by which an agent finds its receipt.
@@ -166,13 +168,14 @@ const (
 	StatusCorrupt            // the body did not decode to the digest, and was discarded
 	StatusSuperseded         // a later push to the path is installed
 	StatusFailed
-	StatusCommandFailed  // the file is installed, but its command got no complete reply
-	StatusBatch          // a batch follows
-	StatusPart           // Receipt.PartBytes of the file follow, from Receipt.Offset
-	StatusEnd            // a batch has no more files
-	StatusCommandPending // the file is installed, and its command is still to be sent; only the agent's records have it
-	StatusRolledBack     // the check did not pass, and the previous version has returned
-	StatusExpired        // the program was not started, because its deadline had passed
+	StatusCommandFailed   // the file is installed, but its command got no complete reply
+	StatusBatch           // a batch follows
+	StatusPart            // Receipt.PartBytes of the file follow, from Receipt.Offset
+	StatusEnd             // a batch has no more files
+	StatusCommandPending  // the file is installed, and its command is still to be sent; only the agent's records have it
+	StatusRolledBack      // the check did not pass, and the previous version has returned
+	StatusExpired         // the program was not started, because its deadline had passed
+	StatusArchiveRejected // Request.Archive is for another platform, or the agent cannot compress its layers
 )
 
 // Receipt answers a Request.
@@ -192,6 +195,8 @@ type Receipt struct {
 	TransferID string `cbor:",omitempty"`
 	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of 73b1aa6 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
+	// Platform is the payload's, as layout.ParsePlatform returns it.
+	Platform string `cbor:",omitempty"`
 	// Sequence has no effect.
 	Sequence Sequence `cbor:",omitzero"`
 	OutboxHeader

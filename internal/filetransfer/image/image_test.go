@@ -18,6 +18,7 @@ import (
 	"github.com/ulikunitz/xz"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 )
 
 func buildDockerArchive(layer, listedLayer string) (content []byte, imageID string) {
@@ -26,10 +27,14 @@ func buildDockerArchive(layer, listedLayer string) (content []byte, imageID stri
 	_, _ = io.WriteString(encoder, layer)
 	_ = encoder.Close()
 	config := fmt.Appendf(nil, `{"rootfs": {"diff_ids": ["sha256:%x"]}}`, sha256.Sum256([]byte(listedLayer)))
-	archive := &archiveWriter{Writer: tar.NewWriter(&output)}
-	archive.addFile("./layer.tar", compressed.Bytes())
-	archive.addFile("config.json", config)
-	archive.addFile(dockerManifest, []byte(`[{"Config": "config.json", "Layers": ["layer.tar"], "RepoTags": ["detector:7"]}]`))
+	archive := tar.NewWriter(&output)
+	addFile := func(name string, content []byte) {
+		_ = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(content))})
+		_, _ = archive.Write(content)
+	}
+	addFile("./layer.tar", compressed.Bytes())
+	addFile("config.json", config)
+	addFile(dockerManifest, []byte(`[{"Config": "config.json", "Layers": ["layer.tar"], "RepoTags": ["detector:7"]}]`))
 	_ = archive.Close()
 	return output.Bytes(), fmt.Sprintf("sha256:%x", sha256.Sum256(config))
 }
@@ -46,9 +51,9 @@ func TestUnpackKeepsImageIDAndRemovesOldBlobs(t *testing.T) {
 		content, expectedID := buildDockerArchive(layer, layer)
 		writeErr := root.WriteFile("source", content, 0o600)
 		_, packErr := Pack(&packed, "source")
-		unpackErr := errors.Join(root.WriteFile("packed", packed.Bytes(), 0o600), Unpack(root, ".", "packed", "layout"))
+		unpackErr := errors.Join(root.WriteFile("packed", packed.Bytes(), 0o600), layout.Unpack(root, ".", "packed", "layout"))
 		imageID, err := Pack(&repacked, "layout")
-		blobs, _ := os.ReadDir("layout/" + blobDirectory)
+		blobs, _ := os.ReadDir("layout/blobs/sha256")
 		if err := errors.Join(writeErr, packErr, unpackErr, err); err != nil || imageID != expectedID || len(blobs) != 3 || packed.String() != repacked.String() {
 			t.Fatalf("layout has ID %s and %d blobs with error %v, expected %s and 3", imageID, len(blobs), err, expectedID)
 		}
@@ -141,14 +146,14 @@ func TestUnpackRewritesOnlyDamagedBlobs(t *testing.T) {
 	content, _ := buildDockerArchive("layer", "layer")
 	writeErr := root.WriteFile("source", content, 0o600)
 	_, packErr := Pack(&packed, "source")
-	if err := errors.Join(writeErr, packErr, root.WriteFile("packed", packed.Bytes(), 0o600), Unpack(root, ".", "packed", "layout")); err != nil {
+	if err := errors.Join(writeErr, packErr, root.WriteFile("packed", packed.Bytes(), 0o600), layout.Unpack(root, ".", "packed", "layout")); err != nil {
 		t.Fatal(err)
 	}
-	blobName := fmt.Sprintf("layout/%s%x", blobDirectory, sha256.Sum256([]byte("layer")))
+	blobName := fmt.Sprintf("layout/blobs/sha256/%x", sha256.Sum256([]byte("layer")))
 	for _, stored := range []string{"layer", "LAYER", "lay", "layers"} {
 		writeErr := root.WriteFile(blobName, []byte(stored), 0o600)
 		before, beforeErr := root.Stat(blobName)
-		unpackErr := Unpack(root, ".", "packed", "layout")
+		unpackErr := layout.Unpack(root, ".", "packed", "layout")
 		after, afterErr := root.Stat(blobName)
 		actual, readErr := root.ReadFile(blobName)
 		if err := errors.Join(writeErr, beforeErr, unpackErr, afterErr, readErr); err != nil {

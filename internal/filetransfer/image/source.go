@@ -16,13 +16,15 @@ import (
 	"strings"
 
 	"github.com/mikelolasagasti/xz"
+	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
+	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 )
 
 const (
 	maxJSONBytes   = 16 << 20
-	maxIndexDepth  = 4
 	dockerManifest = "manifest.json"
 )
 
@@ -41,7 +43,7 @@ type imageEntries struct {
 
 // IsImage reports whether sourcePath is an OCI layout, an OCI archive or a docker save archive. An archive may be compressed.
 func IsImage(sourcePath string) (isImage bool) {
-	if _, err := os.Stat(filepath.Join(sourcePath, markerName)); err == nil {
+	if _, err := os.Stat(filepath.Join(sourcePath, ocispec.ImageLayoutFile)); err == nil {
 		return true
 	}
 	if encoded, err := os.ReadFile(filepath.Join(sourcePath, dockerManifest)); err == nil {
@@ -63,7 +65,7 @@ func IsImage(sourcePath string) (isImage bool) {
 				return err
 			}
 			name := path.Clean(header.Name)
-			isImage = name == markerName || name == dockerManifest && isDockerManifest(archive)
+			isImage = name == ocispec.ImageLayoutFile || name == dockerManifest && isDockerManifest(archive)
 		}
 		return nil
 	}
@@ -105,7 +107,7 @@ func openSource(sourcePath string) (*source, error) {
 }
 
 func (s *source) isLayout() bool {
-	_, err := s.readJSON(markerName, &struct{}{})
+	_, err := s.readJSON(ocispec.ImageLayoutFile, &struct{}{})
 	return err == nil
 }
 
@@ -135,7 +137,7 @@ func (s *source) findImage() (imageEntries, error) {
 		return imageEntries{}, cmp.Or(err, newImageCountError(len(images)))
 	}
 	if names := images[0].RepoTags; len(names) > 0 {
-		images[0].annotations = map[string]string{"io.containerd.image.name": normalizeImageName(names[0]), tagAnnotation: names[0][strings.LastIndex(names[0], ":")+1:]}
+		images[0].annotations = map[string]string{layout.NameAnnotation: normalizeImageName(names[0]), ocispec.AnnotationRefName: names[0][strings.LastIndex(names[0], ":")+1:]}
 	}
 	return images[0], nil
 }
@@ -155,36 +157,36 @@ func normalizeImageName(name string) string {
 }
 
 func (s *source) findLayoutImage() (entries imageEntries, err error) {
-	name := indexName
-	for range maxIndexDepth {
-		var current manifest
+	name := ocispec.ImageIndexFile
+	for range layout.MaxIndexDepth {
+		var current manifest.Manifest
 		if _, err := s.readJSON(name, &current); err != nil {
 			return entries, err
 		}
 		if current.Config.Digest != "" {
-			entries.Config = current.Config.getBlobName()
+			entries.Config = layout.GetBlobName(current.Config)
 			for _, layer := range current.Layers {
-				entries.Layers = append(entries.Layers, layer.getBlobName())
+				entries.Layers = append(entries.Layers, layout.GetBlobName(layer))
 			}
 			return entries, nil
 		}
-		candidates := slices.CompactFunc(current.Manifests, func(a, b descriptor) bool { return a.Digest == b.Digest })
+		candidates := slices.CompactFunc(current.Manifests, func(a, b ocispec.Descriptor) bool { return a.Digest == b.Digest })
 		if len(candidates) > 1 {
 			candidates = slices.DeleteFunc(candidates, s.isAbsentOrAttestation)
 		}
 		if len(candidates) != 1 {
 			return entries, newImageCountError(len(candidates))
 		}
-		if name == indexName {
+		if name == ocispec.ImageIndexFile {
 			entries.annotations = candidates[0].Annotations
 		}
-		name = candidates[0].getBlobName()
+		name = layout.GetBlobName(candidates[0])
 	}
-	return entries, fmt.Errorf("image indexes are nested more than %d deep", maxIndexDepth)
+	return entries, fmt.Errorf("image indexes are nested more than %d deep", layout.MaxIndexDepth)
 }
 
 // isAbsentOrAttestation selects what docker save lists beside the one platform that it exported.
-func (s *source) isAbsentOrAttestation(entry descriptor) bool {
-	_, err := s.readJSON(entry.getBlobName(), &struct{}{})
+func (s *source) isAbsentOrAttestation(entry ocispec.Descriptor) bool {
+	_, err := s.readJSON(layout.GetBlobName(entry), &struct{}{})
 	return err != nil || entry.Annotations["vnd.docker.reference.type"] == "attestation-manifest"
 }

@@ -1,4 +1,5 @@
 // Package encoder turns the content of a push into its body: zstd of the whole content, or of a delta from a base.
+// It also packs an image of the registry into such content (image.go).
 //
 // Each distinct body is computed once for the cluster, on the leader of the customer's blob store, and is kept in that store.
 // The computation runs in a worker process (worker.go), so it takes only idle CPU time, and cannot exhaust the gateway's memory.
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/delta"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -46,12 +49,29 @@ type Content struct {
 	Blob         fleet.Digest
 	BlobBytes    int64
 	IsCompressed bool `cbor:",omitempty"`
+	// Layers is set for an image of the registry.
+	Layers LayerSummary `cbor:",omitempty"`
 }
 
 // Base is an earlier version: Content, or the file Entry of it if it is a directory.
 type Base struct {
 	Content
 	Entry string `cbor:",omitempty"`
+	// Others, up to the first zero value, are appended to it. They are images with layers that it lacks.
+	Others [protocol.MaxOtherBaseCount]Content `cbor:",omitzero"`
+}
+
+// listContents returns nothing for the zero value.
+func (b Base) listContents() []Content {
+	return slices.DeleteFunc(append([]Content{b.Content}, b.Others[:]...), func(content Content) bool { return content.Blob.IsZero() })
+}
+
+// CountBytes returns the length that delta.MaxBaseBytes limits.
+func (b Base) CountBytes() (byteCount int64) {
+	for _, content := range b.listContents() {
+		byteCount += content.Bytes
+	}
+	return byteCount
 }
 
 // Body is a blob that the agent turns into the content.
@@ -92,6 +112,7 @@ func Start(config Config) (*Encoder, error) {
 	e := &Encoder{Config: config}
 	err := os.RemoveAll(config.Directory)
 	config.Store.SetDeriver(derivationKind, e.deriveBody)
+	config.Store.SetDeriver(archiveKind, e.deriveArchive)
 	return e, err
 }
 
@@ -101,7 +122,7 @@ func (e *Encoder) EncodeBody(ctx context.Context, customer fleet.CustomerID, con
 	if whole = (Body{Blob: content.Blob, Bytes: content.BlobBytes}); !content.IsCompressed {
 		whole, err = e.requestBody(ctx, customer, task{Target: content})
 	}
-	if err != nil || base.Blob.IsZero() || base.Bytes > delta.MaxBaseBytes || whole.Bytes < minDeltaSourceBytes {
+	if err != nil || base.Blob.IsZero() || base.CountBytes() > delta.MaxBaseBytes || whole.Bytes < minDeltaSourceBytes {
 		return whole, err
 	}
 	body, err := e.requestBody(ctx, customer, task{Target: content, Base: base, MaxBytes: whole.Bytes/10*9 - sha256.Size})
@@ -114,11 +135,7 @@ func (e *Encoder) EncodeBody(ctx context.Context, customer fleet.CustomerID, con
 }
 
 func (e *Encoder) requestBody(ctx context.Context, customer fleet.CustomerID, request task) (Body, error) {
-	derivation := blob.Derivation{Kind: derivationKind, Inputs: []fleet.Digest{request.Target.Blob}, Parameters: wire.Encode(request)}
-	if !request.Base.Blob.IsZero() {
-		derivation.Inputs = append(derivation.Inputs, request.Base.Blob)
-	}
-	derived, err := e.Store.Derive(ctx, customer, derivation)
+	derived, err := e.Store.Derive(ctx, customer, blob.Derivation{Kind: derivationKind, Inputs: request.listInputs(), Parameters: wire.Encode(request)})
 	body := Body{Blob: derived.Digest, Bytes: derived.Bytes}
 	copy(body.Base[:], derived.Value)
 	return body, err
@@ -129,6 +146,11 @@ func (e *Encoder) deriveBody(ctx context.Context, customer fleet.CustomerID, der
 	if _, err := wire.Decode(derivation.Parameters, &request); err != nil {
 		return blob.Derived{}, err
 	}
+	return e.scheduleTask(ctx, customer, request)
+}
+
+// scheduleTask runs a task in its turn.
+func (e *Encoder) scheduleTask(ctx context.Context, customer fleet.CustomerID, request task) (blob.Derived, error) {
 	isLarge := request.countInputBytes() > maxSmallTaskBytes
 	for _, key := range []workerKey{{isLarge, customer}, {isLarge: isLarge}} {
 		worker, _ := e.workers.LoadOrStore(key, semaphore.NewWeighted(1))
@@ -137,12 +159,15 @@ func (e *Encoder) deriveBody(ctx context.Context, customer fleet.CustomerID, der
 		}
 		defer worker.(*semaphore.Weighted).Release(1)
 	}
-	startedAt := time.Now()
+	startedAt, logger := time.Now(), e.Logger.With("customer", customer, "sha256", request.Target.Digest, "base", request.Base.Digest)
+	if request.Image != nil {
+		logger = e.Logger.With("customer", customer, "image", request.Image.Name.String())
+	}
 	derived, err := e.runTask(ctx, customer, request)
 	if err != nil && ctx.Err() == nil {
-		e.Logger.Warn("cannot encode the body of a push", "customer", customer, "sha256", request.Target.Digest, "base", request.Base.Digest, "error", err)
+		logger.Warn("cannot encode the body of a push", "error", err)
 	} else if err == nil {
-		e.Logger.Info("encoded the body of a push", "customer", customer, "sha256", request.Target.Digest, "base", request.Base.Digest, "body_bytes", derived.Bytes, "duration", time.Since(startedAt))
+		logger.Info("encoded the body of a push", "body_bytes", derived.Bytes, "duration", time.Since(startedAt))
 	}
 	return derived, err
 }
@@ -157,11 +182,12 @@ func (e *Encoder) runTask(ctx context.Context, customer fleet.CustomerID, reques
 		return blob.Derived{}, err
 	}
 	defer os.RemoveAll(directory)
-	if err := cmp.Or(
-		e.copyBlob(ctx, customer, request.Target.Blob, filepath.Join(directory, targetName)),
-		e.copyBlob(ctx, customer, request.Base.Blob, filepath.Join(directory, baseName)),
-		os.WriteFile(filepath.Join(directory, taskName), wire.Encode(request), 0o600),
-	); err != nil {
+	for _, digest := range request.listInputs() {
+		if err := e.copyBlob(ctx, customer, digest, filepath.Join(directory, digest.String())); err != nil {
+			return blob.Derived{}, err
+		}
+	}
+	if err := os.WriteFile(filepath.Join(directory, taskName), wire.Encode(request), 0o600); err != nil {
 		return blob.Derived{}, err
 	}
 	workerCtx, cancel := context.WithTimeout(ctx, minTimeout+time.Duration(request.countInputBytes()/minBytesPerSecond)*time.Second)
@@ -173,9 +199,6 @@ func (e *Encoder) runTask(ctx context.Context, customer fleet.CustomerID, reques
 }
 
 func (e *Encoder) copyBlob(ctx context.Context, customer fleet.CustomerID, digest fleet.Digest, path string) error {
-	if digest.IsZero() {
-		return nil
-	}
 	content, err := e.Store.OpenBlob(ctx, customer, digest)
 	if err != nil {
 		return err

@@ -59,7 +59,7 @@ func (e *Encoder) storeContent(t *testing.T, content []byte) Content {
 	var compressed bytes.Buffer
 	compressErr := protocol.CompressFile(&compressed, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
 	digest, byteCount, err := e.Store.PutBlob(t.Context(), 1, &compressed, 0)
-	return requireResult(Content{sha256.Sum256(content), int64(len(content)), digest, byteCount, true}, errors.Join(compressErr, err))
+	return requireResult(Content{Digest: sha256.Sum256(content), Bytes: int64(len(content)), Blob: digest, BlobBytes: byteCount, IsCompressed: true}, errors.Join(compressErr, err))
 }
 
 func TestWorkerProcessWritesADeltaAndLeavesNoFile(t *testing.T) {

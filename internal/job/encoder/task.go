@@ -18,32 +18,62 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
+	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// The files in a task's directory.
+// The files in a task's directory, beside its inputs, which are named by their digests.
 const (
-	taskName   = "task"
-	targetName = "target"
-	baseName   = "base"
-	bodyName   = "body"
-	// resultName has Body.Base. It is absent if there is no body within task.MaxBytes.
+	taskName = "task"
+	bodyName = "body"
+	// resultName has Body.Base, or the Content of an image. It is absent if there is no body within task.MaxBytes.
 	resultName = "result"
 )
 
-// task is the computation of one body.
+// task is the computation of one body or, with Image, of one archive.
 type task struct {
 	Target Content
 	Base   Base `cbor:",omitzero"`
 	// MaxBytes limits a delta.
-	MaxBytes int64 `cbor:",omitempty"`
+	MaxBytes int64         `cbor:",omitempty"`
+	Image    *layout.Image `cbor:",omitempty"`
 }
 
-func (t task) countInputBytes() int64 { return t.Target.Bytes + t.Base.Bytes }
+func (t task) listInputs() (digests []fleet.Digest) {
+	if t.Image != nil {
+		for _, blob := range t.Image.Blobs {
+			digest, _ := manifest.ParseDigest(blob.Digest) // It is from a parsed manifest.
+			digests = append(digests, digest)
+		}
+		return digests
+	}
+	for _, content := range append(t.Base.listContents(), t.Target) {
+		digests = append(digests, content.Blob)
+	}
+	return digests
+}
+
+// typicalExpansionFactor estimates the content of an image, from its compressed layers.
+const typicalExpansionFactor = 4
+
+func (t task) countInputBytes() int64 {
+	if t.Image != nil {
+		return typicalExpansionFactor * t.Image.CountBytes()
+	}
+	return t.Target.Bytes + t.Base.CountBytes()
+}
 
 // countDiskBytes covers the blobs, their contents, the extended base and the body.
 func (t task) countDiskBytes() uint64 {
-	return 2*uint64(t.Target.BlobBytes) + uint64(t.Target.Bytes) + uint64(t.Base.BlobBytes) + 3*uint64(t.Base.Bytes)
+	if t.Image != nil {
+		return 3*uint64(t.Image.CountBytes()) + uint64(t.Image.GetMaxBytes())
+	}
+	byteCount := 2*uint64(t.Target.BlobBytes) + uint64(t.Target.Bytes)
+	for _, base := range t.Base.listContents() {
+		byteCount += uint64(base.BlobBytes) + 3*uint64(base.Bytes)
+	}
+	return byteCount
 }
 
 var errNoDelta = errors.New("no delta is short enough")
@@ -54,6 +84,10 @@ func RunTask(directory string) error {
 	encoded, readErr := os.ReadFile(filepath.Join(directory, taskName))
 	if _, err := wire.Decode(encoded, &request); err != nil {
 		return cmp.Or(readErr, err)
+	}
+	if request.Image != nil {
+		result, err := writeArchive(directory, request.Image)
+		return cmp.Or(err, os.WriteFile(filepath.Join(directory, resultName), result, 0o600))
 	}
 	files := &mappedFiles{directory: directory}
 	defer files.unmapAll()
@@ -79,25 +113,34 @@ func (f *mappedFiles) writeBody(request task) (baseDigest fleet.Digest, err erro
 		})
 	}
 	if request.Base.Blob.IsZero() {
-		return baseDigest, writeCompressed(math.MaxInt64, func(encoder *zstd.Encoder) error { return f.copyContent(encoder, targetName, request.Target) })
+		return baseDigest, writeCompressed(math.MaxInt64, func(encoder *zstd.Encoder) error { return f.copyContent(encoder, request.Target) })
 	}
-	base, err := f.mapOutput(func(output io.Writer) error { return f.copyContent(output, baseName, request.Base.Content) })
+	base, err := f.mapOutput(func(output io.Writer) error { return f.copyContents(output, request.Base.listContents()) })
 	if baseDigest = request.Base.Digest; err == nil && request.Base.Entry != "" {
 		base, baseDigest, err = findEntry(base, request.Base.Entry)
 	}
 	if err != nil {
 		return baseDigest, err
 	}
-	target, err := f.mapOutput(func(output io.Writer) error { return f.copyContent(output, targetName, request.Target) })
+	target, err := f.mapOutput(func(output io.Writer) error { return f.copyContent(output, request.Target) })
 	if err != nil {
 		return baseDigest, err
 	}
 	return baseDigest, writeCompressed(request.MaxBytes, func(encoder *zstd.Encoder) error { return delta.Encode(encoder, base, target, f.joinParts) })
 }
 
+func (f *mappedFiles) copyContents(output io.Writer, contents []Content) error {
+	for _, content := range contents {
+		if err := f.copyContent(output, content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // copyContent verifies the content, and writes no more than its stated length.
-func (f *mappedFiles) copyContent(output io.Writer, name string, content Content) error {
-	input, err := os.Open(filepath.Join(f.directory, name))
+func (f *mappedFiles) copyContent(output io.Writer, content Content) error {
+	input, err := os.Open(filepath.Join(f.directory, content.Blob.String()))
 	if err != nil {
 		return err
 	}
@@ -108,7 +151,7 @@ func (f *mappedFiles) copyContent(output io.Writer, name string, content Content
 		}
 		return protocol.Decompress(input, func(decompressed io.Reader) error { return protocol.CopyFrom(decompressed)(output) })
 	})(output); err != nil {
-		return fmt.Errorf("%s blob %s: %w", name, content.Blob, err)
+		return fmt.Errorf("blob %s: %w", content.Blob, err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 package manifest
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,6 +100,12 @@ func (m *Manifest) ListReferences() []ocispec.Descriptor {
 		return slices.Clone(m.Manifests)
 	}
 	return append([]ocispec.Descriptor{m.Config}, m.Layers...)
+}
+
+// DescribeReferrer returns own, which is the manifest's descriptor, as a list of referrers has it.
+func (m *Manifest) DescribeReferrer(own ocispec.Descriptor) ocispec.Descriptor {
+	own.ArtifactType, own.Annotations = cmp.Or(m.ArtifactType, m.Config.MediaType), m.Annotations
+	return own
 }
 
 // IsForeign reports whether a layer is downloaded from elsewhere, so that a registry may lack it.

@@ -32,6 +32,7 @@ func (c *Cluster) startFileAgent(host *tunnel.Host, directory string) (io.Closer
 		defer close(running.result)
 		config := agent.Config{
 			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP, IsExecutionAllowed: true,
+			RegistryListeners: []func() (net.Listener, error){func() (net.Listener, error) { return host.ListenTCP(protocol.RegistryPort) }},
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
 				if err == nil {
