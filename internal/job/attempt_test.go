@@ -35,7 +35,7 @@ var testSender = Sender{Engineer: 1, DeviceAddress: netip.MustParseAddr("10.144.
 type gapFixture struct {
 	*Service
 	cluster       *shardtest.Cluster
-	t             *testing.T
+	t             testing.TB
 	payloads      []*fleet.Payload
 	encodingCount atomic.Int64
 }
@@ -57,6 +57,10 @@ func startGapFixture(t *testing.T) *gapFixture {
 	for index := byte(1); index < testPayloadCount; index++ {
 		records.Payloads = append(records.Payloads, fleet.Payload{Name: fmt.Sprint("payload-", index), Spacecraft: 1, Customer: 1, Address: netip.AddrFrom4([4]byte{10, 128, 1, 10 + index})})
 	}
+	return startFixtureWithRecords(t, records)
+}
+
+func startFixtureWithRecords(t testing.TB, records fleet.Records) *gapFixture {
 	cluster, logger := shardtest.Start(t, records), slog.New(slog.DiscardHandler)
 	f := &gapFixture{cluster: cluster, t: t, payloads: cluster.Registry.Load().ListCustomerPayloads(1)}
 	blobs := blob.Start(t.Context(), blob.Config{Shards: cluster.Ground.Node, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: logger})
