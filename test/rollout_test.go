@@ -87,7 +87,7 @@ func TestBadCanaryIsRolledBackAndNoLaterStageStarts(t *testing.T) {
 	for index, spacecraft := range f.manifest.Spacecraft {
 		var config spacecraftnode.Config
 		description, err := f.GetNode(spacecraft.Name)
-		requireSuccess(t, errors.Join(err, node.ReadJSONFile(description.ConfigFile, &config)))
+		requireSuccess(t, errors.Join(err, node.ReadJSONFile(description.Command[len(description.Command)-1], &config)))
 		payloads = append(payloads, payloadProcess{config.Payloads[0].SocketPath, t.TempDir(), config.Payloads[0].Address})
 		processes = append(processes, payloads[index].start(t))
 		contacts = append(contacts, buildContact(fmt.Sprintf("gs-%02d", index+1), time.Now(), time.Hour, fastBPS))

@@ -43,8 +43,9 @@ declare namespace API {
     saved_bytes: number; delivered_bytes: number; deadline?: string; estimated_delivery: string | null;
   }
   interface StreamList { streams: Stream[]; is_truncated: boolean }
-  interface JobTarget { target: string; state: string; message?: string; uplink_bytes: number; delivered_bytes: number; estimated_delivery: string | null }
-  interface Job { job_id: string; operation: string; engineer?: string; created_at: string; path: string; targets: JobTarget[] }
+  interface JobTarget { target: string; stage?: number; state: string; message?: string; uplink_bytes: number; delivered_bytes: number; estimated_delivery: string | null }
+  interface Job { job_id: string; operation: string; engineer?: string; created_at: string; path: string; rollout?: Rollout; targets: JobTarget[] }
+  interface Rollout { state: string; reason?: string; max_failures: number; stage_sizes: number[] }
   interface JobList { jobs: Job[] }
   interface Position { name: string; track: number[][] }
   interface PositionList { time: string; step_s: number; stations: Position[]; spacecraft: Position[] }

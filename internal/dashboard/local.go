@@ -22,7 +22,7 @@ const (
 // readablePaths is all that the token of a LocalServer gives access to. No path returns stream data.
 var readablePaths = []string{
 	"/v1/status", "/v1/routes", "/v1/routes/{target}", "/v1/queues", "/v1/passes",
-	"/v1/pass-reports", "/v1/positions", "/v1/streams", "/v1/events/latest", jobsPath,
+	"/v1/pass-reports", "/v1/positions", "/v1/streams", "/v1/events/latest", jobsPath, jobsPath + "/{id}",
 }
 
 // Source reads the HTTP API with an account's credentials. *client.Client implements it.
@@ -73,7 +73,13 @@ func forwardRequest(source Source, token string, request *http.Request) (status 
 	defer cancel()
 	response, err := source.GetJSON(ctx, request.URL.RequestURI())
 	if err == nil && request.URL.Path == jobsPath {
-		response, err = removeJobContent(response)
+		response, err = rewriteResponse(response, func(list *api.JobList) {
+			for index := range list.Jobs {
+				removeJobContent(&list.Jobs[index])
+			}
+		})
+	} else if err == nil && request.PathValue("id") != "" {
+		response, err = rewriteResponse(response, removeJobContent)
 	}
 	if failure, isAPIError := errors.AsType[*api.Error](err); isAPIError {
 		return http.StatusBadGateway, failure
@@ -85,17 +91,22 @@ func forwardRequest(source Source, token string, request *http.Request) (status 
 	return http.StatusOK, response
 }
 
-// removeJobContent removes the commands and replies, which are stream data.
-func removeJobContent(response json.RawMessage) (json.RawMessage, error) {
-	var list api.JobList
-	if err := json.Unmarshal(response, &list); err != nil {
+func rewriteResponse[Body any](response json.RawMessage, modify func(*Body)) (json.RawMessage, error) {
+	var body Body
+	if err := json.Unmarshal(response, &body); err != nil {
 		return nil, err
 	}
-	for jobIndex, job := range list.Jobs {
-		list.Jobs[jobIndex].Command = nil
-		for index := range job.Targets {
-			job.Targets[index].Reply = ""
+	modify(&body)
+	return json.Marshal(body)
+}
+
+// removeJobContent keeps only the fields that the pages show, because commands and their output are stream data.
+func removeJobContent(job *api.Job) {
+	*job = api.Job{ID: job.ID, Operation: job.Operation, Engineer: job.Engineer, CreatedAt: job.CreatedAt, Path: job.Path, Rollout: job.Rollout, Targets: job.Targets}
+	for index, target := range job.Targets {
+		job.Targets[index] = api.JobTarget{
+			Target: target.Target, Stage: target.Stage, State: target.State, Message: target.Message,
+			UplinkBytes: target.UplinkBytes, DeliveredBytes: target.DeliveredBytes, EstimatedDelivery: target.EstimatedDelivery,
 		}
 	}
-	return json.Marshal(list)
 }

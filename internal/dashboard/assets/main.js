@@ -3,7 +3,7 @@ import { connectionEvents, failures, getClusterTime, getToken, pollAPI, setClust
 import { createElement, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createHealthBadge, createHealthPage } from "./health.js";
-import { createJobPanel } from "./jobs.js";
+import { createJobPage, createJobPanel } from "./jobs.js";
 import { createEventPanel, createOverviewPage } from "./overview.js";
 import { createPassPage, createReportPanel } from "./passes.js";
 import { createFleetPage, createSpacecraftPage } from "./spacecraft.js";
@@ -31,7 +31,7 @@ function createPage(signal) {
   switch (section) {
     case "spacecraft": return target ? createSpacecraftPage(signal, target) : createFleetPage(signal);
     case "passes": return contactID ? createPassPage(signal, target, { contactID, station, start }) : [createTimelinePanel(signal), createReportPanel(signal)];
-    case "jobs": return [createJobPanel(signal)];
+    case "jobs": return target ? createJobPage(signal, target) : [createJobPanel(signal)];
     case "events": return [createEventPanel(signal, 12)];
     case "health": return createHealthPage(signal);
     default: return createOverviewPage(signal);

@@ -12,7 +12,8 @@ const FILE_AGENT_PORT = 7070;
 /** @type {Record<string, import("./dom.js").Color>} */
 const EVENT_COLORS = {
   delivered: "success", installed: "success", job_completed: "success", stored: "success", delayed: "warning", unconfirmed: "warning",
-  cancelled: "muted", job_cancelled: "muted", job_superseded: "muted",
+  cancelled: "muted", job_cancelled: "muted", job_superseded: "muted", job_halted: "muted",
+  stage_started: "info", rollout_paused: "warning", rollout_resumed: "info", rollout_completed: "success",
 };
 
 /** @param {API.Interval[]} intervals */
@@ -62,7 +63,7 @@ const QUEUE_COLUMNS = {
 export const createQueueTable = () => new Table(QUEUE_COLUMNS, "Nothing is waiting.");
 
 /** The reason of job_failed begins with the job's state, which need not be a failure. @param {API.Event} event */
-const getEventName = ({ kind, reason }) => (kind === "job_failed" && /^(cancelled|superseded)\b/.test(reason ?? "") ? `job_${reason?.split(":")[0]}` : kind);
+const getEventName = ({ kind, reason }) => (kind === "job_failed" && /^(cancelled|superseded|halted|rolled_back)\b/.test(reason ?? "") ? `job_${reason?.split(":")[0]}` : kind);
 
 /** The file agent can still reject what was delivered to it. @param {API.Event} event */
 const getEventColor = (event) => (event.kind === "delivered" && event.port === FILE_AGENT_PORT ? "muted" : EVENT_COLORS[getEventName(event)] ?? "error");
