@@ -91,7 +91,7 @@ func TestProxyStoppedInAnOutageSavesItsInputAndAborts(t *testing.T) {
 
 func startProxiedTools(t *testing.T) *toolFixture {
 	f := startForwardedTools(t)
-	f.writeSSHConfig(fmt.Sprintf("sh -c 'echo $$ >proxy.pid; exec %s proxy --profile %s %%h %%p'", getExecutable(t), f.manifest.EngineerProfile))
+	f.writeSSHConfig(f.buildProxyCommand())
 	return f
 }
 

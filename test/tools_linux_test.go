@@ -11,6 +11,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -173,5 +176,28 @@ func TestToolsWithoutRootThroughConnectAndProxy(t *testing.T) {
 	var listeners connect.Listeners
 	requireSuccess(t, json.NewDecoder(output).Decode(&listeners))
 	f.curlOptions = []string{"--proxy", "socks5h://" + listeners.SOCKSAddress}
-	f.runToolScenario(fmt.Sprintf("%s proxy --profile %s %%h %%p", getExecutable(t), f.manifest.EngineerProfile))
+	f.runToolScenario(f.buildProxyCommand())
+	waitUntil(f.ctx, t, "every proxy has ended its stream and exited", func() bool { return len(f.listRunningProxies()) == 0 })
+}
+
+// buildProxyCommand returns a ProxyCommand whose processes end with the test. A proxy outlives its ssh, and waits for stopped gateways for 72 hours.
+func (f *toolFixture) buildProxyCommand() string {
+	writeFile(f.t, f.localDirectory, "proxy.pid", nil)
+	f.t.Cleanup(func() {
+		for _, pid := range f.listRunningProxies() {
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+	})
+	return fmt.Sprintf("sh -c 'echo $$ >>proxy.pid; exec %s proxy --profile %s %%h %%p'", getExecutable(f.t), f.manifest.EngineerProfile)
+}
+
+func (f *toolFixture) listRunningProxies() (pids []int) {
+	for _, text := range strings.Fields(string(readFile(f.t, filepath.Join(f.localDirectory, "proxy.pid")))) {
+		if commandLine, _ := os.ReadFile("/proc/" + text + "/cmdline"); strings.Contains(string(commandLine), f.manifest.EngineerProfile) {
+			pid, err := strconv.Atoi(text)
+			requireSuccess(f.t, err)
+			pids = append(pids, pid)
+		}
+	}
+	return pids
 }
