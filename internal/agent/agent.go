@@ -128,6 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	if !tryLock(lock) {
 		return fmt.Errorf("another agent uses the directory %s", config.Directory)
 	}
+	defer releaseLock(lock)
 	a.removeTemporaryFiles()
 	a.rollBackInterruptedPush()
 	a.fillReserve()

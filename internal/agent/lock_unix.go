@@ -13,3 +13,6 @@ import (
 func tryLock(file *os.File) (isLocked bool) {
 	return !errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
+
+// releaseLock precedes the closing of file, because a forked child shares the lock until its exec.
+func releaseLock(file *os.File) { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }
