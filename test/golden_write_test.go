@@ -78,7 +78,7 @@ func (d *deployment) startSpacecraftWithAgent(name string) (stopPayload func()) 
 	result := make(chan error, 1)
 	go func() {
 		result <- agent.Run(ctx, agent.Config{
-			Directory: d.getPayloadDirectory(name), Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
+			Directory: d.getPayloadDirectory(name), Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP, IsExecutionAllowed: true,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
 		})
 	}()

@@ -64,7 +64,7 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	stopped := make(chan error)
 	go func() {
 		stopped <- agent.Run(t.Context(), agent.Config{
-			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
+			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP, IsExecutionAllowed: true,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
 				return dialledConnection{connection, f}, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -15,6 +16,8 @@ const maxInlineReplyBytes = 128
 func (t *Transfer) getReplyKey() string {
 	if round := t.Request.Check.Round; round > 0 {
 		return fmt.Sprintf("%s%d/", t.getKey(), round)
+	} else if t.Request.Operation == protocol.OperationRun { // A reply can outlast its job, whose ID is then free.
+		return fmt.Sprintf("%s%d/", t.getKey(), t.Request.Version)
 	}
 	return t.getKey()
 }
