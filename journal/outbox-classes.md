@@ -53,7 +53,24 @@ A bucket had those files at most 0.5 s later. A file that was written in the gap
 84 sparse files of 1 GB gave 5,003 unconfirmed streams without a backhaul. The spacecraft peaked at 154 MiB, about 8 kB of live heap for each stream, and the next pass confirmed them all in 1.7 s.
 No run had 84 GB of incompressible bytes; the largest had 9.7 GB.
 
-## Not solved
+## An agent that restarts (outbox-1)
 
-An agent that restarts sends every unconfirmed file again, although the spacecraft still has it queued. That repeated at most 8 GiB before, and can now repeat the whole queue.
-Cancelling the old streams would starve a payload that is on only briefly. The spacecraft would have to tell a new agent which streams it has, and which were confirmed meanwhile.
+A restarted agent sent every unconfirmed file again, although the spacecraft still had it queued, which could repeat the whole queue. The cause is that a confirmation existed only as the FIN of one connection.
+
+**Invariant.** What became of a complete stream outlives its connection.
+
+| Option | Verdict |
+|---|---|
+| Cancel the old streams | It starves a payload that is on only briefly |
+| Ask the ground in a small stream | Small streams overtake the files, and the ground cannot tell a waiting stream from a lost one |
+| Keep the stream on board until an agent claims it | A sender that never returns holds a slot on both sides for 30 days |
+| A token in the stream's header | The spacecraft frees the header once the ground has it, so the token needs a stored field, and a disk read for each stream |
+| **The spacecraft names the stream, and keeps its receipt in memory** | Chosen. No format changes, and a lost receipt only repeats bytes |
+
+The agent records each stream's key, with the path, time and digest of its files, after its last write. A new agent polls those keys, and compares the digests before it deletes anything.
+
+A first idea inferred the confirmation from the ground's close. But a close carries only a number, and also follows a cut. So the spacecraft now withholds the end of the connection until the inbox has answered,
+and the ground sees no difference. The first test also failed because two records had one path and time, with different digests: the test imitates a payload without a real-time clock.
+
+`TestRestartedAgentRepeatsNoFileThatTheSpacecraftHasSaved` has two restarts of the agent and a kill of the spacecraft. The later agents open 1 stream, for a changed file, and 8 without the records.
+A repeat remains if the spacecraft restarts between a confirmation and the agent's return, and for the up to two streams of each priority that were being written.

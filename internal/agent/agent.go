@@ -77,11 +77,13 @@ type agent struct {
 	clockOffset  clockOffset
 	removalMutex sync.Mutex
 	reserveMutex sync.Mutex
-	root         *os.Root
-	images       *imageServer
-	codecSlots   chan struct{}
-	requestSlots chan struct{}
-	pullSlots    chan struct{}
+	// earlierContents has a []earlierContent for each streamContent that no outbox has taken.
+	earlierContents sync.Map
+	root            *os.Root
+	images          *imageServer
+	codecSlots      chan struct{}
+	requestSlots    chan struct{}
+	pullSlots       chan struct{}
 	// spaceMutex is held by each installation, and exclusively if the free space is less than requestedBytes.
 	spaceMutex sync.RWMutex
 	// requestedBytes is the disk space of the installations that hold or await spaceMutex.

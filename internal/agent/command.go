@@ -125,21 +125,28 @@ func (a *agent) getRemainingTime(deadline fleet.Time) (time.Duration, error) {
 
 // queryClusterTime asks the spacecraft, because the payload's own clock may be wrong. It returns 0 until a restarted spacecraft's next pass.
 func (a *agent) queryClusterTime() (fleet.Time, error) {
-	socket, err := a.DialUDP(fleet.TimeAddress)
-	if err != nil {
-		return 0, err
-	}
-	defer socket.Close()
-	query, answer := []byte(rand.Text()[:fleet.TimeQueryBytes]), make([]byte, fleet.TimeQueryBytes+8)
-	_ = socket.SetDeadline(time.Now().Add(timeQueryTimeout))
-	if _, err := socket.Write(query); err != nil {
-		return 0, err
-	}
-	byteCount, err := socket.Read(answer)
-	if err != nil || byteCount != len(answer) || !bytes.HasPrefix(answer, query) {
+	query := []byte(rand.Text()[:fleet.TimeQueryBytes])
+	answer, err := a.querySpacecraft(query)
+	if err != nil || len(answer) != len(query)+8 || !bytes.HasPrefix(answer, query) {
 		return 0, cmp.Or(err, errors.New("the answer is malformed"))
 	}
 	return fleet.Time(binary.BigEndian.Uint64(answer[len(query):])), nil
+}
+
+// querySpacecraft sends one datagram to fleet.TimeAddress, and returns the first one that comes back.
+func (a *agent) querySpacecraft(query []byte) ([]byte, error) {
+	socket, err := a.DialUDP(fleet.TimeAddress)
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	_ = socket.SetDeadline(time.Now().Add(timeQueryTimeout))
+	if _, err := socket.Write(query); err != nil {
+		return nil, err
+	}
+	answer := make([]byte, fleet.MaxFrameBytes)
+	byteCount, err := socket.Read(answer)
+	return answer[:byteCount], err
 }
 
 // sendCommand returns a receipt with the start of the reply.
@@ -167,7 +174,7 @@ func (a *agent) sendCommand(ctx context.Context, request protocol.Request, conne
 }
 
 func (a *agent) finishCommand(request protocol.Request, receipt protocol.Receipt) (protocol.Receipt, error) {
-	if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.Digest, receipt}); err != nil {
+	if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.GetJobDigest(), receipt}); err != nil {
 		return receipt, err
 	}
 	return receipt, a.saveVersion(request, receipt)

@@ -135,6 +135,8 @@ func newOutbox(a *agent, priority fleet.Priority) *outbox {
 func (a *agent) watchOutbox(ctx context.Context) {
 	var group sync.WaitGroup
 	var outboxes []*outbox
+	earlierStreams := a.loadEarlierStreams()
+	group.Go(func() { a.watchEarlierStreams(ctx, earlierStreams) })
 	for priority := fleet.PriorityExpedited; priority >= fleet.PriorityBulk; priority-- {
 		o, scans := newOutbox(a, priority), make(chan struct{}, 1)
 		group.Go(func() { o.repeatScans(ctx, scans) })

@@ -25,12 +25,14 @@ type recordedConnection struct {
 
 func (c *recordedConnection) Write(data []byte) (int, error) { return c.written.Write(data) }
 func (c *recordedConnection) Read([]byte) (int, error)       { return 0, c.readErr }
+func (*recordedConnection) LocalAddr() net.Addr              { return &net.TCPAddr{} }
 func (*recordedConnection) CloseWrite() error                { return nil }
 func (*recordedConnection) Close() error                     { return nil }
 
 func newTestOutbox(t *testing.T) *outbox {
 	t.Helper()
 	o := newOutbox(newOutboxAgent(t), fleet.PriorityNormal)
+	o.DialUDP = func(netip.AddrPort) (net.Conn, error) { return nil, net.ErrClosed }
 	o.Logger, o.OutboxSettleTime = slog.New(slog.DiscardHandler), defaultSettleTime
 	if err := errors.Join(o.root.MkdirAll("outbox/day", 0o700), o.root.MkdirAll(partialDirectory, 0o700)); err != nil {
 		t.Fatal(err)

@@ -45,6 +45,8 @@ func newFailedConfirmation(err error) confirmation {
 type outboxStream struct {
 	port  fleet.InboxPort
 	write func(io.Writer) error
+	// listContents, unless nil, is called after write. It returns what a later agent need not send again.
+	listContents func() []sentContent
 	// onWritten, unless nil, is called once: with nil if write's bytes have left the agent, and otherwise with the cause.
 	onWritten func(error)
 	// onConfirmed, unless nil, gets the bytes before the inbox's FIN, which confirms the stream.
@@ -65,19 +67,35 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 			err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
 		}
+		var contents []sentContent
+		if err == nil && stream.listContents != nil {
+			contents = stream.listContents()
+		}
 		if close(written); stream.onWritten != nil {
 			stream.onWritten(err)
 		}
-		var answer []byte
 		if <-o.writeSlots; err == nil {
-			answer, err = io.ReadAll(connection)
-		}
-		if err == nil && stream.onConfirmed != nil {
-			stream.onConfirmed(answer)
+			err = o.readConfirmation(ctx, connection, stream, contents)
 		}
 		result <- err
 	})
 	return result
+}
+
+// readConfirmation leaves a streamRecord if ctx ends first.
+func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, contents []sentContent) error {
+	var recordName string
+	if len(contents) > 0 {
+		recordName = o.recordStream(connection, stream.port.Encode(), contents)
+	}
+	answer, err := io.ReadAll(connection)
+	if err == nil && stream.onConfirmed != nil {
+		stream.onConfirmed(answer)
+	}
+	if recordName != "" && (err == nil || ctx.Err() == nil) {
+		_ = o.root.Remove(recordName) // Otherwise it lasts for partialRetention.
+	}
+	return err
 }
 
 // followingWriter blocks after overlapBytes until previous is closed. previous may be nil.
@@ -134,7 +152,15 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	failures, written := map[*outboxFile]error{}, make(chan struct{})
 	header, port := o.buildHeader(files...)
-	result := o.sendStream(ctx, outboxStream{port: port, onWritten: func(error) { close(written) }, write: func(output io.Writer) error {
+	listContents := func() (contents []sentContent) {
+		for _, file := range files {
+			if failures[file] == nil {
+				contents = append(contents, sentContent{file.describeContent("", 0), file.digest})
+			}
+		}
+		return contents
+	}
+	result := o.sendStream(ctx, outboxStream{port: port, listContents: listContents, onWritten: func(error) { close(written) }, write: func(output io.Writer) error {
 		return o.sendBatch(output, protocol.Receipt{OutboxHeader: header}, func(addFile addFileFunc) {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
@@ -188,6 +214,9 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 	t := &partedTransfer{outbox: o, file: file, content: content, progress: o.loadProgress(ctx, file.name, header)}
 	if t.updateConfirmedBytes(); header.Bytes > partBytes {
 		header.Status, header.TransferID, file.transferID = protocol.StatusPart, t.progress.TransferID, t.progress.TransferID
+		if t.progress.isNew {
+			o.saveProgress(file.name, t.progress) // A later agent needs the TransferID of the parts that wait on board.
+		}
 	}
 	confirmedOffsets := slices.Clone(t.progress.ConfirmedOffsets)
 	for index := 0; index < len(parts) && t.addWriteError(o.checkUnchanged(file)) == nil; index++ {
@@ -201,6 +230,14 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 // startPart sends the last of parts, which starts at header.Offset.
 func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
 	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(answer []byte) { t.confirmPart(header.Offset, answer) }}
+	content := t.file.describeContent(header.TransferID, header.Offset)
+	for _, earlier := range t.takeEarlierContents(content) {
+		if earlier.digest == header.Digest {
+			t.streams = append(t.streams, t.awaitEarlierStream(ctx, earlier.stream, stream.onConfirmed))
+			return
+		}
+	}
+	stream.listContents = func() []sentContent { return []sentContent{{content, header.Digest}} }
 	if header.OutboxHeader, stream.port = t.buildHeader(t.file); header.Lifetime == endedLifetime {
 		_ = t.addWriteError(fmt.Errorf("the lifetime of %s has ended", t.file.name))
 		return

@@ -46,11 +46,15 @@ type fileBatch struct {
 // sendFiles returns early once a later scan has a new order.
 func (o *outbox) sendFiles(ctx context.Context, scan *outboxScan) {
 	o.dropEndedTransfers(ctx, scan)
+	o.adoptFiles(ctx, scan)
 	maxSmallBytes, batchBytes, isFilling := int64(protocol.MaxSmallFileBytes), int64(smallBatchBytes), false
 	batches, streamCount := map[fileRule]*fileBatch{}, 0
 	for _, file := range scan.due {
 		if ctx.Err() != nil || streamCount > 0 && o.latestScan.Load() != scan {
 			break
+		}
+		if file.getState() != fileDue {
+			continue
 		}
 		if len(o.streamSlots) >= fullBatchStreamCount {
 			maxSmallBytes, batchBytes, isFilling = fullBatchBytes, fullBatchBytes, o.priority != fleet.PriorityExpedited

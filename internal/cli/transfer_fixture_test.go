@@ -60,7 +60,7 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	hostEnd, edgeEnd := tunnel.NewPipe(tunnel.SocketMTU)
 	host := requireResult(tunnel.NewHost(hostEnd, address))
 	f.host, f.Listener = host, requireResult(host.ListenTCP(protocol.Port))
-	onBoard := requireResult(edge.ServeSpacecraft(f.Space[1], map[netip.Addr]tunnel.Device{address: edgeEnd}, edge.SpacecraftConfig{GetClusterTime: f.Space[1].GetClusterTime}))
+	onBoard := requireResult(edge.ServeSpacecraft(f.Space[1], map[netip.Addr]tunnel.Device{address: edgeEnd}, edge.SpacecraftConfig{GetClusterTime: f.Space[1].GetClusterTime, Receipts: &f.Space[1].Receipts}))
 	stopped := make(chan error)
 	go func() {
 		stopped <- agent.Run(t.Context(), agent.Config{

@@ -184,6 +184,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	}
 	switch {
 	case in.Stop != StopNone:
+	case t.isOnBoard && stream.outlivesConnection():
 	case t.isOnBoard:
 		in.Stop, in.StopDetail = command.Stop, command.StopDetail
 		if in.Stop == StopNone || in.Stop == StopComplete {

@@ -81,6 +81,9 @@ func (t *transaction) settleOnBoard(stream *Stream) {
 	if stream.In.IsCut && !stream.IsEstablished {
 		t.detachEdge(stream, Detach{Stop: StopCut})
 	}
+	if stream.IsDetached && stream.In.Stop == StopNone && !stream.outlivesConnection() {
+		stream.In.Stop = StopCut
+	}
 	stream.Out.recordLastDeadline(t.latestStart)
 	stream.Out.freeBytesBelow(stream.Out.Durable, t.result)
 	if !stream.Out.MaySend() {

@@ -30,6 +30,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 )
 
 // Config is what every edge needs.
@@ -51,9 +52,10 @@ type Edge struct {
 	readWallClock func() time.Time
 	timing        *Timing
 	side          side
-	// limiter is nil on a spacecraft, and readClusterTime on a gateway.
+	// limiter is nil on a spacecraft, and readClusterTime and receipts on a gateway.
 	limiter         *overload.Limiter
 	readClusterTime func() fleet.Time
+	receipts        *receipt.Table
 
 	interfaces                []*netInterface
 	lookupSlots, rebuildSlots slotPool

@@ -9,7 +9,9 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const dnsPort = 53
@@ -35,12 +37,46 @@ func (g *Gateway) serveDNS(packet header.IPv4) bool {
 	return true
 }
 
-// answerTimeQuery returns false unless packet, which is no fragment, is a payload's query to fleet.TimeAddress.
+// answerTimeQuery returns false unless packet, which is no fragment, is a payload's query to fleet.TimeAddress, for the time or for receipts.
 func (p *peer) answerTimeQuery(packet header.IPv4) bool {
-	query, _ := reply.FindQuery(packet, fleet.TimeAddress)
-	if p.edge.readClusterTime == nil || len(query) != fleet.TimeQueryBytes {
+	query, isQuery := reply.FindQuery(packet, fleet.TimeAddress)
+	if len(query) != fleet.TimeQueryBytes {
+		return isQuery && p.edge.receipts != nil && p.answerReceiptQuery(packet, query)
+	}
+	if p.edge.readClusterTime == nil {
 		return false
 	}
 	p.queueOutput(outputPacket{data: reply.BuildUDPAnswer(packet, binary.BigEndian.AppendUint64(bytes.Clone(query), uint64(p.edge.readClusterTime())))})
 	return true
+}
+
+// answerReceiptQuery returns false unless encoded is a receipt.Query. It ignores one while the spacecraft starts.
+func (p *peer) answerReceiptQuery(packet header.IPv4, encoded []byte) bool {
+	var query receipt.Query
+	if _, err := wire.Decode(encoded, &query); err != nil || len(query.Keys) > receipt.MaxKeyCount {
+		return false
+	}
+	receipts, isComplete := p.edge.receipts.ListReceipts(p.address, query.Keys)
+	answer := receipt.Answer{Nonce: query.Nonce, Receipts: receipts}
+	if query.SourcePort != 0 {
+		answer.Key = p.findReceiptKey(query.SourcePort, netip.AddrPortFrom(fleet.InboxAddress, query.InboxPort))
+	}
+	if isComplete {
+		p.queueOutput(outputPacket{data: reply.BuildUDPAnswer(packet, wire.Encode(answer))})
+	}
+	return true
+}
+
+// findReceiptKey returns the zero key unless exactly one stream has these ports. An earlier connection can still have them.
+func (p *peer) findReceiptKey(sourcePort uint16, destination netip.AddrPort) (key receipt.Key) {
+	for _, s := range p.streams {
+		if s.info == nil || s.info.Spec.PayloadAddress.Port() != sourcePort || s.info.Spec.DeviceAddress != destination {
+			continue
+		}
+		if key.Number != 0 {
+			return receipt.Key{}
+		}
+		key = receipt.BuildKey(s.id, &s.info.Spec, s.info.OpenedAt)
+	}
+	return key
 }

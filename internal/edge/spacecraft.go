@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
@@ -19,6 +20,8 @@ type SpacecraftConfig struct {
 	Config
 	// GetClusterTime, unless nil, answers the payloads' queries to fleet.TimeAddress.
 	GetClusterTime func() fleet.Time
+	// Receipts, unless nil, answers their queries for receipts.
+	Receipts *receipt.Table
 	// Payloads has each payload's own device, by address. Its Send takes ownership of the packets.
 	Payloads map[netip.Addr]Device
 }
@@ -35,7 +38,7 @@ func NewSpacecraft(config SpacecraftConfig) (s *Spacecraft, err error) {
 	if s.Edge, err = newEdge(config.Config, s); err != nil {
 		return nil, err
 	}
-	s.readClusterTime = config.GetClusterTime
+	s.readClusterTime, s.receipts = config.GetClusterTime, config.Receipts
 	for _, address := range slices.SortedFunc(maps.Keys(config.Payloads), netip.Addr.Compare) {
 		if err := s.addPayload(address, config.Payloads[address]); err != nil {
 			return nil, fmt.Errorf("attach payload %s: %w", address, err)

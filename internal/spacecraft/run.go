@@ -61,7 +61,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	timing := edge.NewTiming()
 	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
-	payloadEdge, err := edge.ServeSpacecraft(core.Shards, devices, edge.SpacecraftConfig{Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime})
+	payloadEdge, err := edge.ServeSpacecraft(core.Shards, devices, edge.SpacecraftConfig{
+		Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime, Receipts: &core.Shards.Receipts,
+	})
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -90,7 +91,9 @@ type Host struct {
 	*client.Host
 	nodeSide
 	// Node has all hosts of this node.
-	Node     *Node
+	Node *Node
+	// Receipts is used on board. It is safe for concurrent use.
+	Receipts receipt.Table
 	config   Config
 	router   *rpc.Router
 	budgets  *nodeBudgets

@@ -29,7 +29,7 @@ type outboxRecord struct {
 	Sequence, LastNumber uint64
 }
 
-// inboxKeeper does what the streams to the inbox need from their leader. On board, it applies the schedule in a header.
+// inboxKeeper does what the streams to the inbox need from their leader. On board, it applies the schedule in a header, and keeps the receipts.
 // On the ground, it consumes the agents' reports, and confirms the streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
 type inboxKeeper struct {
 	*queueContext
@@ -62,6 +62,11 @@ func (k *inboxKeeper) handleStream(number uint64) {
 		k.proposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
 	case machine.NeedsInboxSchedule(stream):
 		k.readStart(stream, &stream.Out.Buffer, maxHeaderBytes, k.applySchedule)
+	case k.host.isOnBoard() && hasUnreadAnswer(stream):
+		k.readStart(stream, &stream.In.Buffer, maxInboxAnswerBytes, func(stream *custody.Stream, answer []byte) {
+			delete(k.isBusy, number)
+			k.confirmStream(stream, answer)
+		})
 	case hasUnreadReport(stream):
 		k.readStart(stream, &stream.In.Buffer, files.MaxReportBytes, k.applyReport)
 	}

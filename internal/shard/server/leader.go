@@ -101,6 +101,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 			q.writers.reservations.restoreReservation(stream)
 			q.host.index.restoreMerges(q.queueContext, stream)
 			q.inbox.observeStream(stream)
+			q.inbox.updateReceipt(stream.ID.Number, stream)
 			q.offers.updateOffer(stream.ID.Number, stream)
 			q.side.observeWriterRemoval(stream.ID.Number)
 		}, q.finishStart)
@@ -130,6 +131,7 @@ func (c *queueContext) visitStreams(visit func(*custody.Stream), done func()) {
 func (q *queueLeader) finishStart() {
 	q.expiry.scheduleExpiry(q.shard.machine.FindNextDeadline(q.queue))
 	q.isStarted = true
+	q.host.Receipts.MarkComplete()
 	q.loop.NewTimer(func() { q.admission.inherited = inheritedCredit{} }).Reset(watchGracePeriod)
 	q.host.config.Links.Start(q.spacecraft, q.shard.fence.AddGeneration(fleet.GetGeneration(q.host.config.GetRegistry().Version)), q.store)
 	q.shard.serveIfStarted()
@@ -165,6 +167,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 		q.receiver.exports.observeStream(number, stream)
 		q.receiver.pressure.observeStream(number, stream)
 		q.writers.refreshWriter(number)
+		q.inbox.updateReceipt(number, stream)
 		q.offers.updateOffer(number, stream)
 		q.changes.notifyLink(number)
 	}

@@ -1,0 +1,17 @@
+package custody
+
+// On board, a complete stream to the inbox waits for the inbox's answer even after its payload's connection has ended.
+// The ground would otherwise close it without saying whether it has saved every byte.
+
+// AwaitsInboxAnswer reports, on board, whether a stream to the inbox is complete, and may yet be confirmed.
+func (s *Stream) AwaitsInboxAnswer() bool {
+	return s.Spec.IsToInbox() && s.Out.End == EndFIN && s.Out.Cut == "" && s.In.IsReceiving()
+}
+
+// IsConfirmedByInbox reports, on board, whether the inbox's FIN has arrived.
+func (s *Stream) IsConfirmedByInbox() bool { return s.Spec.IsToInbox() && s.In.End == EndFIN }
+
+// outlivesConnection reports whether the inbound direction of a detached stream remains for the leader to take.
+func (s *Stream) outlivesConnection() bool {
+	return s.AwaitsInboxAnswer() || s.IsConfirmedByInbox() && !s.In.IsCut && s.In.Start == 0
+}

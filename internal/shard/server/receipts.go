@@ -1,0 +1,42 @@
+package server
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+)
+
+// This file keeps, on board, the receipts of the streams to the inbox.
+
+// maxInboxAnswerBytes exceeds any result of fleet.EncodeInboxAnswer.
+const maxInboxAnswerBytes = 32
+
+// updateReceipt follows a change of stream number, which is nil if it was deleted.
+func (k *inboxKeeper) updateReceipt(number uint64, stream *custody.Stream) {
+	switch receipts := &k.host.Receipts; {
+	case !k.host.isOnBoard() || stream != nil && !stream.Spec.IsToInbox():
+	case stream == nil || !stream.IsConfirmedByInbox() && !stream.AwaitsInboxAnswer():
+		receipts.ClearWaiting(number)
+	case stream.IsConfirmedByInbox() && stream.In.Saved == 0:
+		k.confirmStream(stream, nil)
+	default:
+		if receipts.SetWaiting(stream.Spec.PayloadAddress.Addr(), buildReceiptKey(stream)); hasUnreadAnswer(stream) {
+			k.due.Add(number)
+		}
+	}
+}
+
+func buildReceiptKey(stream *custody.Stream) receipt.Key {
+	return receipt.BuildKey(stream.ID, &stream.Spec, stream.OpenedAt)
+}
+
+func hasUnreadAnswer(stream *custody.Stream) bool {
+	return stream.IsConfirmedByInbox() && stream.In.Saved > 0 && stream.In.Start == 0
+}
+
+// confirmStream also takes the answer in place of a payload whose connection has ended.
+func (k *inboxKeeper) confirmStream(stream *custody.Stream, answer []byte) {
+	k.host.Receipts.SetConfirmed(stream.Spec.PayloadAddress.Addr(), buildReceiptKey(stream), answer)
+	if stream.IsDetached && stream.In.Stop == custody.StopNone {
+		k.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}, nil, nil)
+	}
+}
