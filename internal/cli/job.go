@@ -94,6 +94,9 @@ func getJobError(job api.Job) error {
 	if index := slices.IndexFunc(failures, func(target api.JobTarget) bool { return target.Refusal != nil }); index >= 0 {
 		err = fmt.Errorf("%w; %s: %w", err, failures[index].Target, failures[index].Refusal)
 	}
+	if job.Operation == "update" && slices.ContainsFunc(failures, func(target api.JobTarget) bool { return target.State == api.JobRolledBack }) {
+		return fmt.Errorf("%w; a rolled-back update is tried again only by another passvpn fleet spacecraft update", err)
+	}
 	if job.Rollout != nil && job.Rollout.State == api.RolloutHalted {
 		return fmt.Errorf("%w; %s; to try again from the first stage that failed, run: passvpn job retry %s", err, describeRolloutState(job.Rollout), job.ID)
 	}

@@ -10,7 +10,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// requireCustomer fails for an operator, who has no blob store and cannot read another's.
+// getBlobOwner gives the operators the store of updates.
+func (r *request) getBlobOwner() fleet.CustomerID {
+	return cmp.Or(r.account.Customer, fleet.OperatorCustomer)
+}
+
+// requireCustomer fails for an operator, who cannot use a customer's blob store.
 func (r *request) requireCustomer() error {
 	if r.isOperator() {
 		return newError(api.CodeForbidden, "a blob store belongs to its customer; use an engineer's profile")
@@ -30,19 +35,16 @@ func parseDigest(name, text string) (fleet.Digest, error) {
 func getUploadID(digest fleet.Digest) string { return "api/" + digest.String() }
 
 func (r *request) getBlobUsage() (any, error) {
-	if err := r.requireCustomer(); err != nil {
-		return nil, err
-	}
-	usedBytes, quotaBytes, err := r.Blobs.GetUsage(r.ctx, r.account.Customer)
+	usedBytes, quotaBytes, err := r.Blobs.GetUsage(r.ctx, r.getBlobOwner())
 	return api.BlobUsage{UsedBytes: usedBytes, QuotaBytes: quotaBytes}, err
 }
 
 // findBlob touches a complete blob, because its caller is about to use it instead of uploading it.
 func (r *request) findBlob(digest fleet.Digest) (api.Blob, error) {
 	stored := api.Blob{SHA256: digest.String()}
-	err := r.Blobs.TouchBlobs(r.ctx, r.account.Customer, digest)
+	err := r.Blobs.TouchBlobs(r.ctx, r.getBlobOwner(), digest)
 	if stored.IsComplete = err == nil; stored.IsComplete {
-		stored.SavedBytes, err = r.Blobs.GetBlobBytes(r.ctx, r.account.Customer, digest)
+		stored.SavedBytes, err = r.Blobs.GetBlobBytes(r.ctx, r.getBlobOwner(), digest)
 	} else if errors.Is(err, blob.ErrNotFound) {
 		err = nil
 	}
@@ -51,14 +53,14 @@ func (r *request) findBlob(digest fleet.Digest) (api.Blob, error) {
 
 func (r *request) getBlob() (any, error) {
 	digest, err := parseDigest("sha256", r.incoming.PathValue("sha256"))
-	if err := cmp.Or(r.requireCustomer(), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	stored, err := r.findBlob(digest)
 	if err != nil || stored.IsComplete {
 		return stored, err
 	}
-	upload, err := r.Blobs.ResumeUpload(r.ctx, r.account.Customer, getUploadID(digest))
+	upload, err := r.Blobs.ResumeUpload(r.ctx, r.getBlobOwner(), getUploadID(digest))
 	if err == nil {
 		stored.SavedBytes = upload.GetSavedBytes()
 	} else if !errors.Is(err, blob.ErrNotFound) {
@@ -70,7 +72,7 @@ func (r *request) getBlob() (any, error) {
 func (r *request) uploadBlob() (any, error) {
 	digest, err := parseDigest("sha256", r.incoming.PathValue("sha256"))
 	offset, length := int64(r.parseUint("offset", maxContentBytes)), int64(r.parseUint("bytes", maxContentBytes))
-	if err := cmp.Or(r.requireCustomer(), err, r.parameterErr); err != nil {
+	if err := cmp.Or(err, r.parameterErr); err != nil {
 		return nil, err
 	}
 	if !r.query.Has("bytes") {
@@ -86,7 +88,7 @@ func (r *request) uploadBlob() (any, error) {
 		_, _ = io.CopyN(io.Discard, r.incoming.Body, length) // Some clients take a response that precedes the end of their body for an error.
 		return stored, nil
 	}
-	upload, err := r.Blobs.StartUpload(r.ctx, r.account.Customer, getUploadID(digest), uint64(length))
+	upload, err := r.Blobs.StartUpload(r.ctx, r.getBlobOwner(), getUploadID(digest), uint64(length))
 	if err != nil {
 		return nil, err
 	}

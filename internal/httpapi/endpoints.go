@@ -101,6 +101,7 @@ var endpoints = []endpoint{
 	{"POST", "/v1/fleet/recorders", accessOperator, "", (*request).addRecorder},
 	{"DELETE", "/v1/fleet/recorders/{name}", accessOperator, "", (*request).removeRecorder},
 	{"POST", "/v1/fleet/recorders/{name}/stations", accessOperator, "", (*request).setRecorderStations},
+	{"POST", "/v1/fleet/updates", accessOperator, "", (*request).createUpdate},
 	{"POST", "/v1/fleet/spacecraft", accessOperator, "", (*request).addSpacecraft},
 	{"DELETE", "/v1/fleet/spacecraft/{name}", accessOperator, "force", makeRepeatable((*request).removeSpacecraft)},
 	{"POST", "/v1/fleet/spacecraft/{name}/tle", accessOperator, "", (*request).setTLE},

@@ -43,7 +43,7 @@ func (r *request) importJob() (any, error) {
 
 func (r *request) parseImportedTarget(jobID string, target api.ImportedTarget) (*job.Transfer, error) {
 	message, err := protocol.ReadMessage[protocol.Request](bytes.NewReader(target.Request))
-	if err := cmp.Or(err, message.Validate()); err != nil || !message.Operation.IsPush() {
+	if err := cmp.Or(err, message.Validate()); err != nil || !message.Operation.IsPush() || message.Operation == protocol.OperationUpdate {
 		return nil, newError(api.CodeInvalidRequest, "request: %v", cmp.Or(err, errors.New("it is no push")))
 	}
 	t, err := r.newTransfer(jobID, target.Stream, message)

@@ -49,7 +49,7 @@ func (r *request) resolveContent(name string, described *api.JobContent) (conten
 	var digestErr error
 	content.Blob, err = parseDigest(name+".blob", described.Blob)
 	content.Digest, digestErr = parseDigest(name+".sha256", cmp.Or(described.SHA256, described.Blob))
-	if err := cmp.Or(r.requireCustomer(), err, digestErr); err != nil {
+	if err := cmp.Or(err, digestErr); err != nil {
 		return content, err
 	}
 	stored, err := r.findBlob(content.Blob)
@@ -79,7 +79,7 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 		message.Command = protocol.Command(*body.Command)
 	}
 	switch {
-	case !message.Operation.IsPush():
+	case !message.Operation.IsPush() || message.Operation == protocol.OperationUpdate:
 		err = fmt.Errorf("operation is %.80q, expected push, push_image or push_directory", body.Operation)
 	case message.Mode != message.Mode.Perm():
 		err = fmt.Errorf("mode is %d, expected permission bits, up to %d", *body.Mode, fs.ModePerm)
@@ -102,7 +102,7 @@ func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transf
 	content, contentErr := r.resolveContent("content", body.Content)
 	base, baseErr := r.resolveContent("base", body.Base)
 	message, err := parsePushRequest(body, content)
-	if err := cmp.Or(checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
+	if err := cmp.Or(r.requireCustomer(), checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
 		return nil, err
 	}
 	isTarget := map[netip.Addr]bool{}
@@ -167,17 +167,28 @@ func (r *request) planJob(transfers []*job.Transfer) (any, error) {
 	return planned, cmp.Or(err, r.ctx.Err())
 }
 
+// buildRetrySender lets an operator retry only an update.
+func (r *request) buildRetrySender(transfers []*job.Transfer) (job.Sender, error) {
+	if !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return !isUpdate(t) }) {
+		return r.buildUpdateSender(), nil
+	}
+	device := r.registry.GetDevice(r.token.Device)
+	if err := r.requireCustomer(); err != nil || device == nil {
+		return job.Sender{}, cmp.Or(err, r.newDevicelessError())
+	}
+	return job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, nil
+}
+
 func (r *request) retryJob() (any, error) {
 	var body api.RetryJobRequest
 	transfers, err := r.loadTransfers(r.incoming.PathValue("id"))
-	if err := cmp.Or(err, r.decodeOptionalBody(&body, maxRetryBodyBytes), r.requireCustomer()); err != nil {
+	if err := cmp.Or(err, r.decodeOptionalBody(&body, maxRetryBodyBytes)); err != nil {
 		return nil, err
 	}
-	device := r.registry.GetDevice(r.token.Device)
-	if device == nil {
-		return nil, r.newDevicelessError()
+	retry := job.Retry{IsAttended: body.IsAttended, MaxFailures: body.MaxFailures}
+	if retry.Sender, err = r.buildRetrySender(transfers); err != nil {
+		return nil, err
 	}
-	retry := job.Retry{Sender: job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, IsAttended: body.IsAttended, MaxFailures: body.MaxFailures}
 	if body.MaxFailures != nil {
 		if *body.MaxFailures < 0 || transfers[0].Rollout == nil {
 			return nil, newError(api.CodeInvalidRequest, "max_failures is %d, expected at least 0, and a job that has stages", *body.MaxFailures)
@@ -193,7 +204,8 @@ func (r *request) retryJob() (any, error) {
 	}
 	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
 		attempt, isListed := body.Attempts[r.getPayloadName(t.PayloadAddress)]
-		return body.Attempts != nil && (!isListed || attempt != t.Attempt)
+		isSpent := isUpdate(t) && t.State == api.JobRolledBack // A signature allows one trial.
+		return isSpent || body.Attempts != nil && (!isListed || attempt != t.Attempt)
 	})
 	if err := r.Jobs.RetryJob(r.ctx, transfers, retry); err != nil {
 		return nil, err

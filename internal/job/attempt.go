@@ -173,7 +173,7 @@ func (s *Service) handleRefusal(ctx context.Context, t *Transfer, refusal *shard
 
 // setDeadline also sets that of the command.
 func (t *Transfer) setDeadline(deadline fleet.Time) {
-	if t.Deadline, t.Request.Deadline = deadline, 0; t.Request.Command.Port != 0 {
+	if t.Deadline, t.Request.Deadline = deadline, 0; t.Request.Command.Port != 0 || t.isUpdate() {
 		t.Request.Deadline = deadline
 	}
 }
@@ -181,10 +181,10 @@ func (t *Transfer) setDeadline(deadline fleet.Time) {
 // startLifetime prepares a new or retried transfer.
 func (s *Service) startLifetime(t *Transfer) error {
 	registry := s.GetRegistry()
-	if registry == nil || registry.GetCustomer(t.scope.Customer) == nil {
+	if registry == nil || registry.GetCustomer(t.scope.Customer) == nil && !t.isUpdate() {
 		return shard.ErrUnavailable
 	}
-	lifetime := cmp.Or(t.Lifetime, registry.GetCustomer(t.scope.Customer).GetPortRule(protocol.Port).Lifetime, fleet.DefaultStreamLifetime)
+	lifetime := cmp.Or(t.Lifetime, cmp.Or(registry.GetCustomer(t.scope.Customer), &fleet.Customer{}).GetPortRule(protocol.Port).Lifetime, fleet.DefaultStreamLifetime)
 	t.setDeadline(s.Clock.Now().Add(min(lifetime, fleet.MaxLifetime)))
 	t.Request = t.Request.StampVersion()
 	t.IsAutomatic, t.IsFirstAttempt = true, t.Request.Operation != protocol.OperationList

@@ -41,7 +41,8 @@ type bodyLocation struct {
 
 // needsBody reports whether the next attempt is to transmit bytes of the body.
 func (t *Transfer) needsBody() bool {
-	return t.Request.Operation.IsPush() && (t.Request.BodyBytes == 0 || t.Request.Offset < t.Request.BodyBytes)
+	isConfigUpdate := t.isUpdate() && t.Request.Digest.IsZero()
+	return t.Request.Operation.IsPush() && !isConfigUpdate && (t.Request.BodyBytes == 0 || t.Request.Offset < t.Request.BodyBytes)
 }
 
 func (t *Transfer) hasBody() bool {

@@ -51,6 +51,8 @@ func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 	scope.Kind = kindVersion
 	filter := custody.RecordFilter{RecordScope: scope, KeyPrefix: key}
 	switch {
+	case t.isUpdate() && t.Request.Digest.IsZero():
+		return nil
 	case t.Request.Operation.IsPush():
 		latest.Operation, latest.Content = t.Request.Operation, t.Content
 	case t.Request.Operation == protocol.OperationDelete:
@@ -82,7 +84,7 @@ func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, err
 	switch {
 	case t.BaseRank >= rankWhole:
 		return nil, nil
-	case !t.ChosenBase.Blob.IsZero():
+	case !t.ChosenBase.Blob.IsZero() && !t.isUpdate():
 		return []rankedBase{{Base: encoder.Base{Content: t.ChosenBase}, rank: rankConfirmed}}, nil
 	}
 	recent, recentErr := s.listTransfers(ctx, custody.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
@@ -97,6 +99,9 @@ func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, err
 		return other.State.IsInstalled() && other.Request.Path != t.Request.Path && other.Content.Bytes/maxOtherPathRatio <= t.Content.Bytes
 	}); index >= 0 {
 		bases = append(bases, rankedBase{Base: encoder.Base{Content: recent[index].Content}, rank: rankConfirmed})
+	}
+	if !t.ChosenBase.Blob.IsZero() { // It is the executable that was installed by hand, and serves until an update is confirmed.
+		bases = append(bases, rankedBase{Base: encoder.Base{Content: t.ChosenBase}, rank: rankConfirmed})
 	}
 	return bases, cmp.Or(recentErr, err)
 }
@@ -151,3 +156,5 @@ func (s *Service) assignVersion(ctx context.Context, transfers []*Transfer) erro
 	}
 	return err
 }
+
+func (t *Transfer) isUpdate() bool { return t.Request.Operation == protocol.OperationUpdate }

@@ -35,7 +35,7 @@ func (v RegistryView) ListShards(customer fleet.CustomerID, spacecraft fleet.Spa
 		shards = append(shards, v.FindBlobShard(customer))
 	case spacecraft != 0 && spacecraft != custody.NoSpacecraft:
 		shards = append(shards, v.FindShard(spacecraft))
-	case customer != 0:
+	case customer != 0 && customer != fleet.OperatorCustomer:
 		if record := registry.GetCustomer(customer); record != nil {
 			shards = append(shards, record.FormerShards...)
 		}

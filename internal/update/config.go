@@ -1,0 +1,37 @@
+package update
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+)
+
+// PrivateKeySetting is omitted from a manifest, which the gateways can read.
+const PrivateKeySetting = "link_private_key"
+
+// fixedSettings locate the saved data and name its owner. With another value, a trial would pass without having read that data.
+var fixedSettings = []string{"id", "name", "prefix", "data_dir", "counter_file"}
+
+// completeConfig returns the text of a manifest's configuration. It decodes no value, because a new executable may have further settings.
+func completeConfig(received map[string]json.RawMessage, runningText string) (string, error) {
+	var running map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(runningText), &running); err != nil {
+		return "", err
+	}
+	for _, key := range fixedSettings {
+		if !bytes.Equal(received[key], running[key]) {
+			return "", fmt.Errorf("the configuration has %s %.200s, expected %s; an update cannot change it", key, received[key], running[key])
+		}
+	}
+	for key := range received {
+		if strings.ContainsFunc(key, func(character rune) bool { return character > 'z' || 'A' <= character && character <= 'Z' }) { // The decoder would fold it to another key.
+			return "", fmt.Errorf("the configuration has the key %.80q, expected lower-case ASCII", key)
+		}
+	}
+	completed := maps.Clone(received)
+	completed[PrivateKeySetting] = running[PrivateKeySetting]
+	text, err := json.Marshal(completed)
+	return string(text), err
+}

@@ -1,0 +1,150 @@
+package update
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+// drainTimeout lets an early receipt leave before unread input causes a RST.
+const drainTimeout = time.Second
+
+// ErrExpired is the result of Receiver.WaitForPass after the deadline.
+var ErrExpired = errors.New("no two-way pass was long enough for the switch before the deadline")
+
+// Receiver is the part of the running slot that answers the jobs of updates.
+type Receiver struct {
+	Identity
+	// OpenStore creates the store if it is absent.
+	OpenStore func() (Store, error)
+	// Running has the text of its configuration even if that is the installed one, whose file may be edited before the next start.
+	Running Slot
+	// OpenInstalled opens the installed executable.
+	OpenInstalled func() (reader vfs.Reader, size int64, err error)
+	HashInstalled func() InstalledFiles
+	// WaitForPass returns when the ground can confirm a trial.
+	WaitForPass func(ctx context.Context, deadline fleet.Time) error
+	Logger      *slog.Logger
+
+	// bodyName has bodyBytes that this process has verified or synced.
+	bodyName  string
+	bodyBytes int64
+}
+
+// Serve takes one connection at a time, so updates apply in the order of their streams.
+// It returns nil if the process must now restart with CauseSwitch. The job then asks the next process for the outcome.
+func (r *Receiver) Serve(ctx context.Context, listener net.Listener) error {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		receipt := r.AnswerRequest(ctx, connection)
+		if receipt.Status == 0 {
+			return ctx.Err()
+		}
+		_, _ = connection.Write(protocol.EncodeMessage(receipt)) // The job repeats a request that has no receipt.
+		_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
+		_, _ = io.Copy(io.Discard, connection)
+		_ = connection.Close()
+	}
+}
+
+// AnswerRequest returns the zero receipt if the trial is due, or if ctx has ended.
+func (r *Receiver) AnswerRequest(ctx context.Context, input io.Reader) protocol.Receipt {
+	request, err := protocol.ReadMessage[protocol.Request](input)
+	if err != nil {
+		return protocol.Receipt{Status: protocol.StatusIncomplete}
+	}
+	receipt, err := r.applyRequest(ctx, request, input)
+	switch {
+	case ctx.Err() != nil:
+		return protocol.Receipt{}
+	case errors.Is(err, ErrExpired):
+		return protocol.Receipt{Status: protocol.StatusExpired, Message: err.Error(), Offset: request.BodyBytes}
+	case err != nil:
+		r.Logger.Warn("refused an update", "error", err)
+		return protocol.BuildFailure(err)
+	}
+	return receipt
+}
+
+func (r *Receiver) applyRequest(ctx context.Context, request protocol.Request, input io.Reader) (receipt protocol.Receipt, err error) {
+	manifest, err := r.verifyManifest(request.Update)
+	if err != nil {
+		return receipt, err
+	}
+	store, err := r.OpenStore()
+	if err != nil {
+		return receipt, err
+	}
+	state, err := r.settleState(store)
+	if err != nil {
+		return protocol.Receipt{Status: protocol.StatusIncomplete}, nil // The outcome is not final yet, so it is no failure either.
+	}
+	if manifest.Serial <= state.Serial {
+		return state.buildReceipt(manifest.Serial), nil
+	}
+	candidate := r.Running
+	if manifest.Config != nil {
+		if candidate.Config, err = completeConfig(manifest.Config, r.Running.Config); err != nil {
+			return receipt, err
+		}
+	}
+	if request.File = manifest.GetExecutable(); !request.Digest.IsZero() {
+		if receipt, err = r.receiveExecutable(store, request, input); err != nil || receipt.Status != 0 {
+			return receipt, err
+		}
+		candidate.Executable = request.Digest
+	}
+	if err := r.WaitForPass(ctx, request.Deadline); err != nil {
+		return receipt, err
+	}
+	state.Current, state.Other, state.Phase = r.Running, candidate, phaseTrial
+	state.Serial, state.TrialTimeout, state.Installed = manifest.Serial, manifest.TrialTimeout, r.HashInstalled()
+	return receipt, store.saveState(&state)
+}
+
+// settleState ends the previous update, because a request has reached the slot that runs after it.
+func (r *Receiver) settleState(store Store) (State, error) {
+	state, err := store.LoadState()
+	switch {
+	case err != nil: // A refusal would prevent all further updates.
+		r.Logger.Error("replacing a damaged state", "error", err)
+		return state, nil
+	case state.Phase == phaseConfirmed:
+		state.settleUpdate("")
+	case state.Phase == phaseTrial:
+		state.Other = state.Current
+		state.settleUpdate("the spacecraft could not record the end of the trial")
+	default:
+		return state, nil
+	}
+	if err = store.saveState(&state); err != nil {
+		r.Logger.Error("cannot record the outcome of an update", "error", err)
+	}
+	return state, err
+}
+
+// buildReceipt answers a serial that cannot have a further trial.
+func (s *State) buildReceipt(serial int64) protocol.Receipt {
+	switch index := slices.IndexFunc(s.Outcomes, func(known outcome) bool { return known.Serial == serial }); {
+	case index < 0 && len(s.Outcomes) == maxOutcomeCount && serial < s.Outcomes[0].Serial:
+		return protocol.BuildFailure(fmt.Errorf("the spacecraft has tried %d later updates, and no longer knows whether it tried this one", maxOutcomeCount))
+	case index < 0:
+		return protocol.Receipt{Status: protocol.StatusSuperseded}
+	case s.Outcomes[index].Failure != "":
+		return protocol.Receipt{Status: protocol.StatusRolledBack, Message: s.Outcomes[index].Failure}
+	default:
+		return protocol.Receipt{Status: protocol.StatusOK}
+	}
+}

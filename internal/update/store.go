@@ -1,0 +1,133 @@
+package update
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+const (
+	stateName       = "state"
+	maxOutcomeCount = 16
+)
+
+// Slot is an executable with its configuration. A zero field stands for the installed file.
+type Slot struct {
+	Executable fleet.Digest
+	Config     string
+}
+
+// GetExecutableName returns the name of a slot's executable in the store.
+func GetExecutableName(digest fleet.Digest) string { return "executable-" + digest.String() }
+
+// InstalledFiles identifies the files that were installed by hand.
+type InstalledFiles struct{ Executable, Config fleet.Digest }
+
+type phase uint8
+
+const (
+	phaseSettled phase = iota
+	// In phaseTrial, the candidate is Other, and has written nothing.
+	phaseTrial
+	// In phaseConfirmed, the candidate is Current, and has yet to receive a request.
+	phaseConfirmed
+)
+
+// outcome is that of a trial. Failure is empty if the update is installed.
+type outcome struct {
+	Serial  int64
+	Failure string
+}
+
+// State is the content of the state file. The installed executable must read what every later one writes, so no field may be added.
+type State struct {
+	// Other is the candidate during a trial, and the previous slot after its confirmation.
+	Current, Other Slot
+	Phase          phase
+	// Serial, TrialTimeout and Installed are those of the latest trial.
+	Serial       int64
+	TrialTimeout time.Duration
+	Installed    InstalledFiles
+	// StartCount counts the starts in phaseConfirmed.
+	StartCount int
+	Outcomes   []outcome
+}
+
+// IsAwaitingRequest reports whether the current slot is confirmed, but no request has reached it yet.
+func (s *State) IsAwaitingRequest() bool { return s.Phase == phaseConfirmed }
+
+func (s *State) settleUpdate(failure string) {
+	s.Phase, s.StartCount = phaseSettled, 0
+	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{s.Serial, protocol.BuildFailure(errors.New(failure)).Message})
+}
+
+// Store is the directory of the slots.
+type Store struct{ FS vfs.FS }
+
+// LoadState returns the zero state before the first update.
+func (s Store) LoadState() (state State, err error) {
+	data, err := vfs.AtomicFile{FS: s.FS, Name: stateName}.Load()
+	if err == nil {
+		err = wire.DecodeCheckedFile(data, &state)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return State{}, fmt.Errorf("read the state of the slots: %w", err)
+	}
+	return state, nil
+}
+
+// saveState fails only if the next LoadState returns the previous state.
+func (s Store) saveState(state *State) error {
+	file, data := vfs.AtomicFile{FS: s.FS, Name: stateName}, wire.EncodeCheckedFile(state)
+	if err := file.Save(data); err != nil {
+		if stored, _ := file.Load(); !bytes.Equal(stored, data) {
+			return fmt.Errorf("write the state of the slots: %w", err)
+		}
+	}
+	return nil
+}
+
+// openExecutable returns nil unless the store has an undamaged executable with digest.
+func (s Store) openExecutable(digest fleet.Digest) vfs.Reader {
+	reader, size, err := s.FS.OpenReader(GetExecutableName(digest))
+	return verifyReader(reader, size, err, digest)
+}
+
+func verifyReader(reader vfs.Reader, size int64, openErr error, digest fleet.Digest) vfs.Reader {
+	if openErr != nil {
+		return nil
+	}
+	if actual, _, err := protocol.CopyWithDigest(io.Discard, io.NewSectionReader(reader, 0, size)); err != nil || actual != digest {
+		_ = reader.Close()
+		return nil
+	}
+	return reader
+}
+
+// hasExecutable is true of the zero digest.
+func (s Store) hasExecutable(digest fleet.Digest) bool {
+	if digest.IsZero() {
+		return true
+	}
+	reader := s.openExecutable(digest)
+	return reader != nil && reader.Close() == nil
+}
+
+// removeOtherFiles keeps the state and names. A file that stays costs only space.
+func (s Store) removeOtherFiles(names ...string) {
+	existing, _ := s.FS.ListFiles()
+	for _, name := range existing {
+		if name != stateName && !slices.Contains(names, name) {
+			_ = s.FS.Remove(name)
+		}
+	}
+}
