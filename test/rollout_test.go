@@ -155,3 +155,29 @@ func TestBadCanaryIsRolledBackAndNoLaterStageStarts(t *testing.T) {
 		f.waitForEvent(kind, func(event api.Event) bool { return event.Kind == kind && event.JobID == job.ID })
 	}
 }
+
+func TestOverrideStartsNoStageUntilTheRetry(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 0)
+	d.requireEcho()
+	var job api.Job
+	content := make([]byte, 10_000)
+	_, _ = rand.Read(content)
+	d.runAsEngineer(&job, "push", writeFile(t, t.TempDir(), "firmware", content), "sat-002,sat-001:firmware", "--stages", "1", "--max-failures", "2")
+	d.waitForLocalPayload("gateway-2", content[5000:5100])
+	d.waitForReplicas("gateway-2")
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.startNodes("gateway", "gateway-2")
+	d.waitForBlockedRecovery()
+	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
+	d.addContact("gs-01", "sat-002")
+	waitUntil(d.ctx, t, "the rollout has halted", func() bool {
+		latest, err := d.createEngineerClient().GetJob(d.ctx, job.ID)
+		return err == nil && latest.Rollout.State == api.RolloutHalted && latest.Targets[0].State.IsFinal() && latest.Targets[1].State.IsFinal()
+	})
+	if _, err := os.Stat(filepath.Join(d.getPayloadDirectory("sat-001"), "firmware")); err == nil {
+		t.Error("sat-001 has the file, expected its stage not to start")
+	}
+	d.runAsEngineer(&job, "job", "retry", job.ID, "--wait")
+	requireJobStates(t, job, "completed: installed installed")
+}
