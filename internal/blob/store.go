@@ -23,6 +23,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -66,6 +67,8 @@ type Config struct {
 	Clock       fleet.Clock
 	Timing      Timing
 	Logger      *slog.Logger
+	// Limiter, unless nil, holds each chunk of an upload until it is within its customer's share.
+	Limiter *overload.Limiter
 }
 
 // Store is one gateway's access to the stores of all customers.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 )
 
 const (
@@ -70,7 +71,7 @@ func (u *Upload) GetSavedBytes() int64 { return int64(u.savedBytes) }
 // GetWrittenBytes returns the offset of the next Write.
 func (u *Upload) GetWrittenBytes() int64 { return int64(u.sentBytes) + int64(len(u.buffer)) }
 
-// Write returns before data is saved. It fails with ErrOffset if another writer has continued the upload differently.
+// Write returns before data is saved, and blocks while overload holds its customer back. It fails with ErrOffset if another writer has continued the upload differently.
 func (u *Upload) Write(data []byte) (byteCount int, _ error) {
 	for byteCount < len(data) && u.err == nil {
 		if u.buffer == nil {
@@ -102,6 +103,10 @@ func (u *Upload) sendBuffer() {
 	if len(u.buffer) == 0 || u.err != nil {
 		return
 	}
+	finishAdmission, err := u.store.config.Limiter.Wait(u.ctx, u.customer, overload.KindPausable, overload.ComputeWriteCost(uint64(len(u.buffer))))
+	if u.err = err; err != nil {
+		return
+	}
 	u.hash.Write(u.buffer)
 	endState, _ := u.hash.(encoding.BinaryMarshaler).MarshalBinary() // That of SHA-256 never fails.
 	command := blobtable.Command{Customer: u.customer, Append: &blobtable.Append{UploadID: u.id, Offset: u.sentBytes, StartState: u.hashState, EndState: endState}}
@@ -109,10 +114,10 @@ func (u *Upload) sendBuffer() {
 	u.sentBytes, u.hashState, u.buffer = u.sentBytes+uint64(len(u.buffer)), endState, nil
 	finished := make(chan struct{})
 	var result blobtable.Result
-	var err error
 	u.store.pendingChunkCount.Add(1)
 	go func() { // The count must fall even if the writer stalls or gives up.
 		result, err = wait()
+		finishAdmission()
 		u.store.pendingChunkCount.Add(-1)
 		close(finished)
 	}()

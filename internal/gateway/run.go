@@ -211,7 +211,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	files := fileservice.Start(filesContext, fileservice.Config{
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, BucketKey: config.BucketKey, Logger: runtime.Logger,
 	})
-	blobs := blob.Start(filesContext, blob.Config{Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
+	blobs := blob.Start(filesContext, blob.Config{Shards: c.Shards, Limiter: c.Limiter, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
 	bodies, err := encoder.Start(encoder.Config{
 		Store: blobs, Directory: filepath.Join(config.DataDirectory, "encoding"), GetFreeBytes: c.Replication.GetFreeBytes,
 		RunWorker: encoder.NewProcessRunner(encoder.WorkerCommand), Logger: runtime.Logger,
@@ -220,7 +220,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		stopFiles()
 		return nil, errors.Join(err, listener.Close(), customerEdge.Close())
 	}
-	jobs := job.Start(filesContext, job.Config{Shards: c.Shards, Blobs: blobs, Encoder: bodies, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
+	jobs := job.Start(filesContext, job.Config{Shards: c.Shards, Limiter: c.Limiter, Blobs: blobs, Encoder: bodies, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, Logger: runtime.Logger})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Blobs: blobs, Jobs: jobs, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),

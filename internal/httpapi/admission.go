@@ -2,6 +2,9 @@ package httpapi
 
 import (
 	"errors"
+	"net/http"
+	"path"
+	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -9,9 +12,29 @@ import (
 
 // This file asks the overload.Limiter before a request adds traffic. Reads, cancellations and administration never wait.
 
-// admitTraffic waits for the turn of the caller's customer. The caller then calls finish at its commit. refusal becomes the event of a refusal.
+// startsWork reports whether the endpoint needs admitRequest. A stream's open and uploads have their own admission, with an event.
+func (e endpoint) startsWork() bool {
+	if e.method != http.MethodPost && e.method != http.MethodPut || e.access != accessEngineer && e.access != accessGranted {
+		return false
+	}
+	return !slices.Contains([]string{"streams", "data", "acknowledge", "abort", "cancel", "stream-cancellations", "pause", "halt"}, path.Base(e.path))
+}
+
+// admitRequest refuses a job, a retry or a blob's upload before any effect, if its customer is above its share. Their work is charged as it is done.
+func (r *request) admitRequest() error {
+	if r.isOperator() {
+		return nil
+	}
+	finish, err := r.admitTraffic(overload.OpenCost, shard.Refusal{})
+	if err == nil {
+		finish()
+	}
+	return err
+}
+
+// admitTraffic waits for the turn of the caller's customer. The caller then calls finish at its commit. refusal becomes the event of a refusal, if it names a payload.
 func (r *request) admitTraffic(cost int, refusal shard.Refusal) (finish func(), err error) {
-	finish, err = r.Limiter.Wait(r.ctx, r.account.Customer, cost)
+	finish, err = r.Limiter.Wait(r.ctx, r.account.Customer, overload.KindRefusable, cost)
 	if errors.Is(err, overload.ErrRefused) {
 		return nil, r.refuseOverload(refusal)
 	}

@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -67,4 +69,51 @@ func TestOverloadGets507WithRetryAfterAndTheSavedOffset(t *testing.T) {
 	if stream := fetchJSON[api.Stream](c, http.StatusOK, "PUT "+running+"/data?offset=5", "resumed"); stream.SavedBytes != 12 {
 		t.Errorf("the resumed stream has %d bytes, expected 12", stream.SavedBytes)
 	}
+}
+
+func TestOverloadRefusesNewJobsAndBlobsButNoCancellation(t *testing.T) {
+	c := newCaller(t)
+	limiter, stream := c.cluster.Limiter, c.openStream(echoRequest)
+	limiter.Tick(overload.Load{IsSaturated: true})
+	for range 2 { // The first is in flight, and the second fills the queue.
+		limiter.Submit(&overload.Request{Customer: 1}, 1<<20)
+	}
+	for _, line := range []string{"POST /v1/jobs", "PUT /v1/blobs/" + strings.Repeat("0", 64), "POST /v1/targets/sat-001/files/refresh", "POST " + stream + "/retry"} {
+		if refusal := c.expectError(http.StatusInsufficientStorage, line, ""); refusal.Reason != "overloaded" {
+			t.Errorf("%s gave %+v, expected the reason overloaded", line, refusal)
+		}
+	}
+	if refusal := c.sendRequest("POST /v2/image/blobs/uploads/", ""); refusal.status != http.StatusTooManyRequests || refusal.header.Get("Retry-After") == "" {
+		t.Errorf("the registry answered %+v, expected 429 with Retry-After", refusal)
+	}
+	fetchJSON[api.Stream](c, http.StatusOK, "POST "+stream+"/cancel", "")
+}
+
+func TestAdmittedUploadsAndJobsWaitForTheirShare(t *testing.T) {
+	c := newCaller(t)
+	limiter, content := c.cluster.Limiter, "content"
+	admittedCount := limiter.GetStatus().AdmittedRequests
+	reader, writer := io.Pipe()
+	responses := make(chan response)
+	go func() {
+		responses <- c.sendBody(fmt.Sprintf("PUT /v1/blobs/%x?bytes=%d", sha256.Sum256([]byte(content)), len(content)), reader)
+	}()
+	_, _ = io.WriteString(writer, content[:1])
+	c.pollUntil(func() bool { return limiter.GetStatus().AdmittedRequests > admittedCount })
+	backlog := &overload.Request{Customer: 1}
+	limiter.Submit(backlog, limiter.GetStatus().WindowCost)
+	_, _ = io.WriteString(writer, content[1:])
+	writer.Close()
+	c.pollUntil(func() bool { return limiter.GetStatus().DelayedRequests == 1 })
+	c.cluster.LimiterTime.Store(int64(overload.MaxWait))
+	limiter.Tick(overload.Load{IsSaturated: true})
+	limiter.DecideRequests()
+	limiter.Finish(backlog)
+	if saved := <-responses; saved.status != http.StatusOK || limiter.GetStatus().RefusedRequests != 1 {
+		t.Errorf("the upload gave %+v with status %+v, expected it to succeed after a pause", saved, limiter.GetStatus())
+	}
+
+	admittedCount = limiter.GetStatus().AdmittedRequests
+	c.sendRequest("POST /v1/targets/sat-001/files/refresh", "")
+	c.pollUntil(func() bool { return limiter.GetStatus().AdmittedRequests == admittedCount+2 }) // the request and its attempt
 }

@@ -44,6 +44,11 @@ func (r *request) runOCIRequest(cancel context.CancelCauseFunc) error {
 	if err := r.requireCustomer(); err != nil {
 		return err
 	}
+	if r.incoming.Method == http.MethodPost { // It starts an upload. A refusal of a later request would make the client discard that.
+		if err := r.admitRequest(); err != nil {
+			return err
+		}
+	}
 	return server.ServeRequest(server.Caller{
 		Store: r.Blobs, Customer: r.account.Customer, CheckGrant: r.checkGrant, ReserveBody: r.reserveJobBody,
 		IsGranted: func(access grant.Access) bool { return grant.Check(r.registry, r.account.ID, access) == nil },

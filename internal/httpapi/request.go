@@ -127,6 +127,11 @@ func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc
 	if err := r.rejectUnexpectedBody(operation); err != nil {
 		return err
 	}
+	if operation.startsWork() {
+		if err := r.admitRequest(); err != nil {
+			return err
+		}
+	}
 	response, err := operation.serve(r)
 	if err != nil || response == nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	GetRegistry func() *fleet.Registry
 	Clock       fleet.Clock
 	Logger      *slog.Logger
+	// Limiter may be nil.
+	Limiter *overload.Limiter
 }
 
 // Service is one gateway's part in jobs.
@@ -43,6 +46,7 @@ type Service struct {
 // Start runs the jobs of the shards that this gateway leads, until ctx ends.
 func Start(ctx context.Context, config Config) *Service {
 	s := &Service{Config: config, tasks: leadertask.NewRunner(ctx, config.Logger)}
+	s.Shards = admittedShards{config.Shards, &s.Config}
 	go s.tasks.FollowWork(config.Shards, config.GetRegistry, s.listTasks)
 	return s
 }

@@ -18,7 +18,7 @@ type Kind uint8
 const (
 	// KindRefusable ends as Refused: a SYN, a datagram or an API request.
 	KindRefusable Kind = iota
-	// KindPausable becomes Refused, but keeps its position, and is Admitted later: the bytes of a TCP connection.
+	// KindPausable becomes Refused, but keeps its position, and is Admitted later: the bytes of a TCP connection or a blob, and the steps of a job.
 	KindPausable
 	// KindRebuild precedes the customer's other requests, and is never refused, because its client can be answered only afterwards.
 	KindRebuild
@@ -108,21 +108,20 @@ func (l *Limiter) Finish(request *Request) {
 	}
 }
 
-// Wait blocks until a refusable request is admitted. The caller then calls finish. It returns ErrRefused, or the cause of ctx.
-func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, cost int) (finish func(), err error) {
-	decided := make(chan Verdict, 1)
-	request := &Request{Customer: id, Notify: func(verdict Verdict) { decided <- verdict }}
-	verdict := l.Submit(request, cost)
-	if verdict == Queued {
+// Wait blocks until a request is admitted. The caller then calls finish. It returns the cause of ctx, or ErrRefused for KindRefusable.
+func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, kind Kind, cost int) (finish func(), err error) {
+	decided := make(chan Verdict, 2) // A paused request is refused first, and admitted later.
+	request := &Request{Customer: id, Kind: kind, Notify: func(verdict Verdict) { decided <- verdict }}
+	for verdict := l.Submit(request, cost); verdict != Admitted; {
+		if verdict == Refused && kind == KindRefusable {
+			return nil, ErrRefused
+		}
 		select {
 		case verdict = <-decided:
 		case <-ctx.Done():
 			l.Finish(request)
 			return nil, context.Cause(ctx)
 		}
-	}
-	if verdict == Refused {
-		return nil, ErrRefused
 	}
 	return func() { l.Finish(request) }, nil
 }

@@ -99,7 +99,7 @@ func Start(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	blobs := blob.Start(ctx, blob.Config{Shards: cluster.Ground.Node, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()})
+	blobs := blob.Start(ctx, blob.Config{Shards: cluster.Ground.Node, Limiter: cluster.Limiter, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()})
 	cluster.Blobs = blobs
 	bodies, err := encoder.Start(encoder.Config{
 		Store: blobs, Directory: workDirectory, GetFreeBytes: func() uint64 { return 1 << 40 }, Logger: slog.New(slog.DiscardHandler),
@@ -121,7 +121,7 @@ func Start(t testing.TB) *Cluster {
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster, Limiter: cluster.Limiter,
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
-			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, Blobs: blobs, Encoder: bodies, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
+			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, Limiter: cluster.Limiter, Blobs: blobs, Encoder: bodies, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
 			Files: fileservice.Start(ctx, fileservice.Config{
 				Shards: cluster.Ground, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default(),
 			}),
