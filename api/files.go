@@ -15,8 +15,8 @@ const (
 	JobUnconfirmed   JobState = "unconfirmed"
 	JobDelivered     JobState = "delivered" // the payload has all bytes, and its receipt is still to come
 	JobInstalled     JobState = "installed"
-	JobCompleted     JobState = "completed"      // a deletion or a listing succeeded
-	JobCommandFailed JobState = "command_failed" // installed, but the command got no complete reply; it is never repeated
+	JobCompleted     JobState = "completed"      // a deletion or a listing succeeded, or the command of a run exited with 0
+	JobCommandFailed JobState = "command_failed" // the command of an installed push got no complete reply, or that of a run did not exit with 0; it is never repeated
 	JobSuperseded    JobState = "superseded"
 	JobInterrupted   JobState = "interrupted" // the gateways lack the content
 	JobFailed        JobState = "failed"
@@ -42,7 +42,7 @@ func (s JobState) IsFinal() bool {
 // Job is a request to the file agents of one or more payloads.
 type Job struct {
 	ID string `json:"job_id,omitempty"`
-	// Operation is push, push_image, push_directory, delete or list.
+	// Operation is push, push_image, push_directory, delete, list or run.
 	Operation string    `json:"operation"`
 	Customer  string    `json:"customer,omitempty"`
 	Engineer  string    `json:"engineer,omitempty"`
@@ -55,7 +55,7 @@ type Job struct {
 	UplinkBytes int64 `json:"uplink_bytes"`
 	// UploadedBytes is what a command has sent to the gateways. The API omits it.
 	UploadedBytes *int64 `json:"uploaded_bytes,omitempty"`
-	// JobOptions are those of a push. Operators do not see them.
+	// JobOptions are those of a push or a run. Operators do not see them.
 	JobOptions
 	// Rollout is absent without stages.
 	Rollout *Rollout `json:"rollout,omitempty"`
@@ -97,7 +97,7 @@ type JobList struct {
 	Jobs []Job `json:"jobs"`
 }
 
-// JobOptions says how a push is delivered and installed.
+// JobOptions says how a job is delivered, and what the agent does.
 type JobOptions struct {
 	// Priority, LifetimeSeconds, After and IsUnstaged are as in OpenStreamRequest.
 	Priority        string  `json:"priority,omitempty"`
@@ -109,6 +109,7 @@ type JobOptions struct {
 	Command *JobCommand `json:"command,omitempty"`
 	Check   *JobCheck   `json:"check,omitempty"`
 	RolloutOptions
+	RunOptions
 }
 
 // JobCommand is text that the agent sends to a port of its payload, at most once, after it has installed a push.
@@ -127,16 +128,18 @@ type JobContent struct {
 	Bytes        int64  `json:"bytes,omitempty"`
 }
 
-// CreateJobRequest starts a push. A repeat changes nothing, and another push with the same ID gives CodeContentMismatch.
+// CreateJobRequest starts a job. A repeat changes nothing, and another job with the same ID gives CodeContentMismatch.
 type CreateJobRequest struct {
 	// ID has up to 64 lower-case letters, digits and hyphens.
 	ID      string   `json:"job_id,omitempty"`
 	Targets []string `json:"targets"`
 	Path    string   `json:"path"`
-	// Operation is push, the default, push_image or push_directory.
+	// Operation is push, the default, push_image, push_directory, delete, list or run. Only a push has Content, and only a push or a deletion has Path.
 	Operation string      `json:"operation,omitempty"`
 	ImageID   string      `json:"image_id,omitempty"`
-	Content   *JobContent `json:"content"`
+	Content   *JobContent `json:"content,omitempty"`
+	// IsRecursive lets a deletion remove a directory.
+	IsRecursive bool `json:"is_recursive,omitempty"`
 	// Base, if present, replaces the gateways' choice of the version that is on board.
 	Base *JobContent `json:"base,omitempty"`
 	JobOptions

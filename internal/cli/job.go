@@ -19,10 +19,15 @@ import (
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
+// describeSubject returns the path of a job, or the quoted arguments of a run.
+func describeSubject(job api.Job) string {
+	return cmp.Or(strings.Trim(fmt.Sprintf("%q", job.Arguments), "[]"), job.Path)
+}
+
 func (s *session) printJob(job api.Job) error {
 	return s.printResult(job, func(output *table) {
 		summary := fmt.Sprintf("%s, %s, %s", job.Path, formatBytes(job.FileBytes), selectText(job.ImageID == "", "SHA-256 "+job.SHA256, "image ID "+job.ImageID))
-		output.addRow(cmp.Or(job.ID, "dry run") + ": " + selectText(job.SHA256 == "", job.Operation+" "+job.Path, summary))
+		output.addRow(cmp.Or(job.ID, "dry run") + ": " + selectText(job.SHA256 == "", job.Operation+" "+describeSubject(job), summary))
 		if job.UploadedBytes != nil {
 			output.addRow("uploaded " + formatBytes(*job.UploadedBytes))
 		}
@@ -157,7 +162,7 @@ func newJobCommand() *cobra.Command {
 	})
 	cancel.Flags().BoolVar(&isDiscarding, "discard", false, "also free the content that the gateways keep for a retry")
 	var retry *cobra.Command
-	retry = newJobSubcommand("retry ID", "Send what is missing to each target that lacks the file", func(s *session, transfers *filetransfer.Client, job api.Job) error {
+	retry = newJobSubcommand("retry ID", "Queue again each target that has ended without its effect", func(s *session, transfers *filetransfer.Client, job api.Job) error {
 		request := api.RetryJobRequest{IsAttended: isWaiting}
 		if retry.Flags().Changed(maxFailuresFlag) {
 			request.MaxFailures = &maxFailures
@@ -168,7 +173,7 @@ func newJobCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{show, retry} {
 		command.Flags().BoolVar(&isWaiting, "wait", false, "wait for each payload's receipt")
 	}
-	return newParentCommand("job", "Follow, cancel and retry jobs, and control rollouts", append([]*cobra.Command{list, show, cancel, retry}, newRolloutCommands()...)...)
+	return newParentCommand("job", "Follow, cancel and retry jobs, and control rollouts", append([]*cobra.Command{list, show, newJobOutputCommand(), cancel, retry}, newRolloutCommands()...)...)
 }
 
 func (s *session) listJobs(filter client.JobFilter) error {
@@ -179,7 +184,7 @@ func (s *session) listJobs(filter client.JobFilter) error {
 	return s.printResult(list, func(output *table) {
 		output.addRow("JOB", "CREATED", "PATH", "SIZE", "UPLINK", "OPERATION", "ENGINEER", "TARGETS")
 		for _, job := range list.Jobs {
-			output.addRow(job.ID, job.CreatedAt, job.Path, formatBytes(job.FileBytes), formatBytes(job.UplinkBytes), job.Operation, job.Engineer, summarizeStates(job.Targets))
+			output.addRow(job.ID, job.CreatedAt, selectText(job.Arguments == nil, job.Path, fmt.Sprintf("%.60s", describeSubject(job))), formatBytes(job.FileBytes), formatBytes(job.UplinkBytes), job.Operation, job.Engineer, summarizeStates(job.Targets))
 		}
 	})
 }

@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Engineers", newJoinCommand(), newProfileCommand(),
 		newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
-	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newFileCommand(), newReceiveCommand(), newBucketCommand(), newImageRegistryCommand())
+	addCommandGroup(root, "Files", newPushCommand(), newRunCommand(), newJobCommand(), newPullCommand(), newFileCommand(), newReceiveCommand(), newBucketCommand(), newImageRegistryCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand(), newClusterCommand())
 
 	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand(), newWebhookCommand())...)

@@ -129,9 +129,11 @@ func (s *session) printNotice(format string, arguments ...any) {
 // printResult prints value with --json, and otherwise the table that fill builds.
 func (s *session) printResult(value any, fill func(*table)) error {
 	if s.isJSON {
-		encoder := json.NewEncoder(guardBlockedWrites(s.ctx, s.stdout))
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(value)
+		encoded, err := json.MarshalIndent(value, "", "  ")
+		if err == nil {
+			_, err = guardBlockedWrites(s.ctx, s.stdout).Write(append(display.EscapeJSON(encoded), '\n'))
+		}
+		return err
 	}
 	buffered := bufio.NewWriter(guardBlockedWrites(s.ctx, s.stdout))
 	output := &table{tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)}

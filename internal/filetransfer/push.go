@@ -3,11 +3,9 @@ package filetransfer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +18,7 @@ import (
 )
 
 const (
-	// Once no target is saving, a wait polls at most once in minPollInterval for each running one.
+	// Once no target is saving, a wait backs off until it polls once in minPollInterval for each running one.
 	minPollInterval      = 20 * time.Millisecond
 	maxPollInterval      = time.Second
 	maxConcurrentTargets = 16
@@ -103,7 +101,7 @@ func (c *Client) StartPush(ctx context.Context, push *Push) (api.Job, error) {
 	}
 	var uploadedBytes int64
 	request, err := c.uploadPush(ctx, push, &uploadedBytes)
-	if request.ID = "job-" + strings.ToLower(rand.Text()[:10]); err == nil {
+	if request.ID = newJobID(); err == nil {
 		err = c.markUnreported(request.ID, push)
 	}
 	if err != nil {
@@ -166,7 +164,8 @@ func (c *Client) followJob(ctx context.Context, job *api.Job, isAwaited func(api
 		if awaitedCount == 0 {
 			return nil
 		}
-		interval := max(min(time.Since(startedAt)/10, maxPollInterval), time.Duration(awaitedCount)*minPollInterval)
+		elapsed := time.Since(startedAt)
+		interval := max(min(elapsed/10, maxPollInterval), min(time.Duration(awaitedCount)*minPollInterval, elapsed/2), minPollInterval)
 		if slices.ContainsFunc(job.Targets, isSaving) {
 			interval = min(interval, maxPollInterval)
 		}

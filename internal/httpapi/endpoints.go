@@ -76,6 +76,7 @@ var endpoints = []endpoint{
 	{"POST", "/v1/jobs/{id}/pause", accessEngineer, "", (*request).pauseJob},
 	{"POST", "/v1/jobs/{id}/resume", accessEngineer, "", (*request).resumeJob},
 	{"POST", "/v1/jobs/{id}/halt", accessEngineer, "", (*request).haltJob},
+	{"GET", "/v1/jobs/{id}/output/{target}", accessEngineer, "", (*request).getRunResult},
 	{"POST", "/v1/job-imports", accessEngineer, "", (*request).importJob},
 	{"GET", "/v1/blobs", accessEngineer, "", (*request).getBlobUsage},
 	{"GET", "/v1/blobs/{sha256}", accessEngineer, "", (*request).getBlob},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
@@ -40,7 +41,7 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 	if progress.Refusal != nil {
 		target.Refusal = r.convertError(progress.Refusal)
 	}
-	if r.isOperator() {
+	if r.isOperator() || t.Request.Operation == protocol.OperationRun {
 		return target, err
 	}
 	reply, isEvicted, replyErr := r.Jobs.GetReply(r.ctx, t)
@@ -54,10 +55,15 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 func (r *request) describeJob(t *job.Transfer, targets []api.JobTarget) api.Job {
 	described := t.Request.DescribeJob(targets, r.registry.UTCOffset)
 	described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
-	if r.isOperator() || !t.Request.Operation.IsPush() {
+	if r.isOperator() {
 		return described
 	}
-	described.JobOptions = api.JobOptions{LifetimeSeconds: t.Lifetime.Seconds(), IsUnstaged: t.IsUnstaged, Mode: new(uint32(t.Request.Mode))}
+	described.JobOptions = api.JobOptions{LifetimeSeconds: t.Lifetime.Seconds(), IsUnstaged: t.IsUnstaged}
+	if t.Request.Operation.IsPush() {
+		described.Mode = new(uint32(t.Request.Mode))
+	} else if t.Request.Operation == protocol.OperationRun {
+		described.RunOptions = describeProgram(t.Request.Program)
+	}
 	if t.Rollout != nil {
 		described.RolloutOptions = api.RolloutOptions{Stages: t.Rollout.Stages, MaxFailures: t.Rollout.MaxFailures}
 	}
@@ -135,7 +141,7 @@ func (r *request) listJobs() (any, error) {
 	}
 	payload := r.findPayload(r.query.Get("target"))
 	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
-		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && !t.State.IsInstalled() || r.query.Has("path") && t.Request.Path != r.query.Get("path")
+		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && (!t.State.IsInstalled() || !t.Request.Operation.IsPush()) || r.query.Has("path") && t.Request.Path != r.query.Get("path")
 	})
 	if len(terms) > 0 {
 		if transfers, err = r.searchJobs(transfers, terms); err != nil {

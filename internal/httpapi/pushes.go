@@ -80,7 +80,7 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 	}
 	switch {
 	case !message.Operation.IsPush() || message.Operation == protocol.OperationUpdate:
-		err = fmt.Errorf("operation is %.80q, expected push, push_image or push_directory", body.Operation)
+		err = fmt.Errorf("operation is %.80q, expected push, push_image, push_directory, delete, list or run", body.Operation)
 	case message.Mode != message.Mode.Perm():
 		err = fmt.Errorf("mode is %d, expected permission bits, up to %d", *body.Mode, fs.ModePerm)
 	case body.Command != nil && body.Command.Port == 0:
@@ -94,15 +94,18 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 	return message.StampVersion(), nil
 }
 
-// parsePush returns a transfer from the caller to each distinct target.
-func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transfer, _ error) {
-	if len(body.Targets) == 0 || body.Content == nil {
+// parseJob returns a transfer from the caller to each distinct target.
+func (r *request) parseJob(body *api.CreateJobRequest) (transfers []*job.Transfer, _ error) {
+	if len(body.Targets) == 0 || body.Content == nil && !isContentless(body.Operation) {
 		return nil, newError(api.CodeInvalidRequest, "the job has %d targets, expected content and at least 1", len(body.Targets))
 	}
 	content, contentErr := r.resolveContent("content", body.Content)
 	base, baseErr := r.resolveContent("base", body.Base)
 	message, err := parsePushRequest(body, content)
-	if err := cmp.Or(r.requireCustomer(), checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
+	if isContentless(body.Operation) {
+		message, err = parseContentlessRequest(body)
+	}
+	if err := cmp.Or(r.requireCustomer(), checkOperationFields(body), checkTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
 		return nil, err
 	}
 	isTarget := map[netip.Addr]bool{}
@@ -117,6 +120,7 @@ func (r *request) parsePush(body *api.CreateJobRequest) (transfers []*job.Transf
 			isTarget[t.PayloadAddress], transfers = true, append(transfers, t)
 		}
 	}
+	transfers[0].TargetCount = len(transfers) // Even one target needs a job record, because the caller has chosen the ID.
 	return transfers, assignStages(transfers, body.RolloutOptions)
 }
 
@@ -130,7 +134,7 @@ func (r *request) createJob() (any, error) {
 	if err := r.decodeBody(&body, maxJobBodyBytes); err != nil {
 		return nil, err
 	}
-	transfers, err := r.parsePush(&body.CreateJobRequest)
+	transfers, err := r.parseJob(&body.CreateJobRequest)
 	if err == nil && body.IsDryRun {
 		return r.planJob(transfers)
 	} else if err := cmp.Or(err, checkJobID(body.ID)); err != nil {

@@ -106,6 +106,8 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 		}
 	case protocol.StatusCommandFailed:
 		outcome.State = api.JobCommandFailed
+	case protocol.StatusExpired:
+		outcome.State = api.JobExpired
 	case protocol.StatusRolledBack:
 		outcome.State = api.JobRolledBack
 	case protocol.StatusSuperseded:

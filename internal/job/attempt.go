@@ -173,7 +173,7 @@ func (s *Service) handleRefusal(ctx context.Context, t *Transfer, refusal *shard
 
 // setDeadline also sets that of the command.
 func (t *Transfer) setDeadline(deadline fleet.Time) {
-	if t.Deadline, t.Request.Deadline = deadline, 0; t.Request.Command.Port != 0 || t.isUpdate() {
+	if t.Deadline, t.Request.Deadline = deadline, 0; t.Request.Operation == protocol.OperationRun || t.Request.Command.Port != 0 || t.isUpdate() {
 		t.Request.Deadline = deadline
 	}
 }

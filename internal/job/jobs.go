@@ -63,7 +63,7 @@ func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
 // needsOnlyOwnShard reports whether a job has one target, and an ID that the gateways derive from its request, so that it needs no job record.
 func needsOnlyOwnShard(transfers []*Transfer) bool {
 	operation := transfers[0].Request.Operation
-	return len(transfers) == 1 && transfers[0].Rollout == nil && (operation == protocol.OperationDelete || operation == protocol.OperationList)
+	return len(transfers) == 1 && transfers[0].TargetCount == 0 && (operation == protocol.OperationDelete || operation == protocol.OperationList)
 }
 
 // hashIntent identifies what the sender has asked of the target, without what the gateways set.

@@ -1,0 +1,38 @@
+# Fleet commands: a receipt before the start
+
+## Problem
+
+A model tester ran a command on 50 payloads with `push --then`. That needed a TCP server of its own, and five failures showed as `installed`.
+`pull`, `file list` and `file delete` refused `sat-*`, and after a 5-byte append, `pull` fetched the whole log again.
+
+**Invariant.** A run's program starts at most once on a payload, and only before its deadline by the spacecraft's clock. Its outcome says whether it started.
+
+## Decisions
+
+A run is a job without content, so it has the deadline, retries, stages, backups and reply records of a push. The gateways repeat its request whenever they lack a receipt.
+Only the agent decides whether it starts. Only the chosen option of each row was built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What identifies a run on board? | The digest of the job's ID and program | Its version: two gateways can choose the same one, and a job that is created again after a restore has another |
+| What follows a crash? | The receipt "may have run" is durable before the start, as for `--then`, and the result replaces it | Recording after the end, which repeats `reboot` for ever |
+| How many receipts? | The 1,000 with the highest versions. A run below all of them is answered "may have run" | Keeping all, as `--then` does: at 48 KiB each, a run every minute is 25 GB a year. Removing by age: a retry can come at any time, and the payload's clock may be wrong |
+| A program that cannot start | `failed`, and a retry may start it | Exit code 127, which is final, and is also a script's own code |
+| The agent dies | The group's leader is a `sh` that reads a pipe from the agent, and kills the group at its end | `Pdeathsig`, which kills only the child, and exists only on Linux. A cgroup needs privileges |
+| Order | Concurrent, up to 16; `--after` orders two | One at a time: a hung command would block the one that kills it |
+| Reading output | One request for each target, to that target's shard | Output in the job, which every poll would carry: up to 14 MiB for 300 targets |
+| Output on a terminal | Each line starts with its target, and control characters are escaped. JSON also escapes DEL and C1 controls, which `encoding/json` leaves | Raw bytes for one target: a script's behaviour would change with a pattern's matches |
+| `pull --append` | The local file is the prefix with which a pull already resumes. Its SHA-256 detects rotation, truncation and rewriting alike | Inode and length, which miss `copytruncate` once the log has grown again. A write in place: a failed digest would leave a damaged file |
+| Who encodes a pull's request? | The gateways, from JSON, so that grants can check its paths | Parsing the client's bytes as they are uploaded |
+
+`--append` costs a read of the whole log on board, and a local copy of it. A pull's request now has at most 4 MiB, so it names 200,000 stored files instead of a million.
+
+## Measurements
+
+TABLE
+
+## Wrong guesses
+
+- A wait polled every 20 ms for each running target, so a run on 300 targets took 4.3 to 6.4 s, and their deletion 3.8 to 5.2 s. The interval now reaches that only gradually.
+- Closing the agent's lock file did not release the lock while another goroutine was between fork and exec. In one process, 34 restarts failed in 150 repeats of four tests, and none after an explicit unlock.
+- The first design removed the receipt of a program that had not started. That would lower the count of receipts below 1,000, and so readmit the oldest runs. It is now overwritten.
