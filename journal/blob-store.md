@@ -61,7 +61,7 @@ The mixed load also showed a retry without an effect. A delivered delta was canc
 
 Refusing only after a known restore was rejected: an override of one shard, the limit of the history and a request that is still in flight also give `not_found`.
 The cost is one refusal after a push that stopped just before its job was created. The check of the ID reads every shard before a job is stored, as the response already did afterwards.
-Two concurrent requests with one ID and different targets can still both be stored, and at least one of them gets the error.
+Two concurrent requests with one ID and different targets could still both be stored, until [the job record](rollouts.md) ordered them.
 
 ## Not done
 
