@@ -14,3 +14,12 @@ type BlobUsage struct {
 	UsedBytes  uint64 `json:"used_bytes"`
 	QuotaBytes uint64 `json:"quota_bytes"`
 }
+
+// Image is a manifest or index in the customer's registry.
+type Image struct {
+	// Reference is REPOSITORY[:TAG]@DIGEST, so it names the same image after its tag has moved.
+	Reference string `json:"reference"`
+	// SHA256 and Bytes are those of a job that pushes it: the manifest's digest, and the compressed length for one platform.
+	SHA256 string `json:"sha256"`
+	Bytes  int64  `json:"bytes"`
+}

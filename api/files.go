@@ -50,7 +50,9 @@ type Job struct {
 	Path      string    `json:"path"`
 	SHA256    string    `json:"sha256,omitempty"`
 	ImageID   string    `json:"image_id,omitempty"`
-	FileBytes int64     `json:"file_bytes"`
+	// Image is the Reference of an image from the registry.
+	Image     string `json:"image,omitempty"`
+	FileBytes int64  `json:"file_bytes"`
 	// UplinkBytes is the sum over all targets.
 	UplinkBytes int64 `json:"uplink_bytes"`
 	// UploadedBytes is what a command has sent to the gateways. The API omits it.
@@ -138,6 +140,8 @@ type CreateJobRequest struct {
 	Operation string      `json:"operation,omitempty"`
 	ImageID   string      `json:"image_id,omitempty"`
 	Content   *JobContent `json:"content,omitempty"`
+	// Image, instead of Content, is REPOSITORY[:TAG][@DIGEST] in the customer's registry.
+	Image string `json:"image,omitempty"`
 	// IsRecursive lets a deletion remove a directory.
 	IsRecursive bool `json:"is_recursive,omitempty"`
 	// Base, if present, replaces the gateways' choice of the version that is on board.

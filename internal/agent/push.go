@@ -55,6 +55,9 @@ func (a *agent) lockPartial(name string, current *activePush) (unlock func()) {
 
 func (a *agent) receivePush(ctx context.Context, connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
 	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
+	if request.Archive.OtherBases != (protocol.OtherBases{}) {
+		name = path.Join(partialDirectory, protocol.HashNames(name, fmt.Sprint(request.ListBases())))
+	}
 	active := &activePush{connection, request, make(chan struct{}), make(chan struct{})}
 	defer a.lockPartial(name, active)()
 	unlockSpace := func() {}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"net/url"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,8 +34,8 @@ func newImageRegistryCommand() *cobra.Command {
 		return s.printResult(result, func(output *table) {
 			output.addRow("Address", result.Address)
 			output.addRow("Credential", strings.Join(result.AuthFiles, " "))
-			output.addRow("For crane and oras", "export SSL_CERT_DIR="+filepath.Dir(result.CAFile))
-			output.addRow("For dockerd as root", "sudo cp -r "+filepath.Dir(filepath.Dir(result.CAFile))+" /etc/docker/")
+			output.addRow("For crane and oras", "export SSL_CERT_DIR="+result.CADirectory)
+			output.addRow("For dockerd as root", "sudo cp -r "+result.DockerCADirectory+" /etc/docker/")
 		})
 	})
 	return newParentCommand("registry", "Use the gateways' registry for container images", infoCommand, loginCommand)

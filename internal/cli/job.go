@@ -26,7 +26,7 @@ func describeSubject(job api.Job) string {
 
 func (s *session) printJob(job api.Job) error {
 	return s.printResult(job, func(output *table) {
-		summary := fmt.Sprintf("%s, %s, %s", job.Path, formatBytes(job.FileBytes), selectText(job.ImageID == "", "SHA-256 "+job.SHA256, "image ID "+job.ImageID))
+		summary := fmt.Sprintf("%s, %s, %s", job.Path, formatBytes(job.FileBytes), cmp.Or(job.Image, selectText(job.ImageID == "", "SHA-256 "+job.SHA256, "image ID "+job.ImageID)))
 		output.addRow(cmp.Or(job.ID, "dry run") + ": " + selectText(job.SHA256 == "", job.Operation+" "+describeSubject(job), summary))
 		if job.UploadedBytes != nil {
 			output.addRow("uploaded " + formatBytes(*job.UploadedBytes))

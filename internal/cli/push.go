@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
+	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 )
 
 const stateVariable = "PASSVPN_STATE_DIR"
@@ -67,6 +70,7 @@ func newPushCommand() *cobra.Command {
 	command.Example = `  passvpn push firmware.bin sat-001:firmware/main.bin --wait
   passvpn push firmware.bin sat-001,sat-002:firmware/
   passvpn push tables settings.json sat-001:camera/
+  passvpn push registry://detector:7 'sat-*:images/detector'
   passvpn push detector.tar 'sat-*:images/detector' --dry-run
   passvpn push firmware.bin 'sat-*:firmware/' --check ./health --stages 1,10%,100%`
 	options.addQueueFlags(command)
@@ -157,10 +161,31 @@ func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.
 	}
 }
 
+// selectSources sets the sources and the operation of push, and returns the other arguments.
+func (o *pushOptions) selectSources(s *session, push *filetransfer.PushOptions) (destinations []string, defaultName string, err error) {
+	if reference, isImage := strings.CutPrefix(s.arguments[0], grant.RepositoryPrefix); isImage {
+		name, err := manifest.ParseReference(reference)
+		if o.basePath != "" || o.isRaw {
+			err = errors.New("--base and --raw are for local files")
+		}
+		if err != nil {
+			return nil, "", newUsageError("%w", err)
+		}
+		push.Image, push.Operation = reference, protocol.OperationPushImage
+		return s.arguments[1:], path.Base(name.Repository), nil
+	}
+	sourceCount, err := s.countSources()
+	if err == nil {
+		push.SourcePaths = s.arguments[:sourceCount]
+		push.Operation, defaultName = o.selectOperation(push.SourcePaths)
+	}
+	return s.arguments[sourceCount:], defaultName, err
+}
+
 // preparePush abandons only the read of a FIFO at a stop. That of a file ends by itself, and removes its temporary files.
 func (s *session) preparePush(transfers *filetransfer.Client, push filetransfer.PushOptions) (*filetransfer.Push, error) {
 	prepare := func() (*filetransfer.Push, error) { return transfers.PreparePush(s.ctx, push) }
-	for _, path := range []string{push.SourcePaths[0], push.BasePath} {
+	for _, path := range append([]string{push.BasePath}, push.SourcePaths...) {
 		if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
 			return runInterruptibly(s.ctx, "the read of "+path, prepare)
 		}
@@ -169,12 +194,11 @@ func (s *session) preparePush(transfers *filetransfer.Client, push filetransfer.
 }
 
 func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err error) {
-	sourceCount, err := s.countSources()
+	push := filetransfer.PushOptions{BasePath: o.basePath, IsAttended: o.isWaiting}
+	destinations, defaultName, err := o.selectSources(s, &push)
 	if err != nil {
 		return err
 	}
-	operation, defaultName := o.selectOperation(s.arguments[:sourceCount])
-	push := filetransfer.PushOptions{SourcePaths: s.arguments[:sourceCount], Operation: operation, BasePath: o.basePath, IsAttended: o.isWaiting}
 	push.JobOptions = api.JobOptions{Priority: o.request.Priority, LifetimeSeconds: o.lifetime.Seconds(), After: o.request.After, IsUnstaged: o.request.IsUnstaged}
 	if push.RolloutOptions = o.rollout; o.check.Command != "" || o.checkTimeout != protocol.DefaultExecutionTimeout {
 		push.Check, o.check.TimeoutSeconds = &o.check, o.checkTimeout.Round(time.Millisecond).Seconds()
@@ -182,7 +206,7 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 			return newUsageError("%w", cmp.Or(err, errors.New("--check-timeout is 0, expected a positive duration")))
 		}
 	}
-	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[sourceCount:], defaultName); err != nil {
+	if push.Targets, push.RemotePath, err = parseDestinations(destinations, defaultName); err != nil {
 		return err
 	}
 	if push.Command, err = parseCommand(o.command); err != nil {

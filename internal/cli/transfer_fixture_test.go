@@ -39,6 +39,8 @@ type transferFixture struct {
 	outboxNanosecondsPerByte atomic.Int64
 	// throttleAgent, unless nil, runs after each of the agent's reads and writes.
 	throttleAgent atomic.Pointer[func()]
+	// interceptConnection, unless nil, gets the next connection instead of the agent.
+	interceptConnection atomic.Pointer[func(net.Conn)]
 }
 
 func requireResult[T any](value T, err error) T {
@@ -52,7 +54,7 @@ func requireSuccess(err error) {
 	}
 }
 
-func startTransferFixture(t *testing.T) *transferFixture {
+func startTransferFixture(t *testing.T, configure ...func(*agent.Config)) *transferFixture {
 	t.Chdir(t.TempDir())
 	t.Setenv(stateVariable, t.TempDir())
 	f := &transferFixture{Cluster: startAPICluster(t, apitest.Engineer)}
@@ -63,13 +65,17 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	onBoard := requireResult(edge.ServeSpacecraft(f.Space[1], map[netip.Addr]tunnel.Device{address: edgeEnd}, edge.SpacecraftConfig{GetClusterTime: f.Space[1].GetClusterTime, Receipts: &f.Space[1].Receipts}))
 	stopped := make(chan error)
 	go func() {
-		stopped <- agent.Run(t.Context(), agent.Config{
+		config := agent.Config{
 			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP, IsExecutionAllowed: true,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
 				return dialledConnection{connection, f}, err
 			},
-		})
+		}
+		for _, change := range configure {
+			change(&config)
+		}
+		stopped <- agent.Run(t.Context(), config)
 	}()
 	t.Cleanup(func() {
 		requireSuccess(<-stopped)
@@ -80,6 +86,10 @@ func startTransferFixture(t *testing.T) *transferFixture {
 
 func (f *transferFixture) Accept() (net.Conn, error) {
 	connection, err := f.Listener.Accept()
+	if intercept := f.interceptConnection.Swap(nil); intercept != nil && err == nil {
+		(*intercept)(connection)
+		return f.Accept()
+	}
 	return countedConnection{connection, f}, err
 }
 

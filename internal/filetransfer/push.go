@@ -28,7 +28,9 @@ const (
 type PushOptions struct {
 	// SourcePaths has a file, an image, a directory whose content goes to RemotePath, or several paths that go into it.
 	SourcePaths []string
-	RemotePath  string
+	// Image, instead of SourcePaths, is a reference to the gateways' registry.
+	Image      string
+	RemotePath string
 	// BasePath optionally names a local copy of the version that is on board.
 	BasePath  string
 	Operation protocol.Operation
@@ -52,7 +54,9 @@ type Push struct {
 func (c *Client) PreparePush(ctx context.Context, options PushOptions) (_ *Push, err error) {
 	protocol.PruneDirectory(c.state, contentDirectory, contentLimitBytes, minContentAge)
 	push := &Push{PushOptions: options}
-	if push.file, push.imageID, err = c.storeContent(options.SourcePaths, options.Operation); err == nil && options.BasePath != "" {
+	if options.Image != "" {
+		push.file, push.Image, err = c.resolveImage(ctx, options.Image)
+	} else if push.file, push.imageID, err = c.storeContent(options.SourcePaths, options.Operation); err == nil && options.BasePath != "" {
 		push.base, _, err = c.storeContent([]string{options.BasePath}, options.Operation)
 	}
 	if err != nil {
@@ -63,10 +67,20 @@ func (c *Client) PreparePush(ctx context.Context, options PushOptions) (_ *Push,
 	return push, err
 }
 
+// resolveImage returns the file of a job that pushes the image, and a reference that no later move of its tag changes.
+func (c *Client) resolveImage(ctx context.Context, reference string) (protocol.File, string, error) {
+	image, err := c.api.GetImage(ctx, reference)
+	digest, digestErr := fleet.ParseDigest(image.SHA256)
+	return protocol.File{Digest: digest, Bytes: image.Bytes, Mode: 0o644}, image.Reference, cmp.Or(err, digestErr)
+}
+
 // uploadPush returns the request for a job, without its ID.
 func (c *Client) uploadPush(ctx context.Context, push *Push, uploadedBytes *int64) (request api.CreateJobRequest, err error) {
 	request = api.CreateJobRequest{
 		Operation: push.Operation.GetName(), Path: push.RemotePath, ImageID: push.imageID, Targets: push.Targets, JobOptions: push.JobOptions, IsAttended: push.IsAttended,
+	}
+	if request.Image = push.Image; request.Image != "" {
+		return request, nil
 	}
 	if request.Content, err = c.uploadContent(ctx, push.file.Digest, push.file.Bytes, uploadedBytes); err == nil && push.BasePath != "" {
 		request.Base, err = c.uploadContent(ctx, push.base.Digest, push.base.Bytes, uploadedBytes)
@@ -134,7 +148,9 @@ func (c *Client) RetryJob(ctx context.Context, job api.Job, request api.RetryJob
 		return job, nil
 	}
 	retried, err := c.api.RetryJob(ctx, job.ID, request)
-	if digest, digestErr := fleet.ParseDigest(job.SHA256); digestErr == nil && client.HasCode(err, api.CodeBlobMissing) {
+	if job.Image != "" && client.HasCode(err, api.CodeBlobMissing) {
+		err = fmt.Errorf("%w: the image is %s; push it to the registry again, and repeat the retry", err, job.Image)
+	} else if digest, digestErr := fleet.ParseDigest(job.SHA256); digestErr == nil && client.HasCode(err, api.CodeBlobMissing) {
 		if request.Content, err = c.uploadContent(ctx, digest, job.FileBytes, job.UploadedBytes); err == nil {
 			retried, err = c.api.RetryJob(ctx, job.ID, request)
 		}

@@ -107,7 +107,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, push *Push, countsPossib
 		return api.Job{}, err
 	}
 	job, err := c.api.GetJob(ctx, id)
-	isEqual := convertToRequest(job) == expected && reflect.DeepEqual(job.JobOptions, push.JobOptions) &&
+	isEqual := convertToRequest(job) == expected && job.Image == push.Image && reflect.DeepEqual(job.JobOptions, push.JobOptions) &&
 		hasEqualStages(job, push.Targets) &&
 		slices.EqualFunc(job.Targets, slices.Sorted(slices.Values(push.Targets)), func(target api.JobTarget, name string) bool {
 			return target.Target == name && target.State != api.JobSuperseded

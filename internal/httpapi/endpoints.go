@@ -78,6 +78,7 @@ var endpoints = []endpoint{
 	{"POST", "/v1/jobs/{id}/halt", accessEngineer, "", (*request).haltJob},
 	{"GET", "/v1/jobs/{id}/output/{target}", accessEngineer, "", (*request).getRunResult},
 	{"POST", "/v1/job-imports", accessEngineer, "", (*request).importJob},
+	{"GET", "/v1/images", accessEngineer, "reference", (*request).getImage},
 	{"GET", "/v1/blobs", accessEngineer, "", (*request).getBlobUsage},
 	{"GET", "/v1/blobs/{sha256}", accessEngineer, "", (*request).getBlob},
 	{"PUT", "/v1/blobs/{sha256}", accessEngineer, "offset bytes", (*request).uploadBlob},

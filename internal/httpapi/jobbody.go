@@ -23,14 +23,14 @@ type jobBody struct{ api.CreateJobRequest }
 
 func (*jobBody) checkEncoding(data []byte) error {
 	var counted struct {
-		Targets   targetCounter
-		Content   json.RawMessage
-		Operation string
+		Targets        targetCounter
+		Content, Image json.RawMessage
+		Operation      string
 	}
 	if _ = json.Unmarshal(data, &counted); counted.Targets > maxJobTargetCount { // The decoder reports invalid JSON.
 		return newError(api.CodeInvalidRequest, "the job has %d targets, expected at most %d", counted.Targets, maxJobTargetCount)
 	}
-	if counted.Targets > 0 && counted.Content == nil && !isContentless(counted.Operation) {
+	if counted.Targets > 0 && counted.Content == nil && counted.Image == nil && !isContentless(counted.Operation) {
 		return newError(api.CodeInvalidRequest, "the job has no content; if this client is from release 0.3 or earlier, install the gateways' release of passvpn")
 	}
 	return nil

@@ -54,6 +54,7 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 // describeJob describes the job that t belongs to, with targets.
 func (r *request) describeJob(t *job.Transfer, targets []api.JobTarget) api.Job {
 	described := t.Request.DescribeJob(targets, r.registry.UTCOffset)
+	described.Image = t.Image.Name.String()
 	described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
 	if r.isOperator() {
 		return described

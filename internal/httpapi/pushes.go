@@ -15,6 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
+	"github.com/kovarra-orbital/passvpn/internal/oci"
 )
 
 // maxContentBytes keeps sums of lengths from overflowing.
@@ -96,10 +97,10 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 
 // parseJob returns a transfer from the caller to each distinct target.
 func (r *request) parseJob(body *api.CreateJobRequest) (transfers []*job.Transfer, _ error) {
-	if len(body.Targets) == 0 || body.Content == nil && !isContentless(body.Operation) {
+	if len(body.Targets) == 0 || body.Content == nil && body.Image == "" && !isContentless(body.Operation) {
 		return nil, newError(api.CodeInvalidRequest, "the job has %d targets, expected content and at least 1", len(body.Targets))
 	}
-	content, contentErr := r.resolveContent("content", body.Content)
+	content, image, contentErr := r.resolveSource(body)
 	base, baseErr := r.resolveContent("base", body.Base)
 	message, err := parsePushRequest(body, content)
 	if isContentless(body.Operation) {
@@ -115,7 +116,7 @@ func (r *request) parseJob(body *api.CreateJobRequest) (transfers []*job.Transfe
 		if err != nil {
 			return nil, err
 		}
-		t.ImageID, t.Content, t.ChosenBase, t.IsAttended = body.ImageID, content, base, body.IsAttended
+		t.ImageID, t.Image, t.Content, t.ChosenBase, t.IsAttended = body.ImageID, image, content, base, body.IsAttended
 		if !isTarget[t.PayloadAddress] {
 			isTarget[t.PayloadAddress], transfers = true, append(transfers, t)
 		}
@@ -203,7 +204,7 @@ func (r *request) retryJob() (any, error) {
 	if retry.Content, err = r.resolveContent("content", body.Content); err != nil {
 		return nil, err
 	}
-	if file := transfers[0].Request.File; body.Content != nil && (retry.Content.Digest != file.Digest || retry.Content.Bytes != file.Bytes) {
+	if file := transfers[0].Request.File; body.Content != nil && (transfers[0].Image != oci.Image{} || retry.Content.Digest != file.Digest || retry.Content.Bytes != file.Bytes) {
 		return nil, newError(api.CodeContentMismatch, "content has sha256 %s and %d bytes, expected the job's %s and %d", retry.Content.Digest, retry.Content.Bytes, file.Digest, file.Bytes)
 	}
 	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {

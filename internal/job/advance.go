@@ -69,6 +69,9 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 			return err
 		}
 	}
+	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); receipt.Status == protocol.StatusArchiveRejected {
+		return s.replaceArchive(ctx, t, receipt)
+	}
 	if outcome := t.interpretReceipt(receipt); outcome.State != "" {
 		if t.IsInDoubt = false; outcome.State.IsInstalled() || outcome.State == api.JobCompleted {
 			if err := s.recordVersions(ctx, t); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -57,14 +58,21 @@ func (t *Transfer) freeBody() {
 
 // rejectBody makes the next attempt start with the next best body. It returns false if there is none.
 func (t *Transfer) rejectBody(isCorrupt bool) bool {
-	if t.freeBody(); t.Request.Base.IsZero() {
+	if t.Request.Base.IsZero() {
 		t.BaseRank = max(t.BaseRank, rankWhole)
 	} else if isCorrupt {
 		t.BaseRank = rankConfirmed
 	}
 	t.BaseRank++
-	t.Request.Base, t.Request.BodyBytes, t.Request.Offset, t.ResumeOffset = fleet.Digest{}, 0, 0, 0
+	t.forgetBody()
 	return t.BaseRank <= rankWholeAgain
+}
+
+// forgetBody also drops what the agent is known to have of it.
+func (t *Transfer) forgetBody() {
+	t.freeBody()
+	t.Request.Base, t.Request.BodyBytes, t.Request.Offset, t.ResumeOffset = fleet.Digest{}, 0, 0, 0
+	t.Request.Archive.OtherBases = protocol.OtherBases{}
 }
 
 // prepareBody gives t the body that it needs, without saving t.
@@ -77,7 +85,7 @@ func (s *Service) prepareBody(ctx context.Context, t *Transfer) error {
 	if !t.needsBody() || t.hasBody() {
 		return nil
 	}
-	if err := s.TouchContent(ctx, t.scope.Customer, t.Content); err != nil {
+	if err := s.prepareContent(ctx, t); err != nil {
 		return err
 	}
 	body, err := s.encodeBody(ctx, t)
@@ -86,16 +94,17 @@ func (s *Service) prepareBody(ctx context.Context, t *Transfer) error {
 	} else if err != nil {
 		return err
 	}
-	if body.Base != t.Request.Base || body.Bytes != t.Request.BodyBytes { // The agent keeps part of a body under these.
-		t.Request.Base, t.Request.BodyBytes, t.Request.Offset, t.ResumeOffset = body.Base, body.Bytes, 0, 0
+	if body.Base != t.Request.Base || body.Bytes != t.Request.BodyBytes || body.OtherBases != t.Request.Archive.OtherBases { // The agent keeps part of a body under these.
+		t.forgetBody()
+		t.Request.Base, t.Request.BodyBytes, t.Request.Archive.OtherBases = body.Base, body.Bytes, body.OtherBases
 	}
 	t.Body = bodyLocation{Blob: body.Blob}
 	return nil
 }
 
-// TouchContent fails with ErrContentMissing unless the customer's store has content, which may be zero.
-func (s *Service) TouchContent(ctx context.Context, customer fleet.CustomerID, content encoder.Content) error {
-	if err := s.Blobs.TouchBlobs(ctx, customer, content.Blob); !errors.Is(err, blob.ErrNotFound) {
+// touchBlob fails with ErrContentMissing unless the customer's store has the blob, which may be zero.
+func (s *Service) touchBlob(ctx context.Context, customer fleet.CustomerID, digest fleet.Digest) error {
+	if err := s.Blobs.TouchBlobs(ctx, customer, digest); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
 	return ErrContentMissing
@@ -103,6 +112,9 @@ func (s *Service) TouchContent(ctx context.Context, customer fleet.CustomerID, c
 
 func (s *Service) encodeBody(ctx context.Context, t *Transfer) (body encoder.Body, err error) {
 	bases, err := s.listBases(ctx, t)
+	if err == nil && t.BaseRank == rankQueued && t.Content.Layers != "" {
+		bases, err = s.addOtherImages(ctx, t, bases)
+	}
 	if err != nil {
 		return body, err
 	}

@@ -70,7 +70,7 @@ func needsOnlyOwnShard(transfers []*Transfer) bool {
 func (t *Transfer) hashIntent() string {
 	request := t.Request
 	request.Offset, request.BodyBytes, request.Base, request.Version, request.Conditions, request.Check.Round = 0, 0, fleet.Digest{}, 0, protocol.Conditions{}, 0
-	return protocol.Digest(sha256.Sum256(wire.Encode([]any{t.PayloadAddress, request, t.Rollout, t.Stage}))).String()
+	return protocol.Digest(sha256.Sum256(wire.Encode([]any{t.PayloadAddress, request, t.Image.Name, t.Rollout, t.Stage}))).String()
 }
 
 // findEqualJob reports whether the job of transfers is stored. It fails with ErrJobIDInUse if another has its ID, which can outlast its job record.

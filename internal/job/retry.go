@@ -51,7 +51,7 @@ func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Ret
 		if !isDue {
 			return err
 		} else if t.Stream == 0 && t.needsBody() {
-			err = s.TouchContent(ctx, t.scope.Customer, t.Content)
+			err = s.touchBlob(ctx, t.scope.Customer, t.getSourceBlob())
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

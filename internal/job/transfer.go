@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
+	"github.com/kovarra-orbital/passvpn/internal/oci"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -81,6 +82,12 @@ type Transfer struct {
 	// Content is that of a push, and zero up to release 0.3. ChosenBase, unless zero, is its only base.
 	Content, ChosenBase encoder.Content `cbor:",omitzero"`
 	BaseRank            baseRank        `cbor:",omitempty"`
+	// Image, unless zero, is in the registry. Content is then its archive for the payload, once the gateways have packed that.
+	Image oci.Image `cbor:",omitzero"`
+	// IsVerbatim says that the payload could not compress the expanded layers of an earlier archive.
+	IsVerbatim bool `cbor:",omitempty"`
+	// Platform is that in the latest receipt.
+	Platform string `cbor:",omitempty"`
 	// IsDiscarded says that the transfer pins nothing once it has ended.
 	IsDiscarded bool `cbor:",omitempty"`
 
@@ -161,7 +168,7 @@ func omitZeroDigests(digests ...fleet.Digest) []fleet.Digest {
 // listBlobs returns what the transfer pins.
 func (t *Transfer) listBlobs() []fleet.Digest {
 	if t.isRunning() || t.State.IsRetryable() && !t.IsDiscarded {
-		return omitZeroDigests(t.Content.Blob, t.Body.Blob, t.ChosenBase.Blob)
+		return omitZeroDigests(t.Image.Root.Digest, t.Content.Blob, t.Body.Blob, t.ChosenBase.Blob)
 	}
 	return nil
 }

@@ -14,14 +14,16 @@ const (
 	MaxOtherBaseCount = 3
 )
 
+// OtherBases, up to the first zero value, follow Request.Base in the base of a delta.
+type OtherBases [MaxOtherBaseCount]Digest
+
 // Archive is the content of such a push, whose File describes the image. The gateways may choose another one for a later attempt.
 type Archive struct {
 	Digest Digest
 	Bytes  int64
 	// Platform, unless empty, is the only one that may install it.
-	Platform string `cbor:",omitempty"`
-	// OtherBases, up to the first zero value, follow Request.Base in the base of the delta.
-	OtherBases [MaxOtherBaseCount]Digest `cbor:",omitzero"`
+	Platform   string     `cbor:",omitempty"`
+	OtherBases OtherBases `cbor:",omitzero"`
 	// Image is set only by SelectContent.
 	Image Digest `cbor:",omitzero"`
 }

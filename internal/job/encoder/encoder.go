@@ -79,7 +79,8 @@ type Body struct {
 	Blob  fleet.Digest
 	Bytes int64
 	// Base is the SHA-256 of the file that a delta applies to, or zero.
-	Base fleet.Digest
+	Base       fleet.Digest
+	OtherBases protocol.OtherBases
 }
 
 // Config describes a gateway's Encoder.
@@ -130,6 +131,9 @@ func (e *Encoder) EncodeBody(ctx context.Context, customer fleet.CustomerID, con
 		return Body{}, cmp.Or(err, ctx.Err())
 	} else if err != nil || body.Blob.IsZero() {
 		return whole, nil
+	}
+	for index, other := range base.Others {
+		body.OtherBases[index] = other.Digest
 	}
 	return body, nil
 }

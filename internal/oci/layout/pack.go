@@ -9,7 +9,6 @@ package layout
 
 import (
 	"archive/tar"
-	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/sha256"
@@ -17,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -137,10 +137,9 @@ func (w *Writer) addFileOrContent(blob ocispec.Descriptor, directory string, lim
 			return 0, err
 		}
 		defer expanded.Close()
-		buffered := bufio.NewWriterSize(expanded, 256<<10)
-		byteCount, decodeErr := io.Copy(buffered, io.LimitReader(decoder, limitBytes+1))
-		if err := buffered.Flush(); err != nil {
-			return 0, err
+		byteCount, decodeErr := io.Copy(expanded, io.LimitReader(decoder, limitBytes+1))
+		if errors.As(decodeErr, new(*fs.PathError)) {
+			return 0, decodeErr
 		}
 		if content := io.NewSectionReader(expanded, 0, byteCount); decodeErr == nil && byteCount <= limitBytes {
 			if encoded, err := recipe.Build(original, content); err == nil {

@@ -33,8 +33,9 @@ type Info struct {
 type Result struct {
 	Address   string   `json:"address"`
 	AuthFiles []string `json:"auth_files"`
-	// CAFile is one of the copies of the certificate authority, alone in its directory.
-	CAFile string `json:"ca_file"`
+	// CADirectory is for SSL_CERT_DIR. DockerCADirectory has the layout of /etc/docker/certs.d.
+	CADirectory       string `json:"ca_directory"`
+	DockerCADirectory string `json:"docker_ca_directory"`
 }
 
 // WriteConfiguration changes only the current user's files, and keeps their other settings.
@@ -67,9 +68,10 @@ func WriteConfiguration(ctx context.Context, info Info) (Result, error) {
 				return result, err
 			}
 		}
-		result.CAFile = getCAPath(directory, info.Address)
 	}
-	return result, nil
+	// SSL_CERT_DIR is split at colons, which those directories have.
+	result.CADirectory, result.DockerCADirectory = filepath.Join(configDirectory, "passvpn", "certs"), filepath.Join(dockerDirectory, "certs.d")
+	return result, replaceFile(filepath.Join(result.CADirectory, protocol.HashNames(info.CACertificate)[:16]+".crt"), []byte(info.CACertificate))
 }
 
 func getCAPath(directory, address string) string {

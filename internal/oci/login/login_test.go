@@ -43,7 +43,7 @@ func TestLoginKeepsOtherSettings(t *testing.T) {
 		t.Fatalf("the mode is %v, and the error %v", info.Mode(), err)
 	}
 	requireText(t, name, `"other":{"identitytoken":"x"}`, `"psFormat":"table"`, `"a:1":{"auth":"dXNlcjpzZWNyZXQ="}`, `"b:1":{"auth":"dXNlcjpzZWNyZXQ="}`)
-	requireText(t, result.CAFile, "PEM")
+	requireText(t, filepath.Join(result.DockerCADirectory, "b:1", "ca.crt"), "PEM")
 }
 
 func TestLoginLeavesAnInvalidFile(t *testing.T) {
