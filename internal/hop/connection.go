@@ -79,13 +79,15 @@ type Connection struct {
 	windowBlocks, sendWindowBlocks uint64
 	frameEnd, acknowledgedFrameEnd uint64
 	receivedFrameCount             uint64
-	isEnding                       bool
+	remainingTime                  time.Duration
 	// bulkSpacingFactor is as in SetBulkSpacing. The bulk lane sends no block before nextBulkAt.
 	bulkSpacingFactor      int
 	nextBulkAt             time.Duration
 	lastHeardAt, lastAckAt time.Duration
 	// acknowledgedAt is when the peer last acknowledged a new frame, or the connection's start.
 	acknowledgedAt time.Duration
+	// ackGap is the average time between those acknowledgements.
+	ackGap time.Duration
 	// transmittedAt is when the radio will have sent the frames built so far.
 	transmittedAt time.Duration
 	frameBytes    int
@@ -98,7 +100,8 @@ type Connection struct {
 }
 
 func newConnection(now time.Duration, rates airtime.Rates, counters *Counters) *Connection {
-	c := &Connection{counters: counters, lastHeardAt: now, acknowledgedAt: now, lastAckAt: now - maxAckInterval, frameBytes: fleet.MaxFrameBytes}
+	c := &Connection{counters: counters, lastHeardAt: now, acknowledgedAt: now, lastAckAt: now - maxAckInterval, frameBytes: fleet.MaxFrameBytes, remainingTime: airtime.Never}
+	c.ackGap = computeAckInterval(rates.Receive)
 	if c.SetRates(rates); rates.Receive == 0 {
 		c.oneWay = &oneWaySender{}
 	}
@@ -145,9 +148,6 @@ func (c *Connection) SetBulkSpacing(factor int) {
 		c.nextBulkAt = 0
 	}
 }
-
-// SetEnding says that a repair would come too late. A direction that is repaired by parity then sends that unasked, because all that follows a loss would be useless.
-func (c *Connection) SetEnding(isEnding bool) { c.isEnding = isEnding }
 
 // SetPeerStandby has each acknowledgement say that the peer is not selected. Under heavy loss, a message would wait behind the repairs of its lane.
 func (c *Connection) SetPeerStandby(isStandby bool) { c.isPeerStandby = isStandby }
@@ -292,11 +292,12 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 	case kindAck:
 		if ack, s := decodeAck(&reader), &c.senders[lane]; !reader.HasFailed() && ack.frameEnd >= c.acknowledgedFrameEnd && c.oneWay == nil {
 			if ack.frameEnd > c.acknowledgedFrameEnd {
+				c.ackGap += (min(c.lastHeardAt-c.acknowledgedAt, 4*maxAckInterval) - c.ackGap) / ackAverageCount
 				c.acknowledgedFrameEnd, c.acknowledgedAt = ack.frameEnd, c.lastHeardAt
 			}
 			c.isStandby = c.standbyFrameEnd == c.frameEnd
 			c.sealer.MarkAcknowledged(ack.frameEnd)
-			s.receiveAck(&ack, computeAckInterval(c.rates.Receive) > slowAckInterval)
+			s.receiveAck(&ack, c.countRepairRows)
 			s.limit = min(s.limit, s.base+c.sendWindowBlocks+maxSpanBlocks) // False credit must not grow the sender.
 			c.counters.LostFrames, s.lostCount = c.counters.LostFrames+s.lostCount, 0
 		}

@@ -13,12 +13,6 @@ import (
 // queuedFrame is the frame number of a block that waits for its repair.
 const queuedFrame = math.MaxUint64
 
-const (
-	// The loss rate is an average over about lossAverageSpans. No number of rows repairs more than maxLossRate.
-	lossAverageSpans = 8
-	maxLossRate      = 0.5
-)
-
 // A repeated block is sent again this far behind its first copy, which outlasts most fades.
 var repeatDelays = [...]time.Duration{20 * time.Millisecond, 60 * time.Millisecond}
 
@@ -27,7 +21,10 @@ type sentBlock struct {
 	// frame is the number of the last frame that carried the block, or parity of the span that it starts.
 	frame uint64
 	// parityRows counts the rows that were sent for the span that the block starts.
-	parityRows int
+	parityRows uint8
+	// deficit is that of the span's last request, and isFinal says that its parity since then has the full margin.
+	deficit uint8
+	isFinal bool
 }
 
 // repair is a block, or with data a parity shard, that waits to be sent.
@@ -58,8 +55,9 @@ type sender struct {
 	repeats     []repeat
 	lastSentAt  time.Duration
 	lostCount   uint64
-	// lossRate is the average share of a span that its first request lacks.
-	lossRate float64
+	loss        lossEstimator
+	// protectNextSpan has examined the spans below protectedEnd.
+	protectedEnd uint64
 }
 
 func (s *sender) getEnd() uint64 { return s.base + uint64(len(s.blocks)) }
@@ -142,8 +140,8 @@ func (s *sender) freeBlocks(base uint64) {
 	}
 }
 
-// receiveAck queues repairs. With isReturnSlow, it adds parity for the repairs that will be lost.
-func (s *sender) receiveAck(ack *acknowledgement, isReturnSlow bool) {
+// receiveAck queues repairs.
+func (s *sender) receiveAck(ack *acknowledgement, countRepairRows func(*sender, request) int) {
 	s.freeBlocks(ack.base)
 	if s.limit = ack.limit; len(ack.requests) == 0 {
 		s.receivedEnd = ack.end
@@ -151,36 +149,13 @@ func (s *sender) receiveAck(ack *acknowledgement, isReturnSlow bool) {
 	for _, requested := range ack.requests {
 		if missing := (span{requested.start, requested.count}); requested.deficit == 0 {
 			s.resendBlocks(missing.start, missing.getEnd(), ack.frameEnd)
-		} else if s.isAnswered(missing, ack.frameEnd) && !s.queueParity(missing, s.countRepairRows(requested, isReturnSlow)) {
+		} else if s.isAnswered(missing, ack.frameEnd) && !s.queueParity(missing, countRepairRows(s, requested)) {
 			s.resendBlocks(missing.start, missing.getEnd(), ack.frameEnd)
 		}
 	}
 	// Blocks are first sent in order, so only the first few after the receiver's end can be lost.
 	for number := max(ack.end, s.base); number < s.getEnd() && s.getBlock(number).frame < ack.frameEnd; number++ {
 		s.resendBlocks(number, number+1, ack.frameEnd)
-	}
-}
-
-// countRepairRows updates lossRate. A further round would cost seconds of the window on a slow return link.
-func (s *sender) countRepairRows(requested request, isReturnSlow bool) int {
-	sentRows, deficit := s.getBlock(requested.start).parityRows, float64(requested.deficit)
-	if sentRows == 0 {
-		s.lossRate += (min(deficit/groupBlocks, maxLossRate) - s.lossRate) / lossAverageSpans
-	}
-	if !isReturnSlow {
-		return requested.deficit
-	}
-	if sentRows > 0 { // The rest is small, so one standard deviation more costs little.
-		deficit += math.Sqrt(deficit * s.lossRate)
-	}
-	return max(min(int(math.Round(deficit/(1-s.lossRate))), maxParityRows-sentRows), requested.deficit)
-}
-
-// protectLastSpan queues parity that nobody has requested, if the last block completes a span. It covers nearly all of the losses seen so far.
-func (s *sender) protectLastSpan(spanBlocks int) {
-	const deviationCount = 6
-	if deficit, end := s.lossRate*groupBlocks, s.getEnd(); deficit > 0 && end%uint64(spanBlocks) == 0 && len(s.blocks) >= spanBlocks {
-		s.queueParity(span{end - uint64(spanBlocks), spanBlocks}, int(math.Ceil(deficit+deviationCount*math.Sqrt(deficit))))
 	}
 }
 
@@ -202,7 +177,8 @@ func (s *sender) isAnswered(requested span, frameEnd uint64) bool {
 // queueParity adds rowCount new rows to each group. It fails if the rows are used up, or a block was cut without room for parity.
 func (s *sender) queueParity(covered span, rowCount int) bool {
 	first := s.getBlock(covered.start)
-	if first.parityRows+rowCount > maxParityRows ||
+	sentRows := int(first.parityRows)
+	if sentRows+rowCount > maxParityRows ||
 		slices.ContainsFunc(s.blocks[covered.start-s.base:][:covered.count], func(block sentBlock) bool { return len(block.data) > maxCodedBlockBytes }) {
 		return false
 	}
@@ -212,11 +188,11 @@ func (s *sender) queueParity(covered span, rowCount int) bool {
 			groups[group] = append(groups[group], s.getBlock(number).data)
 		}
 	}
-	for row := first.parityRows; row < first.parityRows+rowCount; row++ {
+	for row := sentRows; row < sentRows+rowCount; row++ {
 		for group, blocks := range groups {
 			s.repairs = append(s.repairs, repair{covered, group, row, computeParity(blocks, row)})
 		}
 	}
-	first.frame, first.parityRows, s.lostCount = queuedFrame, first.parityRows+rowCount, s.lostCount+uint64(rowCount*len(groups))
+	first.frame, first.parityRows, s.lostCount = queuedFrame, uint8(sentRows+rowCount), s.lostCount+uint64(rowCount*len(groups))
 	return true
 }

@@ -149,6 +149,8 @@ func (c *Connection) appendPolls(now time.Duration, plaintext []byte, sendingLan
 func (c *Connection) selectLane(now time.Duration) Lane {
 	if c.oneWay != nil {
 		c.oneWay.advanceSpan(now, &c.senders[LaneBulk])
+	} else {
+		c.protectNextSpan(now, &c.senders[LaneBulk])
 	}
 	for lane := range LaneCount {
 		s := &c.senders[lane]
@@ -186,9 +188,6 @@ func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane,
 	block := s.cutBlock(maxBytes)
 	if isRepeated {
 		s.scheduleRepeats(c.transmittedAt, c.rates.Send)
-	}
-	if spanBlocks := computeSpanBlocks(c.rates.Send, c.rates.Receive); c.isEnding && spanBlocks > 0 {
-		s.protectLastSpan(spanBlocks)
 	}
 	return append(plaintext, block.data...), block
 }

@@ -272,6 +272,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 		if rates.Receive > 0 {
 			from.SetRates(rates)
 		}
+		from.SetRemainingTime(s.getRemainingTime(from))
 		s.readMessages(now, from)
 	}
 	s.selectStation(now)
@@ -348,7 +349,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		if output, d.siteTag, d.holder = s.selected.Connection, state.RecorderTag, (held.Holder{RecorderTag: state.RecorderTag}); state.HasGateway {
 			next = path{rates: s.rates, isReliable: !state.IsEnding}
 		}
-		if output.SetEnding(state.IsEnding); state.HasGateway && output == s.output && now < d.bypassUntil {
+		if state.HasGateway && output == s.output && now < d.bypassUntil {
 			d.holder = held.Holder{}
 		}
 	}

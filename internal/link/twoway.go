@@ -1,12 +1,34 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+)
 
 // GetTwoWayTime returns the planned remainder of the contact in which the ground answers, or 0 if there is none.
 func (s *Space) GetTwoWayTime(now time.Duration) time.Duration {
 	if !s.hasTime || !s.hasTwoWayHop(now) || !s.selected.state.HasGateway {
 		return 0
 	}
+	return max(s.getPlannedTime(s.selected), 0)
+}
+
+// getPlannedTime returns the least time until the LOS of a station's first permit. It requires hasTime.
+func (s *Space) getPlannedTime(from *station) time.Duration {
 	_, latest := s.config.GetTimeBounds()
-	return max(s.selected.permits[0].End.Sub(latest)-permitGrace, 0)
+	return from.permits[0].End.Sub(latest) - permitGrace
+}
+
+// getRemainingTime returns the time until a station's LOS. The station's notice covers an edit of the plan, but can be seconds late on a slow uplink.
+func (s *Space) getRemainingTime(from *station) time.Duration {
+	const maxClockError = time.Second
+	switch {
+	case from.state.IsEnding:
+		return 0
+	case !s.hasTime || s.getPlannedTime(from) < -maxClockError:
+		return airtime.Never
+	default:
+		return s.getPlannedTime(from)
+	}
 }

@@ -129,7 +129,8 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	isRecording := c.recorder.GetTag(p.data.customers) != 0
 	// Without a leader, only the recorder can save the segments, so they wait for one that is late.
 	mustWait := !p.sendBatch() || !isRecording && leader == "" && c.recorder.HasRecorder()
-	for !mustWait && (!isRecording || p.data.unsentBytes < c.recorder.CountRoomBytes()) {
+	limitBytes := uint64(max(rate.CountBytes(holdTime), minHoldBytes))
+	for !mustWait && (isRecording && p.data.unsentBytes < c.recorder.CountRoomBytes() || !isRecording && p.hasHoldRoom(limitBytes)) {
 		kind, sealed := p.cache.TakeSegment(hop.LaneBulk)
 		if sealed == nil {
 			break
@@ -149,7 +150,7 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		}
 	}
 	p.sendBatch()
-	c.holder.LimitSpacecraft(p.spacecraft, uint64(max(rate.CountBytes(holdTime), minHoldBytes)))
+	c.holder.LimitSpacecraft(p.spacecraft, limitBytes)
 	backlog := c.holder.GetBacklog(p.spacecraft)
 	if gateEnd, _ := p.gate.GetDeadline(now); gateEnd-now < 2*bulkInterval {
 		c.holder.SendNow()
@@ -162,6 +163,12 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
 	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
+}
+
+// hasHoldRoom keeps segments in the hop while the holder is behind. A late repair can complete more of them at once than the holder may keep.
+func (p *pass) hasHoldRoom(limitBytes uint64) bool {
+	backlog := p.core.holder.GetBacklog(p.spacecraft)
+	return !backlog.HasLeader || backlog.LeaderBytes+backlog.ClientBytes < limitBytes/4
 }
 
 // sendBatch reports whether no segment is unsent. It checks the gate for each message, because the plan can change or the process pause at any time.
