@@ -63,6 +63,7 @@ type Backhaul struct {
 	sessions map[string]*session
 
 	fences          map[fleet.SpacecraftID]fleet.Fence
+	broadcastKeys   map[fleet.SpacecraftID]fleet.Key
 	changeCallbacks []func(fleet.SpacecraftID)
 	handleDownlink  func(fleet.SpacecraftID, *Downlink)
 	handleStatus    func(fleet.SpacecraftID, *segmentcache.Status)
@@ -75,6 +76,7 @@ func New(config Config) *Backhaul {
 	b := &Backhaul{
 		config: config, table: route.NewTable(config.Control), sessions: map[string]*session{},
 		fences:         map[fleet.SpacecraftID]fleet.Fence{},
+		broadcastKeys:  map[fleet.SpacecraftID]fleet.Key{},
 		handleDownlink: func(fleet.SpacecraftID, *Downlink) {}, handleStatus: func(fleet.SpacecraftID, *segmentcache.Status) {},
 	}
 	b.startHolders()
@@ -116,10 +118,19 @@ func (b *Backhaul) Subscribe(spacecraft fleet.SpacecraftID, fence fleet.Fence) {
 	})
 }
 
+// SetBroadcastKey gives the stations the key that authenticates a subscribed spacecraft's broadcasts.
+func (b *Backhaul) SetBroadcastKey(spacecraft fleet.SpacecraftID, key fleet.Key) {
+	b.config.Loop.Post(func() {
+		b.broadcastKeys[spacecraft] = key
+		b.scheduleSubscriptions(spacecraft)
+	})
+}
+
 // Unsubscribe ends a subscription.
 func (b *Backhaul) Unsubscribe(spacecraft fleet.SpacecraftID) {
 	b.config.Loop.Post(func() {
 		delete(b.fences, spacecraft)
+		delete(b.broadcastKeys, spacecraft)
 		b.scheduleSubscriptions(spacecraft)
 	})
 }

@@ -32,6 +32,8 @@ type Update struct {
 type Subscriptions struct {
 	// Fences has an entry for each contact whose spacecraft the gateway serves.
 	Fences map[fleet.ContactID]fleet.Fence
+	// BroadcastKeys has the key of each such spacecraft's broadcasts, if the gateway knows one.
+	BroadcastKeys map[fleet.ContactID]fleet.Key `cbor:",omitempty"`
 }
 
 // Uplink is a batch of handshake frames for a spacecraft.

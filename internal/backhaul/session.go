@@ -109,11 +109,14 @@ func (b *Backhaul) scheduleSubscriptions(spacecraft fleet.SpacecraftID) {
 // sendSubscriptions covers the contacts that the station tracks, so the message does not grow with the fleet.
 func (b *Backhaul) sendSubscriptions(station string) {
 	now, registry := b.config.Clock.Now(), b.config.Control.GetRegistry()
-	message := Subscriptions{Fences: map[fleet.ContactID]fleet.Fence{}}
+	message := Subscriptions{Fences: map[fleet.ContactID]fleet.Fence{}, BroadcastKeys: map[fleet.ContactID]fleet.Key{}}
 	for _, contact := range b.config.Control.GetPlan().ListStationContacts(station, now.Add(-MaxTransitTime), now.Add(route.PrepareTime)) {
 		if spacecraft := registry.GetSpacecraftByName(contact.Spacecraft); spacecraft != nil {
 			if fence, isSubscribed := b.fences[spacecraft.ID]; isSubscribed {
 				message.Fences[contact.ID] = fence
+			}
+			if key, hasKey := b.broadcastKeys[spacecraft.ID]; hasKey {
+				message.BroadcastKeys[contact.ID] = key
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (b *Buffer) hasExpired(now, latestStart fleet.Time) bool {
 
 // anchorDeadlinesIfRelative makes all deadlines absolute, unless that of the extent at extentIndex is.
 func (b *Buffer) anchorDeadlinesIfRelative(extentIndex int, latestStart fleet.Time) {
-	if len(b.Extents) > 0 && latestStart != 0 && isRelativeDeadline(b.Extents[extentIndex].Deadline) {
+	if len(b.Extents) > 0 && latestStart != 0 && IsRelativeDeadline(b.Extents[extentIndex].Deadline) {
 		b.Extents = slices.Clone(b.Extents)
 		for index := range b.Extents {
 			b.Extents[index].Deadline = anchorDeadline(b.Extents[index].Deadline, latestStart)
@@ -96,7 +96,7 @@ func (b *Buffer) anchorDeadlinesIfRelative(extentIndex int, latestStart fleet.Ti
 // anchorDeadline makes a deadline absolute. A spacecraft that has not yet heard
 // the ground logs time 0, so the deadlines of what it saves count from the start of its process. Those of an earlier process only become later.
 func anchorDeadline(deadline, latestStart fleet.Time) fleet.Time {
-	if isRelativeDeadline(deadline) {
+	if IsRelativeDeadline(deadline) {
 		return latestStart + deadline
 	}
 	return deadline
@@ -105,7 +105,8 @@ func anchorDeadline(deadline, latestStart fleet.Time) fleet.Time {
 // MaxUptime limits Command.Uptime, so that a relative deadline is never taken for a time.
 const MaxUptime = fleet.MaxLifetime
 
-func isRelativeDeadline(deadline fleet.Time) bool {
+// IsRelativeDeadline reports whether deadline counts from the start of a process that had no clock.
+func IsRelativeDeadline(deadline fleet.Time) bool {
 	return deadline <= fleet.Time(fleet.MaxLifetime+MaxUptime)
 }
 

@@ -63,7 +63,7 @@ func (m *Machine) PostponesReset(stream *Stream) bool {
 // findExpiredEnd returns the end of the leading extents that are due at now, or 0.
 func (b *Buffer) findExpiredEnd(now fleet.Time) (end uint64) {
 	for _, extent := range b.Extents {
-		if !isDue(extent.Deadline, now) || isRelativeDeadline(extent.Deadline) {
+		if !isDue(extent.Deadline, now) || IsRelativeDeadline(extent.Deadline) {
 			break
 		}
 		end = extent.End

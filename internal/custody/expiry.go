@@ -70,7 +70,7 @@ func (m *Machine) getConnectDeadline(stream *Stream) fleet.Time {
 		isWaiting = !stream.IsEstablished && stream.In.Stop == StopNone && !stream.ID.IsFromSpace() && !stream.IsConnectOverdue
 	} else if stream.ID.IsFromSpace() && stream.IsPeerKnown {
 		isWaiting = !stream.IsEstablished && stream.In.End == EndFIN && stream.In.Saved == 0 && !stream.State.IsOutcome() &&
-			!isRelativeDeadline(stream.Spec.ConnectDeadline)
+			!IsRelativeDeadline(stream.Spec.ConnectDeadline)
 	}
 	if !isWaiting {
 		return 0
@@ -108,7 +108,7 @@ func (t *transaction) expireQueue(sliceLength int) {
 // trackDatagramOrder follows the addition of the last of a class's datagrams.
 func (q *Queue) trackDatagramOrder(class Class, datagrams []Datagram) {
 	last, previous := &datagrams[len(datagrams)-1], &datagrams[max(len(datagrams)-2, 0)]
-	if last.Deadline < previous.Deadline || isRelativeDeadline(previous.Deadline) {
+	if last.Deadline < previous.Deadline || IsRelativeDeadline(previous.Deadline) {
 		q.unsortedDatagrams[class] = last.Index
 	}
 }

@@ -32,7 +32,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		},
 	}
 	if m.isOnBoard {
-		view.Priority = stream.ReplyPriority.getOrDefault(view.Priority)
+		view.Priority, view.LastKnownTime = stream.ReplyPriority.getOrDefault(view.Priority), m.history.LatestTime
 		view.Report.ShutdownProof = stream.ShutdownProof
 		// The ground may have lost the commit of its own stop, and would wait for the discarded bytes.
 		view.Report.IsCut = view.Report.IsCut || out.Stop == StopCut && out.Durable < out.Saved

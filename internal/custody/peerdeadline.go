@@ -29,7 +29,7 @@ type DeadlineMark struct {
 
 // roundDeadline returns 0 for a deadline that awaits the spacecraft's clock.
 func roundDeadline(deadline fleet.Time) fleet.Time {
-	if isRelativeDeadline(deadline) {
+	if IsRelativeDeadline(deadline) {
 		return 0
 	}
 	const resolution = fleet.Time(DeadlineResolution)

@@ -37,7 +37,7 @@ func (i *Inbound) ListReadDeadlines() (marks ReadDeadlines) {
 
 // findReadDeadline returns the earlier of the own and the peer's mark of the byte at offset, or the zero value.
 func (i *Inbound) findReadDeadline(offset uint64) (mark DeadlineMark) {
-	if extents := i.FindExtents(offset); len(extents) > 0 && !isRelativeDeadline(extents[0].Deadline) {
+	if extents := i.FindExtents(offset); len(extents) > 0 && !IsRelativeDeadline(extents[0].Deadline) {
 		mark = DeadlineMark{End: extents[0].End, Deadline: extents[0].Deadline}
 	}
 	if peer := i.PeerDeadlines[findDeadlineMark(i.PeerDeadlines, offset+1):]; len(peer) > 0 && (mark.Deadline == 0 || peer[0].Deadline <= mark.Deadline) {

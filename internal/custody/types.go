@@ -144,6 +144,8 @@ type LinkStream struct {
 	SendStart, SendLimit, SendEnd uint64
 	// StageableUntil is the time before which a contact must end for the stream to be staged in it.
 	StageableUntil fleet.Time
+	// LastKnownTime is, on board, a lower bound on cluster time that outlasts a reboot.
+	LastKnownTime fleet.Time
 	// NextWriteBy, unless 0, is when a steady sender is expected to have saved more.
 	NextWriteBy fleet.Time
 	// MayWithholdLastByte says that an upload is open and beyond its opening, and that its bytes can wait for a gap.

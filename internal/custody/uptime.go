@@ -23,12 +23,12 @@ func (q *Queue) HasSavedUptime() bool { return q.savedUptime.Uptime > 0 }
 // HasRelativeDeadline reports whether the deadline of a stream or a datagram awaits the clock.
 func (q *Queue) HasRelativeDeadline() bool {
 	for _, datagrams := range q.datagrams {
-		if isRelativeDeadline(datagrams[len(datagrams)-1].Deadline) {
+		if IsRelativeDeadline(datagrams[len(datagrams)-1].Deadline) {
 			return true
 		}
 	}
 	first, isPresent := q.index.deadlines.Min()
-	return isPresent && isRelativeDeadline(fleet.Time(first.key))
+	return isPresent && IsRelativeDeadline(fleet.Time(first.key))
 }
 
 // IsOverdueWithoutClock reports whether the oldest inbound byte has expired even if the spacecraft had no downtime.
@@ -37,7 +37,7 @@ func (m *Machine) IsOverdueWithoutClock(stream *Stream, processID uint64, uptime
 	if len(in.PeerDeadlines) > 0 && isDue(in.PeerDeadlines[0].Deadline, earliestNow) {
 		return true
 	}
-	if isRelativeDeadline(in.Buffer.getDeadline()) {
+	if IsRelativeDeadline(in.Buffer.getDeadline()) {
 		earliestNow = fleet.Time(uptime)
 	}
 	return in.IsPastDeadline(earliestNow)
@@ -71,7 +71,7 @@ func (t *transaction) reduceRelativeStreamDeadlines(isInbound bool, elapsed time
 	}
 }
 
-func (e Extent) hasRelativeDeadline() bool { return isRelativeDeadline(e.Deadline) }
+func (e Extent) hasRelativeDeadline() bool { return IsRelativeDeadline(e.Deadline) }
 
 func (b *Buffer) reduceRelativeDeadlines(elapsed time.Duration) {
 	b.Extents = slices.Clone(b.Extents)
@@ -86,7 +86,7 @@ func (q *Queue) reduceRelativeDatagramDeadlines(elapsed time.Duration) {
 	for class, shared := range q.datagrams {
 		datagrams := slices.Clone(shared)
 		for index := range datagrams {
-			if deadline := &datagrams[index].Deadline; isRelativeDeadline(*deadline) {
+			if deadline := &datagrams[index].Deadline; IsRelativeDeadline(*deadline) {
 				*deadline = max(deadline.Add(-elapsed), 1)
 			}
 		}

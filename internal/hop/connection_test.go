@@ -98,17 +98,17 @@ func TestLongFadeIsRepairedWithoutParity(t *testing.T) {
 func TestBroadcastSurvivesFadesAndResumesAfterLongerOnes(t *testing.T) {
 	for _, test := range []struct{ fadeFrames, minCount, maxCount int }{{140, 1000, 1000}, {400, 700, 999}} {
 		source, counters := rand.NewChaCha8([32]byte{2}), &Counters{}
-		sender, expected := NewBroadcast(0, 50e6, counters, source, session.SupportedVersions.Max), buildMessages(source, 1000)
+		sender, expected := NewBroadcast(0, 50e6, counters, source, session.SupportedVersions.Max, testBroadcastKey), buildMessages(source, 1000)
 		for _, message := range expected {
 			sender.Send(LaneCommand, message)
 		}
-		var listener *Connection
+		var listener Listener
 		for index := range 10_000 {
 			if frame := sender.AppendFrame(time.Duration(index)*time.Millisecond, nil); index < 1200 || index >= 1200+test.fadeFrames {
-				listener, _ = ReceiveBroadcast(0, listener, 50e6, counters, frame)
+				_ = listener.ReceiveFrame(0, 50e6, counters, testBroadcastKey, frame)
 			}
 		}
-		actual := takeMessages(listener, LaneBulk)
+		actual := takeMessages(listener.Connections[1], LaneBulk)
 		isForeign := func(message []byte) bool {
 			return !slices.ContainsFunc(expected, func(sent []byte) bool { return bytes.Equal(sent, message) })
 		}

@@ -199,30 +199,3 @@ func (a *Acceptor) AppendFrame(now time.Duration, buffer []byte) []byte {
 	buffer, _ = a.sealFrame(buffer, a.welcome, nil)
 	return buffer
 }
-
-// NewBroadcast starts a spacecraft's transmission to stations that cannot answer. Its key is public,
-// since it cannot know who listens. A forger can then do what a jammer can: cause loss.
-func NewBroadcast(now time.Duration, rate airtime.Rate, counters *Counters, entropy io.Reader, version uint8) *Connection {
-	c := newConnection(now, airtime.Rates{Send: rate}, counters)
-	c.prefix = append([]byte{byte(session.KindBroadcast), version}, readSalt(entropy)...)[:broadcastHeaderBytes]
-	c.sealer = session.NewHopChannel(fleet.Key{}, c.prefix)
-	return c
-}
-
-// ReceiveBroadcast processes a frame of session.KindBroadcast. It returns current, which may be nil, or the connection that replaces it.
-func ReceiveBroadcast(now time.Duration, current *Connection, rate airtime.Rate, counters *Counters, frame []byte) (*Connection, error) {
-	if len(frame) < broadcastHeaderBytes || !session.SupportedVersions.ContainsVersion(frame[1]) {
-		return current, session.ErrUnauthentic
-	}
-	addressed := current
-	if current == nil || !bytes.HasPrefix(frame, current.prefix) {
-		addressed = newConnection(now, airtime.Rates{}, counters)
-		addressed.SetRates(airtime.Rates{Receive: rate})
-		addressed.prefix = bytes.Clone(frame[:broadcastHeaderBytes])
-		addressed.opener = session.NewHopChannel(fleet.Key{}, addressed.prefix)
-	}
-	if err := addressed.ReceiveFrame(now, frame[broadcastHeaderBytes:]); err != nil {
-		return current, err
-	}
-	return addressed, nil
-}

@@ -27,6 +27,8 @@ type downlink struct {
 	nextNumber uint64
 	// processSalt is 0 unless key is that of an earlier process.
 	processSalt uint64
+	// lacksClock is set from ResumeKey until the first time. The ground then enforces the deadlines.
+	lacksClock bool
 	// rate is 0 while no holder could take a segment. Otherwise they go to holder.
 	rate   airtime.Rate
 	holder held.Holder
@@ -59,8 +61,9 @@ type SavedKey struct {
 	Epoch uint64
 }
 
-// ResumeKey must precede the other methods. GetTimeBounds must be valid.
-func (s *Space) ResumeKey(now time.Duration, saved SavedKey) {
+// ResumeKey must precede the other methods. hasClock says that GetTimeBounds is valid.
+func (s *Space) ResumeKey(now time.Duration, saved SavedKey, hasClock bool) {
+	s.downlink.lacksClock = !hasClock
 	s.startChannel(now, nil, fleet.Fence{Epoch: saved.Epoch})
 	s.setDataKey(saved.Key)
 	s.downlink.processSalt = max(s.config.readRandomNumber(), 1)
@@ -81,6 +84,9 @@ func (s *Space) setDataKey(key session.DataKey) {
 	if key == d.key {
 		return
 	}
+	if s.broadcast != nil {
+		s.broadcast.SetBroadcastKey(key.DeriveBroadcastKey())
+	}
 	hadEntries := !d.table.IsEmpty()
 	d.processSalt = 0
 	if d.key, d.cipher, d.table, d.unsettled, d.repeats = key, nil, held.NewTable(), nil, nil; key.ID != 0 {
@@ -91,17 +97,33 @@ func (s *Space) setDataKey(key session.DataKey) {
 	}
 }
 
+// withholdUndated keeps a stream on board while its deadlines await the clock, since its lifetime would start again on the ground. The inbox has a retention of its own.
+func (d *downlink) withholdUndated(view *custody.LinkStream) *custody.LinkStream {
+	switch {
+	case !d.lacksClock || view == nil || view.IsForInbox:
+		return view
+	case view.Report.Spec != nil && custody.IsRelativeDeadline(view.Report.Spec.ConnectDeadline):
+		return nil
+	case view.Report.LastDeadline == 0 && view.SendEnd > view.SendLimit:
+		withheld := *view
+		withheld.IsPaused = true
+		return &withheld
+	default:
+		return view
+	}
+}
+
 // applyPause returns the outbox's view of a stream. A recorder keeps what the ground cannot take yet, so there a paused stream only goes behind its customer's others.
 func (d *downlink) applyPause(number uint64, view *custody.LinkStream) *custody.LinkStream {
 	if delete(d.paused, number); view == nil || !view.IsPaused {
-		return view
+		return d.withholdUndated(view)
 	}
 	if d.paused[number] = true; d.holder.RecorderTag == 0 {
 		return view
 	}
 	demoted := *view
 	demoted.IsPaused, demoted.Sequence = false, view.Sequence|1<<63
-	return &demoted
+	return d.withholdUndated(&demoted)
 }
 
 // usesSession reports whether a stream's next bytes go to the leader in a segment of the session, with their report.
@@ -132,6 +154,9 @@ func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
 	entry := held.Entry{Holder: d.holder, SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0}
 	entry.IsUrgent = label.IsAwaited || view.Priority == fleet.PriorityExpedited
 	earliest, latest := s.config.GetTimeBounds()
+	if d.lacksClock {
+		earliest, latest = view.LastKnownTime, view.LastKnownTime
+	}
 	if added.start == 0 && view.Report.Spec != nil {
 		label.Start, content.SealedAt, c.isOpened = 0, earliest, true
 	}

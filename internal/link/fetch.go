@@ -48,6 +48,14 @@ func (g *Ground) startFetch() {
 	g.config.Store.ShareDataKey(key)
 }
 
+// GetDataKey returns the zero key unless this leader can open the spacecraft's data segments.
+func (g *Ground) GetDataKey() (key session.DataKey) {
+	if g.fetch != nil {
+		key = g.fetch.key
+	}
+	return key
+}
+
 func (g *Ground) ensureInbox() {
 	if g.inbox == nil {
 		g.inbox = newInbox(g.config.Store, func(s *inboundStream) { g.fetch.MarkChanged(s.number) })

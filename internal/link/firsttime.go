@@ -39,7 +39,9 @@ func (s *Space) setTime(received fleet.Time, maxAge time.Duration) {
 		s.recordCorrection(received.Add(maxAge))
 	}
 	s.hasTime, s.postponedTime, s.timeFence = true, nil, s.channel.fence
-	s.config.SetTime(received, maxAge)
+	if s.config.SetTime(received, maxAge); s.downlink.lacksClock {
+		s.downlink.lacksClock, s.unrefreshed = false, s.config.Store.OpenCursor()
+	}
 }
 
 // advancePostponedTime applies the fallback at its deadline, and returns when to call it again.

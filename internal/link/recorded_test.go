@@ -294,7 +294,7 @@ func TestRestartedSpacecraftUsesAReceiveOnlyPassWithNewNonces(t *testing.T) {
 	p.openFile(3, fileBytes)
 	for number := range uint64(2) {
 		p.restartSpacecraft()
-		p.spaceLink.ResumeKey(p.getTime(), saved)
+		p.spaceLink.ResumeKey(p.getTime(), saved, true)
 		p.setCarrier(2+number, 0, testRateBPS)
 		p.scheduler.RunFor(3 * time.Second)
 	}

@@ -210,7 +210,7 @@ func (s *Space) startBroadcast(now time.Duration) {
 	s.channel.flight.abandonSegments(func(lane *laneFlight, _ *sentSegment) bool { return lane.path != oneWayPath }, s.channel.resendSegment)
 	s.resendEntries(now, func(entry *held.Entry) bool { return entry.Holder == held.Holder{} })
 	s.resendUnheld()
-	s.broadcast = hop.NewBroadcast(now, s.rates.Send, s.config.HopCounters, s.config.Keys.Entropy, s.config.Keys.GetVersions().Min)
+	s.broadcast = hop.NewBroadcast(now, s.rates.Send, s.config.HopCounters, s.config.Keys.Entropy, s.config.Keys.GetVersions().Min, s.downlink.key.DeriveBroadcastKey())
 }
 
 // stopBroadcast repeats the messages that lack their parity.

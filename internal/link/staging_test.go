@@ -145,7 +145,7 @@ func TestGoldenFrames(t *testing.T) {
 	acceptor, _ := hop.Accept(time.Hour, rates, &hop.Counters{}, spaceKeys.Entropy, hello, permit.HopKey)
 	_ = acceptor.ReceiveFrame(time.Hour, bytes.Clone(frames[5]))
 	acceptor.Send(hop.LaneControl, relay.Feedback{IsSelected: true, Progress: []segmentcache.Progress{{Stream: 2, Position: 9, IsPaused: true}}}.Encode())
-	broadcast := hop.NewBroadcast(time.Hour, rates.Send, &hop.Counters{}, spaceKeys.Entropy, version)
+	broadcast := hop.NewBroadcast(time.Hour, rates.Send, &hop.Counters{}, spaceKeys.Entropy, version, fleet.Key{1})
 	broadcast.Send(hop.LaneBulk, []byte("broadcast"))
 	frames = append(frames, acceptor.AppendFrame(time.Hour, nil), acceptor.AppendFrame(time.Hour, nil), broadcast.AppendFrame(time.Hour, nil), broadcast.AppendFrame(2*time.Hour, nil))
 	var actual []byte

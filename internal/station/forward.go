@@ -39,7 +39,7 @@ func (c *Core) applySubscriptions(gateway string, subscriptions backhaul.Subscri
 	}
 	for _, current := range c.passes {
 		if fence, isSubscribed := subscriptions.Fences[current.contact.ID]; isSubscribed {
-			current.renewSubscription(now, gateway, fence)
+			current.renewSubscription(now, gateway, fence).broadcastKey = subscriptions.BroadcastKeys[current.contact.ID]
 		} else {
 			current.removeSubscription(gateway)
 		}

@@ -37,19 +37,22 @@ type pass struct {
 }
 
 type subscription struct {
-	gateway string
-	fence   fleet.Fence
-	expiry  time.Duration
+	gateway      string
+	fence        fleet.Fence
+	expiry       time.Duration
+	broadcastKey fleet.Key
 }
 
-func (p *pass) renewSubscription(now time.Duration, gateway string, fence fleet.Fence) {
+// renewSubscription returns a pointer that is valid until the subscriptions next change.
+func (p *pass) renewSubscription(now time.Duration, gateway string, fence fleet.Fence) *subscription {
 	p.core.markServed(p.cache, now)
-	renewed := subscription{gateway, fence, now + route.HoldTime}
-	if index := slices.IndexFunc(p.subscriptions, func(old subscription) bool { return old.gateway == gateway }); index >= 0 {
-		p.subscriptions[index] = renewed
-	} else {
-		p.subscriptions = append(p.subscriptions, renewed)
+	index := slices.IndexFunc(p.subscriptions, func(old subscription) bool { return old.gateway == gateway })
+	if index < 0 {
+		index, p.subscriptions = len(p.subscriptions), append(p.subscriptions, subscription{gateway: gateway})
 	}
+	renewed := &p.subscriptions[index]
+	renewed.fence, renewed.expiry = fence, now+route.HoldTime
+	return renewed
 }
 
 func (p *pass) removeSubscription(gateway string) {
@@ -73,7 +76,7 @@ func (p *pass) updateConditions(now time.Duration) {
 	record := config.Control.GetRegistry().GetStation(config.Name)
 	conditions := relay.Conditions{
 		HasGateway: p.findServingGateway(now) != "", IsDraining: record != nil && record.IsDraining, IsEnding: p.endsAt-now <= route.DrainTime,
-		MayTransmit: now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(),
+		MayTransmit: now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(), BroadcastKey: p.findSubscription(now).broadcastKey,
 	}
 	conditions.RecorderTag = p.core.recorder.GetTag(p.data.customers)
 	conditions.IsBehind = conditions.RecorderTag != 0 && p.core.recorder.IsBehind()

@@ -25,21 +25,7 @@ def check_staged_cancellation(cluster, is_control):
     return bool(server.connections), f"the revoked device's command ran {len(server.connections)} times"
 
 
-def check_first_contact(cluster, is_control):
-    """The first pass of a spacecraft that the ground has never heard (--control: has heard) has no backhaul."""
-    server = RecordingServer(cluster, "sat-001", 9000)
-    if is_control:
-        start_pass(cluster)
-    origin = plan_passes(cluster, [(12, 25), (3000, 3600)])
-    sleep_until(origin + 3)
-    send_stream(cluster, b"command")
-    sleep_until(origin + 9)
-    cluster.partition_node("gs-01", cluster.gateways)
-    sleep_until(origin + 28)
-    return not server.connections, f"the command ran {len(server.connections)} times in that pass"
-
-
-CASES = {"L21": check_first_contact, "L23": check_staged_cancellation}
+CASES = {"L23": check_staged_cancellation}
 
 
 def reproduce_bug(is_control):

@@ -62,6 +62,8 @@ type Conditions struct {
 	// RecorderTag and IsBehind are as in State.
 	RecorderTag uint32
 	IsBehind    bool
+	// BroadcastKey is zero unless a leader has given one.
+	BroadcastKey fleet.Key
 }
 
 // Relay serves one contact. Times are monotonic.
@@ -74,8 +76,8 @@ type Relay struct {
 
 	conditions Conditions
 	// dialer is nil without an uplink or a grant.
-	dialer    *hop.Dialer
-	broadcast *hop.Connection
+	dialer   *hop.Dialer
+	listener hop.Listener
 	// The remaining fields describe the dialer.
 	isSelected, sendsCommands bool
 	revocations               hopRevocations
@@ -197,7 +199,7 @@ func (r *Relay) ReceiveFrame(now time.Duration, frame []byte) (isConsumed bool) 
 	err := session.ErrUnauthentic
 	switch kind := session.GetKind(frame); {
 	case kind == session.KindBroadcast:
-		r.broadcast, err = hop.ReceiveBroadcast(now, r.broadcast, r.conditions.Rates.Receive, &r.counters.Hop, frame)
+		err = r.listener.ReceiveFrame(now, r.conditions.Rates.Receive, &r.counters.Hop, r.conditions.BroadcastKey, frame)
 	case kind == session.KindResponse:
 		r.leader.sessionFence = r.GetFence()
 		return false
@@ -225,7 +227,7 @@ func (r *Relay) TakeSegment(lane hop.Lane) (kind uint64, sealed []byte) {
 			case err != nil || len(body) == 0:
 			case kind == KindSession || kind == KindData || kind == KindUnrecordedData:
 				return kind, body
-			case kind == KindFeedback && connection != r.broadcast:
+			case kind == KindFeedback && r.dialer != nil && connection == r.dialer.Connection:
 				r.applyFeedback(body)
 			}
 		}
@@ -233,9 +235,9 @@ func (r *Relay) TakeSegment(lane hop.Lane) (kind uint64, sealed []byte) {
 	return 0, nil
 }
 
-func (r *Relay) listConnections() (connections [2]*hop.Connection) {
-	if connections[0] = r.broadcast; r.dialer != nil {
-		connections[1] = r.dialer.Connection
+func (r *Relay) listConnections() (connections [3]*hop.Connection) {
+	if copy(connections[:], r.listener.Connections[:]); r.dialer != nil {
+		connections[2] = r.dialer.Connection
 	}
 	return connections
 }

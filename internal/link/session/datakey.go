@@ -26,6 +26,14 @@ func DeriveDataKey(bootSecret, spacecraftPublic fleet.Key, epoch, salt uint64) D
 	return DataKey{max(binary.BigEndian.Uint32(digest[:]), 1), secret}
 }
 
+// DeriveBroadcastKey returns the key that authenticates a broadcast's frames, or zero without k. Stations get it, and it opens no segment.
+func (k DataKey) DeriveBroadcastKey() (key fleet.Key) {
+	if k.ID != 0 {
+		key = deriveKey(k.Secret, []byte("broadcast"))
+	}
+	return key
+}
+
 // DataCipher seals or opens under a DataKey. It has no replay window, because a repeated range is harmless.
 type DataCipher struct {
 	secret fleet.Key

@@ -80,6 +80,8 @@ type Session struct {
 	highestReceived uint64
 	// window is nil if a message may be opened again.
 	window *replay.Filter
+	// isCleartext says that the tag covers a frame that is not encrypted, and isUnverified that Open ignores the tag.
+	isCleartext, isUnverified bool
 }
 
 func newSession(index uint8, sending, receiving *noise.CipherState) *Session {
@@ -100,6 +102,19 @@ func NewHopChannel(hopKey fleet.Key, salt []byte) *Session {
 	channel := newChannel(deriveKey(hopKey, salt), hopTagBytes)
 	channel.window = &replay.Filter{}
 	return channel
+}
+
+// NewBroadcastChannel is NewHopChannel without encryption, so that a station that lacks the key can read the frames. A zero key verifies nothing.
+func NewBroadcastChannel(key fleet.Key, salt []byte) *Session {
+	channel := NewHopChannel(key, salt)
+	channel.SetBroadcastKey(key, salt)
+	return channel
+}
+
+// SetBroadcastKey changes the key of a broadcast channel. Its frame numbers continue.
+func (s *Session) SetBroadcastKey(key fleet.Key, salt []byte) {
+	keys := epochKeys{secret: deriveKey(key, salt), tagBytes: hopTagBytes}
+	s.sealer, s.opener, s.isCleartext, s.isUnverified = keys, keys, true, key == fleet.Key{}
 }
 
 // MarkAcknowledged records that the peer has opened frame end - 1. It therefore
@@ -135,7 +150,9 @@ func (s *Session) sealFrame(buffer, plaintext []byte, hasShortHeader bool) ([]by
 		buffer = binary.BigEndian.AppendUint32(append(buffer, s.firstByte), uint32(number))
 	}
 	cipher := s.sealer.getCipher(number)
-	s.sealer.cacheCipher(cipher)
+	if s.sealer.cacheCipher(cipher); s.isCleartext {
+		buffer, plaintext = append(buffer, plaintext...), nil
+	}
 	return cipher.Encrypt(buffer, number, buffer[start:], plaintext), number
 }
 
@@ -159,7 +176,7 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 		number %= shortHeaderFlag << 8
 	}
 	cipher := s.opener.getCipher(number)
-	plaintext, err := cipher.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])
+	plaintext, err := s.decryptFrame(cipher, number, frame, headerBytes)
 	if err != nil {
 		return nil, 0, ErrUnauthentic
 	}
@@ -169,4 +186,19 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 	}
 	s.highestReceived = max(s.highestReceived, number)
 	return plaintext, number, nil
+}
+
+func (s *Session) decryptFrame(cipher epochCipher, number uint64, frame []byte, headerBytes int) ([]byte, error) {
+	if !s.isCleartext {
+		return cipher.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])
+	}
+	tagStart := len(frame) - s.opener.tagBytes
+	if tagStart < headerBytes {
+		return nil, ErrUnauthentic
+	}
+	if s.isUnverified {
+		return frame[headerBytes:tagStart], nil
+	}
+	_, err := cipher.Decrypt(nil, number, frame[:tagStart], frame[tagStart:])
+	return frame[headerBytes:tagStart], err
 }

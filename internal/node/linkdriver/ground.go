@@ -58,7 +58,9 @@ type groundLink struct {
 	store      link.Store
 	timer      loop.Timer
 	isStopped  bool
-	reserves   reserves
+	// dataKey is that whose broadcast key the stations get.
+	dataKey  session.DataKey
+	reserves reserves
 	// preloaded is the last contact whose station was given an initiation before AOS.
 	preloaded fleet.ContactID
 }
@@ -193,6 +195,10 @@ func (l *groundLink) runLink() {
 	now := l.config.Loop.Now()
 	contacts, idleTime := l.listContacts()
 	deadline := min(l.Advance(now, contacts), l.sendInitiations(now, contacts), l.sendReserves(now))
+	if key := l.GetDataKey(); key != l.dataKey {
+		l.dataKey = key
+		l.config.Backhaul.SetBroadcastKey(l.spacecraft.ID, key.DeriveBroadcastKey())
+	}
 	l.timer.Reset(max(min(deadline-now, idleTime), time.Millisecond))
 }
 

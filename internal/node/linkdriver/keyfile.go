@@ -12,14 +12,14 @@ type storedKey struct {
 	link.SavedKey
 }
 
-// resumeKey needs the rollback counter's proof that no stream is connected twice, and the time, without which expired bytes would be sent.
+// resumeKey needs the rollback counter's proof that no stream is connected twice.
 func (s *Space) resumeKey() {
-	if s.config.KeyFile.FS == nil || !s.config.HasCounter || s.config.Clock.Now() == 0 {
+	if s.config.KeyFile.FS == nil || !s.config.HasCounter {
 		return
 	}
 	var stored storedKey
 	if data, err := s.config.KeyFile.Load(); err == nil && wire.DecodeCheckedFile(data, &stored) == nil && stored.BootID == s.config.BootID {
-		s.endpoint.ResumeKey(s.config.Loop.Now(), stored.SavedKey)
+		s.endpoint.ResumeKey(s.config.Loop.Now(), stored.SavedKey, s.config.Clock.Now() != 0)
 	}
 }
 

@@ -52,13 +52,7 @@ func startCommandRun(seed uint64, options commandRunOptions) *simulation {
 		last.Rates[0].DownlinkBPS = 0
 	}
 	s.addExactPass(last)
-	s.prepareSeed(s.random, clusterSize{gatewayCount: 3, shardCount: 1, stationCount: 2, spacecraftCount: 1, customerCount: 1, engineerCount: 1, payloadsPerSpacecraft: 1})
-	s.network = newNetwork(s)
-	s.createNodes()
-	s.scheduleWorkload()
-	s.scheduleFaults()
-	s.startNodes()
-	s.runMonitor()
+	s.startSingleSpacecraft()
 	if !options.isLastPassUplinkOnly {
 		s.scheduler.Schedule(lastPassStart-time.Second, func() {
 			for _, gateway := range s.gateways {
@@ -70,6 +64,17 @@ func startCommandRun(seed uint64, options commandRunOptions) *simulation {
 	return s
 }
 
+// startSingleSpacecraft starts a cluster with two stations, one engineer and one payload.
+func (s *simulation) startSingleSpacecraft() {
+	s.prepareSeed(s.random, clusterSize{gatewayCount: 3, shardCount: 1, stationCount: 2, spacecraftCount: 1, customerCount: 1, engineerCount: 1, payloadsPerSpacecraft: 1})
+	s.network = newNetwork(s)
+	s.createNodes()
+	s.scheduleWorkload()
+	s.scheduleFaults()
+	s.startNodes()
+	s.runMonitor()
+}
+
 func (s *simulation) advanceTo(instant time.Duration) {
 	s.scheduler.RunFor(instant - s.scheduler.Now())
 }
@@ -78,12 +83,14 @@ func (s *simulation) advanceTo(instant time.Duration) {
 func (s *simulation) sendCommand(lifetime time.Duration, dependency *transfer) *transfer {
 	records := &s.seed.Records
 	addresses := flow{netip.AddrPortFrom(records.Devices[0].Address, uint16(firstEphemeralPort+len(s.workload.transfers))), netip.AddrPortFrom(records.Payloads[0].Address, defaultPort)}
-	started := &transfer{
-		spacecraft: s.spacecraft[0], startedAt: s.scheduler.Now(), dependency: dependency, acceptorBehavior: behavior{awaitsFIN: true},
-		request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: lifetime, Priority: new(fleet.PriorityNormal)},
-	}
-	started.opener = s.newSocket(started, behavior{sendLength: 100})
-	s.workload.transfers, s.workload.transfersByFlow[addresses] = append(s.workload.transfers, started), started
+	return s.saveTransfer(&transfer{dependency: dependency, request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: lifetime}}, 100)
+}
+
+// saveTransfer completes and starts a transfer of byteCount bytes without a reply.
+func (s *simulation) saveTransfer(started *transfer, byteCount uint64) *transfer {
+	started.spacecraft, started.startedAt, started.acceptorBehavior = s.spacecraft[0], s.scheduler.Now(), behavior{awaitsFIN: true}
+	started.request.Priority, started.opener = new(fleet.PriorityNormal), s.newSocket(started, behavior{sendLength: byteCount})
+	s.workload.transfers, s.workload.transfersByFlow[flow{started.request.DeviceAddress, started.request.PayloadAddress}] = append(s.workload.transfers, started), started
 	s.dialTransfer(started)
 	s.scheduler.RunUntil(5*time.Second, func() bool { return started.opener.isFINAcked })
 	return started
