@@ -5,7 +5,7 @@
 //	oci/blob/REPOSITORY@DIGEST                weak: the repository has this blob
 //	oci/manifest/REPOSITORY@DIGEST            weak: the repository has this manifest
 //	oci/tag/REPOSITORY:TAG                    keeps its manifest
-//	oci/references/DIGEST                     keeps what a manifest lists, for as long as the manifest stays
+//	oci/references/REPOSITORY@DIGEST          keeps what a manifest lists, for as long as the manifest stays
 //	oci/referrer/REPOSITORY@SUBJECT/DIGEST    keeps a referrer, for as long as its subject stays
 //
 // So whatever pins a manifest, such as a job, pins its whole image. A pin is set only after those that it relies on.
@@ -139,7 +139,7 @@ func (r Repository) PutManifest(ctx context.Context, tag string, content []byte,
 	entry := Entry{Digest: sha256.Sum256(content), Bytes: int64(len(content)), MediaType: mediaType}
 	references, err := r.checkReferences(ctx, parsed)
 	if err == nil {
-		err = r.Store.SetPin(ctx, blob.Pin{Customer: r.Customer, Name: referencesPrefix + entry.Digest.String(), Digests: references, Parent: entry.Digest})
+		err = r.Store.SetPin(ctx, blob.Pin{Customer: r.Customer, Name: r.getPinName(referencesPrefix, entry.Digest), Digests: references, Parent: entry.Digest})
 	}
 	if err == nil {
 		if err = r.Store.TouchBlobs(ctx, r.Customer, entry.Digest); errors.Is(err, blob.ErrNotFound) {

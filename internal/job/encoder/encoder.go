@@ -41,6 +41,9 @@ const (
 	minBytesPerSecond = 1 << 20
 )
 
+// errWorker reports a task that its worker could not run or finish.
+var errWorker = errors.New("the task failed")
+
 // Content is what a push installs, and the blob that holds it.
 type Content struct {
 	Digest fleet.Digest
@@ -178,7 +181,7 @@ func (e *Encoder) scheduleTask(ctx context.Context, customer fleet.CustomerID, r
 
 func (e *Encoder) runTask(ctx context.Context, customer fleet.CustomerID, request task) (blob.Derived, error) {
 	if requiredBytes, freeBytes := request.countDiskBytes(), e.GetFreeBytes(); requiredBytes > freeBytes/2 {
-		return blob.Derived{}, fmt.Errorf("the task needs %d bytes of disk space, expected at most half of the free %d", requiredBytes, freeBytes)
+		return blob.Derived{}, fmt.Errorf("%w: it needs %d bytes of disk space, expected at most half of the free %d", errWorker, requiredBytes, freeBytes)
 	}
 	mkdirErr := os.MkdirAll(e.Directory, 0o700)
 	directory, err := os.MkdirTemp(e.Directory, "")
@@ -197,7 +200,7 @@ func (e *Encoder) runTask(ctx context.Context, customer fleet.CustomerID, reques
 	workerCtx, cancel := context.WithTimeout(ctx, minTimeout+time.Duration(request.countInputBytes()/minBytesPerSecond)*time.Second)
 	defer cancel()
 	if err := e.RunWorker(workerCtx, directory); err != nil {
-		return blob.Derived{}, err
+		return blob.Derived{}, fmt.Errorf("%w: %w", errWorker, err)
 	}
 	return e.storeResult(ctx, customer, directory)
 }

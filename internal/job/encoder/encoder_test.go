@@ -16,6 +16,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci"
+	"github.com/kovarra-orbital/passvpn/internal/oci/ocitest"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
@@ -103,6 +105,24 @@ func TestContentIsSentWholeUnlessADeltaIsPossibleAndShorter(t *testing.T) {
 			}
 			if body, err := e.EncodeBody(t.Context(), 1, content, base); err != nil || body != (Body{Blob: content.Blob, Bytes: content.BlobBytes}) {
 				t.Errorf("the body is %+v with error %v, expected the content's own blob", body, err)
+			}
+		})
+	}
+}
+
+func TestImageIsPackedAsItIsIfItsLayersCannotBeExpanded(t *testing.T) {
+	image := ocitest.NewImage("amd64", ocitest.NewLayer(ocitest.GenerateText(1, 1<<20)))
+	layerBytes := image.Children[1].Size
+	for freeBytes, isExpanded := range map[int64]bool{1 << 40: true, 10 * layerBytes: false} {
+		t.Run(fmt.Sprint(freeBytes), func(t *testing.T) {
+			e := startEncoder(t, func(config *Config) { config.GetFreeBytes = func() uint64 { return uint64(freeBytes) } })
+			for _, node := range append(slices.Clone(image.Children), image) {
+				_, _, err := e.Store.PutBlob(t.Context(), 1, bytes.NewReader(node.Content), 0)
+				requireResult(0, err)
+			}
+			root := oci.Entry{Digest: sha256.Sum256(image.Content), Bytes: image.Size, MediaType: image.MediaType}
+			if content := requireResult(e.PackImage(t.Context(), 1, ArchiveRequest{Image: oci.Image{Root: root}})); content.Bytes > 1<<20 != isExpanded || content.Bytes < layerBytes {
+				t.Errorf("the archive has %d bytes for a layer of %d", content.Bytes, layerBytes)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -61,7 +62,13 @@ func (e *Encoder) deriveArchive(ctx context.Context, customer fleet.CustomerID, 
 	if err != nil {
 		return blob.Derived{}, err
 	}
-	return e.scheduleTask(ctx, customer, task{Image: &layout.Image{Name: request.Image.Name, Selection: selection, IsVerbatim: request.IsVerbatim}})
+	image := &layout.Image{Name: request.Image.Name, Selection: selection, IsVerbatim: request.IsVerbatim}
+	derived, err := e.scheduleTask(ctx, customer, task{Image: image})
+	if errors.Is(err, errWorker) && !image.IsVerbatim && ctx.Err() == nil { // That needs less time, memory and disk space.
+		image.IsVerbatim = true
+		return e.scheduleTask(ctx, customer, task{Image: image})
+	}
+	return derived, err
 }
 
 type byteCounter int64

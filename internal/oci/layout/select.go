@@ -125,7 +125,7 @@ func (s *selector) selectEntries(entries []ocispec.Descriptor) (selected []ocisp
 	}
 	platform, err := platforms.Parse(s.Platform)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %.300s", ErrUnsupported, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
 	matcher := platforms.Only(platform)
 	var best *ocispec.Descriptor

@@ -16,6 +16,7 @@ import (
 	"mime"
 	"net/http"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"cuelabs.dev/go/oci/ociregistry"
@@ -30,6 +31,8 @@ import (
 
 // maxReferrerBytes limits the annotations in one list of referrers, which is built in memory.
 const maxReferrerBytes = 4 * manifest.MaxBytes
+
+const manifestReadTimeout = 2 * time.Minute
 
 // Caller is the authenticated account of a request.
 type Caller struct {
@@ -84,6 +87,7 @@ func (b *backend) readManifest(writer http.ResponseWriter) (release func(), err 
 	if release, err = b.ReserveBody(); err != nil {
 		return nil, err
 	}
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(manifestReadTimeout)) // A stalled client would keep the reservation.
 	content, err := io.ReadAll(http.MaxBytesReader(writer, b.incoming.Body, manifest.MaxBytes))
 	mediaType, _, _ := mime.ParseMediaType(b.incoming.Header.Get("Content-Type"))
 	if err == nil {
