@@ -32,11 +32,11 @@ test-race:
 	go test -race -vet off -count 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # Flight computers are often 32-bit. The packages that count bytes run natively as 386, and the ARM executable runs under qemu-arm.
-ONBOARD_PACKAGES := link hop segment segmentcache custody admission shard history wal replication tcp filetransfer agent delta node/modem
+ONBOARD_PACKAGES := link hop segment segmentcache custody admission shard history wal replication tcp filetransfer agent delta update node/modem
 
 test-32bit:
 	GOARCH=386 go test -p $(PARALLELISM) $(TEST_FLAGS) $(ONBOARD_PACKAGES:%=./internal/%/...)
-	CGO_ENABLED=0 GOARCH=arm go build -o bin/arm/ ./cmd/passvpn
+	CGO_ENABLED=0 GOARCH=arm go build -o bin/arm/ ./cmd/passvpn ./cmd/passvpn-spacecraft
 	go test -count 1 -run TestFileCrossesUDPModems $(TEST_FLAGS) ./test -arm-executable $(CURDIR)/bin/arm/passvpn
 
 # The tests with Linux in their names run again on Debian's kernel, under QEMU.
@@ -90,7 +90,8 @@ dist: $(PLATFORMS:%=dist-%)
 
 dist-%:
 	mkdir -p dist/passvpn-$*
-	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) go build -buildvcs=auto -trimpath -ldflags=-s -o dist/passvpn-$*/ ./cmd/passvpn
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) go build -buildvcs=auto -trimpath -ldflags=-s -o dist/passvpn-$*/ ./cmd/passvpn \
+		$(if $(filter linux-%,$*),./cmd/passvpn-spacecraft)
 	tar -cf - $(DIST_FILES) | tar -C dist/passvpn-$* -xf -
 	tar -C dist -czf dist/passvpn-$*.tar.gz passvpn-$*
 	rm -r dist/passvpn-$*

@@ -15,7 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/modem"
 )
 
-var armExecutable = flag.String("arm-executable", "", "the absolute path of a 32-bit ARM passvpn, which qemu-arm runs on board in the modem tests")
+var armExecutable = flag.String("arm-executable", "", "the absolute path of a 32-bit ARM passvpn, which qemu-arm runs on the payload in the modem tests, as it runs the passvpn-spacecraft beside it on board")
 
 const modemFleetTemplate = `{
   "version": 1, "data_root": %[1]q, "counter_on_data_device": true, "shard_count": 1,
@@ -33,7 +33,8 @@ func startModemDeployment(t *testing.T, configure func(d *deployment, index int,
 	d := newDeployment(t)
 	if *armExecutable != "" {
 		emulated := []string{findTool(t, "qemu-arm"), *armExecutable}
-		d.programs = map[string][]string{"sat-001": emulated, "sat-001-modem": emulated, "agent": emulated}
+		onboard := []string{emulated[0], *armExecutable + "-spacecraft"}
+		d.programs = map[string][]string{"sat-001": onboard, "sat-001-modem": onboard, "agent": emulated}
 	}
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, modemFleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")

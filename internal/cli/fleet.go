@@ -128,7 +128,7 @@ func newFleetSpacecraftCommand() *cobra.Command {
 		return s.printResult(removal, func(output *table) { output.addRow("removed spacecraft " + s.arguments[0]) })
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "fail its pending streams, and discard undelivered and unread bytes")
-	return spacecraft.newCommand(add, remove, spacecraft.newChangeCommand("set-tle NAME FILE", "Replace the orbit that the dashboard shows, from a TLE or OMM file", setTLE))
+	return spacecraft.newCommand(add, remove, newUpdateCommand(), spacecraft.newChangeCommand("set-tle NAME FILE", "Replace the orbit that the dashboard shows, from a TLE or OMM file", setTLE))
 }
 
 func setTLE(s *session) (api.Spacecraft, error) {

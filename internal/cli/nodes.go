@@ -29,12 +29,28 @@ func newNodeCommands() []*cobra.Command {
 			},
 		},
 		newNodeCommand(fleet.RoleGateway, "Run a gateway", gateway.RunFromFile),
-		newNodeCommand(fleet.RoleSpacecraft, "Run the process on board a spacecraft", adaptRunFunction(spacecraft.Run)),
+		newSpacecraftCommand(),
 		newNodeCommand(fleet.RoleStation, "Run a ground station", adaptRunFunction(station.Run)),
 		newNodeCommand(fleet.RoleRecorder, "Run the disk cache of a ground site", adaptRunFunction(recorder.Run)),
 		newNodeCommand(fleet.RoleRadio, "Run a simulated radio", adaptRunFunction(channel.Run)),
 		newNodeCommand("modem", "Connect a station or spacecraft to a UDP or KISS modem", adaptRunFunction(modem.Run)),
 	}
+}
+
+func newSpacecraftCommand() *cobra.Command {
+	var onboard spacecraft.Command
+	command := &cobra.Command{Use: "spacecraft --config FILE", Short: "Run the process on board a spacecraft", Args: cobra.NoArgs}
+	for _, name := range onboard.AddFlags(command.Flags().StringVar) {
+		command.Flag(name).Hidden = true
+	}
+	command.RunE = func(*cobra.Command, []string) error {
+		if onboard.ConfigPath == "" {
+			return newUsageError("--config is required")
+		}
+		ignoreClosedLog()
+		return onboard.Run(command.Context())
+	}
+	return command
 }
 
 // nodeRunFunction runs a node with the configuration that was read from path.

@@ -26,17 +26,19 @@ func newVersionCommand() *cobra.Command {
 	return command
 }
 
-// addVersionRows lists the nodes that run each version.
+// addVersionRows lists the nodes that run each version. It shortens only the longest list, so the version of every node follows.
 func addVersionRows(output *table, versionsByNode map[string]string) {
 	const maxNameCount = 8
 	namesByVersion := map[string][]string{}
 	for _, name := range slices.Sorted(maps.Keys(versionsByNode)) {
 		namesByVersion[versionsByNode[name]] = append(namesByVersion[versionsByNode[name]], name)
 	}
-	for _, version := range slices.Sorted(maps.Keys(namesByVersion)) {
+	versions := slices.Sorted(maps.Keys(namesByVersion))
+	for _, version := range versions {
 		names := namesByVersion[version]
-		if len(names) > maxNameCount {
-			names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
+		isLongest := !slices.ContainsFunc(versions, func(other string) bool { return other != version && len(namesByVersion[other]) >= len(names) })
+		if len(names) > maxNameCount && isLongest {
+			names = append(names[:maxNameCount:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
 		}
 		output.addRow("version", version+": "+strings.Join(names, ", "))
 	}

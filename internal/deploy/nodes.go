@@ -186,24 +186,28 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 	}
 	radios := d.RadiosByNode[record.Name]
 	radio := d.findRadio(radios[int(record.ID-1)%len(radios)])
-	var payloads []spacecraft.PayloadConfig
-	for _, payload := range registry.ListSpacecraftPayloads(record.ID) {
-		payloads = append(payloads, spacecraft.PayloadConfig{
-			Address: payload.Address, Customer: payload.Customer, PortRules: registry.GetCustomer(payload.Customer).PortRules,
-			TUNName: fmt.Sprintf("pvpn%d-%d", record.ID, payload.Address.As4()[3]),
-		})
-	}
 	var config spacecraft.Config
 	return d.writeNodeFiles(record.Name, fleet.RoleSpacecraft, nil, &config, &config.Config, func() {
-		config.ID, config.Prefix, config.Payloads = record.ID, record.Prefix, payloads
+		applyRegistry(&config, registry, record)
 		config.Radio, config.Peers = radio.Name, map[string]string{radio.Name: radio.Address}
-		config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, cmp.Or(record.DownlinkLimitBytes, config.DownlinkLimitBytes)
 		config.LinkPrivateKey, config.GroundPublicKey = key, d.FirstLinkPublicKey
 		config.LinkAuthorityPublicKey = session.DeriveAuthorityPublicKey(d.LinkAuthorityKey)
 		if config.CounterFile == "" {
 			config.CounterFile, config.IsCounterOnDataDevice = path.Join(d.getCounterRoot(), record.Name, "counter"), d.IsCounterOnDataDevice
 		}
 	})
+}
+
+// applyRegistry sets what a spacecraft's configuration takes from the registry.
+func applyRegistry(config *spacecraft.Config, registry *fleet.Registry, record *fleet.Spacecraft) {
+	config.ID, config.Prefix, config.Payloads = record.ID, record.Prefix, nil
+	config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, cmp.Or(record.DownlinkLimitBytes, config.DownlinkLimitBytes)
+	for _, payload := range registry.ListSpacecraftPayloads(record.ID) {
+		config.Payloads = append(config.Payloads, spacecraft.PayloadConfig{
+			Address: payload.Address, Customer: payload.Customer, PortRules: registry.GetCustomer(payload.Customer).PortRules,
+			TUNName: fmt.Sprintf("pvpn%d-%d", record.ID, payload.Address.As4()[3]),
+		})
+	}
 }
 
 // CheckCounter fails unless the settings or its existing configuration give a spacecraft a counter_file.

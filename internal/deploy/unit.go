@@ -29,6 +29,7 @@ var homePattern = regexp.MustCompile(`^/(home|root|run/user)(/|$)`)
 // writeUnit writes the systemd unit with the paths and capabilities that config needs.
 func (d *Directory) writeUnit(name string, role fleet.Role, config any) error {
 	roots, capabilities, protectHome := []string{path.Clean(cmp.Or(d.DataRoot, defaultDataRoot))}, "", "true"
+	command := "passvpn " + string(role)
 	var listenAddresses, mountPaths, writablePaths []string
 	switch config := config.(type) {
 	case *gateway.Config:
@@ -38,7 +39,7 @@ func (d *Directory) writeUnit(name string, role fleet.Role, config any) error {
 	case *recorder.Config:
 		listenAddresses = []string{config.ListenAddress}
 	case *spacecraft.Config:
-		if capabilities = "CAP_NET_ADMIN"; path.IsAbs(d.CounterRoot) {
+		if command, capabilities = "passvpn-spacecraft", "CAP_NET_ADMIN"; path.IsAbs(d.CounterRoot) {
 			roots = append(roots, path.Clean(d.CounterRoot))
 		}
 		if path.IsAbs(config.CounterFile) {
@@ -55,7 +56,7 @@ func (d *Directory) writeUnit(name string, role fleet.Role, config any) error {
 		root = strings.NewReplacer("%", "%%", `\`, `\\`, `"`, `\"`).Replace(root)
 		mountPaths, writablePaths = append(mountPaths, `"`+root+`"`), append(writablePaths, `"-`+root+`"`)
 	}
-	unit := strings.NewReplacer("{role}", string(role), "{name}", name, "{capabilities}", capabilities, "{protect_home}", protectHome,
+	unit := strings.NewReplacer("{command}", command, "{role}", string(role), "{name}", name, "{capabilities}", capabilities, "{protect_home}", protectHome,
 		"{mount_paths}", strings.Join(mountPaths, " "), "{writable_paths}", strings.Join(writablePaths, " ")).Replace(unitTemplate)
 	return WriteFile(filepath.Join(d.GetNodePath(name), "passvpn-"+string(role)+".service"), []byte(unit))
 }

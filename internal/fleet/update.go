@@ -10,6 +10,8 @@ import (
 const (
 	// OperatorCustomer owns those payloads, and the jobs and blobs of updates. It has no record, and no account belongs to it.
 	OperatorCustomer CustomerID = math.MaxInt32
+	// OperatorCustomerName is no valid name of a customer.
+	OperatorCustomerName = "(operator)"
 	// UpdateQueueBytes limits the undelivered updates of one spacecraft. It is in addition to the customers' queue limit.
 	UpdateQueueBytes = 1 << 30
 )
@@ -17,7 +19,7 @@ const (
 // UpdateSourceAddress is the sender of updates. Like DNSAddress, it is in a block that no device or spacecraft can have.
 var UpdateSourceAddress = netip.AddrFrom4([4]byte{10, 128, 0, 2})
 
-var operatorCustomer = Customer{ID: OperatorCustomer, Name: "(operator)"}
+var operatorCustomer = Customer{ID: OperatorCustomer, Name: OperatorCustomerName}
 
 // GetUpdateAddress returns the address of the built-in payload, which no other payload can have.
 func GetUpdateAddress(prefix netip.Prefix) netip.Addr { return prefix.Addr().Next() }

@@ -35,7 +35,9 @@ func (r *request) getSpacecraftName(id fleet.SpacecraftID) string {
 }
 
 func (r *request) getCustomerName(id fleet.CustomerID) string {
-	if customer := r.registry.GetCustomer(id); customer != nil {
+	if id == fleet.OperatorCustomer {
+		return fleet.OperatorCustomerName
+	} else if customer := r.registry.GetCustomer(id); customer != nil {
 		return customer.Name
 	}
 	name := r.registry.GetTombstone(fleet.TombstoneKey{Customer: id}).Name

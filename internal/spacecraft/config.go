@@ -2,7 +2,7 @@
 //
 // Core holds everything that runs on the loop, and takes its loop, network,
 // disk and randomness as parameters, so that the seeded simulator runs it
-// unchanged. Run adds the real runtime and the edge to the payloads.
+// unchanged. Command adds the real runtime, the edge to the payloads, and updates.
 package spacecraft
 
 import (
@@ -100,6 +100,8 @@ func (c *Config) validatePayload(payload PayloadConfig, earlier []PayloadConfig)
 	switch {
 	case !c.Prefix.Contains(payload.Address):
 		return fmt.Errorf("address %s is outside prefix %s", payload.Address, c.Prefix)
+	case payload.Address == fleet.GetUpdateAddress(c.Prefix):
+		return fmt.Errorf("address %s is reserved for updates", payload.Address)
 	case payload.Customer == 0:
 		return errors.New("customer is missing")
 	case (payload.TUNName == "") == (payload.SocketPath == ""):

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
+	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -40,6 +41,11 @@ type CoreConfig struct {
 	OnFatal      func(error)
 	WaitForDisk  func(cause error) (shouldRetry bool, err error)
 	SegmentBytes uint32
+	// SoftwareVersion defaults to that of the executable.
+	SoftwareVersion string
+
+	// isTrial makes a log that seems damaged an error, because the executable may be misreading it.
+	isTrial bool
 }
 
 // Core is the part of a spacecraft that runs on its loop.
@@ -54,41 +60,52 @@ type Core struct {
 // NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
 func NewCore(environment CoreConfig) (*Core, error) {
 	config, nodeLoop := environment.Config, environment.Loop
-	registry, bootID, onboardClock := config.BuildRegistry(config.Name), max(environment.Random.Uint64(), 1), openClock(&environment)
+	bootID, onboardClock := max(environment.Random.Uint64(), 1), openClock(&environment)
 	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
 	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
-		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: fleet.GetSoftwareVersion(),
+		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: cmp.Or(environment.SoftwareVersion, fleet.GetSoftwareVersion()),
 		KeyFile: vfs.AtomicFile{FS: environment.FS, Name: "downlink-key"}, Disk: reorder.NewDisk(nodeLoop, environment.FS), Logger: environment.Logger,
-		Keys: session.Keys{
-			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
-			Authority: loadLinkAuthority(&environment),
-		},
+		Keys: environment.loadLinkKeys(),
 	})}
-	core.Shards = server.NewHost(server.Config{
-		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: core.Link, BootID: bootID,
-		Router:            rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
-		GetRegistry:       func() *fleet.Registry { return registry },
-		GetFreeBytes:      func() uint64 { return core.Replication.GetFreeBytes() },
-		GetTotalFreeBytes: func() uint64 { return core.Replication.GetTotalFreeBytes() },
-		GetMaxClockLag:    onboardClock.GetMaxLag,
-	})
-	var err error
-	core.Replication, err = replication.Open(replication.Config{
-		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
-		NewStateMachine: core.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
-		IsOnlyCopy: true, MayRollBack: true, WaitForDisk: environment.WaitForDisk,
-	})
-	if err != nil {
-		return nil, err
-	}
-	core.Replication.SetPlacements(registry.Groups, true)
-	counter, err := openCounter(&environment, core.Replication)
+	counter, err := core.openCustody(&environment, core.Link, bootID, onboardClock)
 	if err != nil {
 		return nil, err
 	}
 	if counter != nil {
-		core.Shards.UseCounter(counter)
 		core.Link.UseCounter(counter.GetLineage(), counter.GetLostMark())
 	}
 	return core, nil
+}
+
+func (c *CoreConfig) loadLinkKeys() session.Keys {
+	key := c.Config.LinkPrivateKey
+	return session.Keys{Private: key, Public: pki.DerivePublicKey(key), PeerPublic: c.Config.GroundPublicKey, Entropy: c.Entropy, Authority: loadLinkAuthority(c)}
+}
+
+// openCustody returns nil without a usable counter.
+func (c *Core) openCustody(environment *CoreConfig, links server.Links, bootID uint64, onboardClock *clock.Onboard) (*replication.Counter, error) {
+	config, nodeLoop, registry := environment.Config, environment.Loop, environment.Config.BuildRegistry(environment.Config.Name)
+	c.Shards = server.NewHost(server.Config{
+		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: links, BootID: bootID,
+		Router:            rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
+		GetRegistry:       func() *fleet.Registry { return registry },
+		GetFreeBytes:      func() uint64 { return c.Replication.GetFreeBytes() },
+		GetTotalFreeBytes: func() uint64 { return c.Replication.GetTotalFreeBytes() },
+		GetMaxClockLag:    onboardClock.GetMaxLag,
+	})
+	var err error
+	c.Replication, err = replication.Open(replication.Config{
+		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
+		NewStateMachine: c.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
+		IsOnlyCopy: true, MayRollBack: !environment.isTrial, WaitForDisk: environment.WaitForDisk,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.Replication.SetPlacements(registry.Groups, true)
+	counter, err := openCounter(environment, c.Replication)
+	if counter != nil {
+		c.Shards.UseCounter(counter)
+	}
+	return counter, err
 }

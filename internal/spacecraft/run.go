@@ -15,22 +15,26 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
+	"github.com/kovarra-orbital/passvpn/internal/update"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
 const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, 10 * time.Second, 20 * time.Second
 
-// Run runs a spacecraft until ctx ends.
-func Run(ctx context.Context, config Config) error {
+// serveTraffic runs the current slot until ctx ends, or until the installed executable must run nextStep.
+func (c *Command) serveTraffic(ctx context.Context, config Config, slots *update.State) (nextStep string, err error) {
+	startedAt := time.Now()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer runtime.Close()
 	directory, err := vfs.OpenDirectory(config.DataDirectory)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer directory.Close()
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
@@ -42,22 +46,25 @@ func Run(ctx context.Context, config Config) error {
 	core, err := NewCore(CoreConfig{
 		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
+		SoftwareVersion: describeVersion(slots.Current),
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()
 		},
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := runtime.ServeMetrics(config.MetricsAddress, core.addCounters); err != nil {
-		return err
+		return "", err
 	}
-	devices := map[netip.Addr]tunnel.Device{}
-	for _, payload := range config.Payloads {
-		if devices[payload.Address], err = payload.openDevice(); err != nil {
-			return fmt.Errorf("attach payload %s: %w", payload.Address, err)
-		}
+	devices, err := config.openDevices()
+	if err != nil {
+		return "", err
+	}
+	updates := updateHost{command: c, config: &config, slots: slots, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
+	if devices[fleet.GetUpdateAddress(config.Prefix)], err = updates.startReceiver(ctx); err != nil {
+		return "", err
 	}
 	timing := edge.NewTiming()
 	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
@@ -65,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 		Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime, Receipts: &core.Shards.Receipts,
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer context.AfterFunc(ctx, func() {
 		core.Shards.DrainDatagrams()
@@ -81,7 +88,8 @@ func Run(ctx context.Context, config Config) error {
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
 	runtime.Run(loopContext)
-	return errors.Join(fatalErr, payloadEdge.Close())
+	restart, _ := errors.AsType[restartRequest](context.Cause(ctx))
+	return string(restart), errors.Join(fatalErr, payloadEdge.Close())
 }
 
 func (c *Core) addCounters(set *metrics.Set) {
@@ -89,6 +97,16 @@ func (c *Core) addCounters(set *metrics.Set) {
 	set.AddCounters("link", &c.Link.Counters)
 	set.AddCounters("hop", &c.Link.HopCounters)
 	set.AddCounters("shard", &c.Shards.Counters)
+}
+
+func (c *Config) openDevices() (_ map[netip.Addr]tunnel.Device, err error) {
+	devices := map[netip.Addr]tunnel.Device{}
+	for _, payload := range c.Payloads {
+		if devices[payload.Address], err = payload.openDevice(); err != nil {
+			return nil, fmt.Errorf("attach payload %s: %w", payload.Address, err)
+		}
+	}
+	return devices, nil
 }
 
 func (p *PayloadConfig) openDevice() (tunnel.Device, error) {

@@ -66,7 +66,7 @@ type Cluster struct {
 	options         Options
 	state           state
 	forwards        map[string]map[uint16]string // By payload name and port.
-	payloadHosts    map[string]*tunnel.Host
+	payloadHosts    sync.Map                     // A *tunnel.Host for each payload name.
 	registry        *fleet.Registry
 	operator        *client.Client
 	socketDirectory string
@@ -110,6 +110,9 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		}
 	}
 	c.planner.Go(func() { c.maintainPlan(plannerCtx) })
+	if options.AttachPayload == nil {
+		c.planner.Go(func() { c.startAddedPayloads(plannerCtx) })
+	}
 	return c, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/recorder"
@@ -198,7 +199,10 @@ func (c *Cluster) listRadioSpecs() (specs []nodeSpec) {
 }
 
 func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
-	deployment := c.state.Deployment
+	deployment, authorityKey := c.state.Deployment, fleet.Key{}
+	if !c.options.IsFirstRelease && deployment.LinkAuthorityKey != (fleet.Key{}) {
+		authorityKey = session.DeriveAuthorityPublicKey(deployment.LinkAuthorityKey)
+	}
 	for index, record := range c.registry.Spacecraft {
 		if !c.isLocalNode(record.Name) {
 			continue
@@ -213,6 +217,7 @@ func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
 				Payloads:          c.listPayloadConfigs(record.ID),
 				TrickleIntervalMS: uint32(c.options.TrickleInterval.Milliseconds()), CounterFile: c.getCounterFile(record.Name),
 				LinkPrivateKey: deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
+				LinkAuthorityPublicKey: authorityKey,
 			}
 		}})
 	}

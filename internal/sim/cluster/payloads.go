@@ -25,7 +25,11 @@ func (c *Cluster) GetPayloadDirectory(payloadName string) string {
 }
 
 // GetPayloadHost returns the IP stack of a simulated payload, or nil if there is none.
-func (c *Cluster) GetPayloadHost(payloadName string) *tunnel.Host { return c.payloadHosts[payloadName] }
+func (c *Cluster) GetPayloadHost(payloadName string) *tunnel.Host {
+	stored, _ := c.payloadHosts.Load(payloadName)
+	host, _ := stored.(*tunnel.Host)
+	return host
+}
 
 func (c *Cluster) resolveForwards() error {
 	c.forwards = map[string]map[uint16]string{}
@@ -45,22 +49,28 @@ func (c *Cluster) resolveForwards() error {
 }
 
 func (c *Cluster) startPayloads() error {
+	for _, record := range c.registry.Payloads {
+		if c.options.TUNNames[record.Name] == "" && c.isLocalNode(c.registry.GetSpacecraft(record.Spacecraft).Name) {
+			if err := c.startPayload(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startPayload(record fleet.Payload) error {
 	attach := c.options.AttachPayload
 	if attach == nil {
-		attach, c.payloadHosts = c.startSimulatedPayload, map[string]*tunnel.Host{}
+		attach = c.startSimulatedPayload
 	}
-	for _, record := range c.registry.Payloads {
-		if c.options.TUNNames[record.Name] != "" || !c.isLocalNode(c.registry.GetSpacecraft(record.Spacecraft).Name) {
-			continue
-		}
-		device := tunnel.DialSocket(c.getPayloadSocket(&record))
-		c.closers = append(c.closers, device)
-		closer, err := attach(record, device)
-		if err != nil {
-			return fmt.Errorf("start payload %s: %w", record.Name, err)
-		}
-		c.closers = append(c.closers, closer)
+	device := tunnel.DialSocket(c.getPayloadSocket(&record))
+	c.closers = append(c.closers, device)
+	closer, err := attach(record, device)
+	if err != nil {
+		return fmt.Errorf("start payload %s: %w", record.Name, err)
 	}
+	c.closers = append(c.closers, closer)
 	return nil
 }
 
@@ -71,7 +81,7 @@ func (c *Cluster) startSimulatedPayload(record fleet.Payload, device *tunnel.Soc
 	if err != nil {
 		return nil, err
 	}
-	c.payloadHosts[record.Name] = started.GetHost()
+	c.payloadHosts.Store(record.Name, started.GetHost())
 	if c.forwards[record.Name][protocol.Port] != "" {
 		return started, nil
 	}

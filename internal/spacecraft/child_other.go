@@ -1,0 +1,7 @@
+//go:build !linux
+
+package spacecraft
+
+import "os/exec"
+
+func runInProcessGroup(child *exec.Cmd) error { return child.Run() }

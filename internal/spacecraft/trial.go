@@ -1,0 +1,96 @@
+package spacecraft
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kovarra-orbital/passvpn/internal/clock"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
+	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+// This file is all that a slot does before it is confirmed. It changes no saved data, because the other slot may not know its formats.
+
+var errStepFinished = errors.New("the step has finished")
+
+// runTrial returns nil once it has opened the saved data and the payloads' devices and, with needsConfirmation, the ground has confirmed it.
+func runTrial(ctx context.Context, config Config, needsConfirmation bool) error {
+	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	directory, err := vfs.OpenDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
+	defer closeCounterFile()
+	environment := CoreConfig{Config: &config, FS: directory, CounterFile: counterFile, Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger}
+	if err := readSavedData(ctx, environment); err != nil {
+		return fmt.Errorf("read the saved data: %w", err)
+	}
+	devices, err := config.openDevices()
+	for _, device := range devices {
+		err = errors.Join(err, device.Close())
+	}
+	if err := cmp.Or(err, runtime.ServeMetrics(config.MetricsAddress, func(*metrics.Set) {})); err != nil || !needsConfirmation {
+		return err
+	}
+	keys := environment.loadLinkKeys()
+	if keys.Authority == nil {
+		return errors.New("link_authority_public_key is missing, so the spacecraft would accept no further update")
+	}
+	keys.Authority.SaveRevocation = func([]byte) {} // Every handshake repeats it.
+	ctx, finish := context.WithCancelCause(ctx)
+	defer finish(nil)
+	linkdriver.AnswerAsTrial(runtime.Loop, radio.NewSpacecraftModem(runtime.Loop, runtime.Network, config.Radio), keys, func() { finish(errStepFinished) })
+	runtime.Run(ctx)
+	return getStepError(ctx)
+}
+
+func getStepError(ctx context.Context) error {
+	if cause := context.Cause(ctx); !errors.Is(cause, errStepFinished) {
+		return cause
+	}
+	return nil
+}
+
+// linkStarter is a server.Links that calls itself instead of starting a link.
+type linkStarter func()
+
+func (start linkStarter) Start(*fleet.Spacecraft, fleet.Fence, link.Store) { start() }
+func (linkStarter) Stop(fleet.SpacecraftID)                                {}
+
+// readSavedData starts custody on overlays, up to the point at which it has applied the whole log.
+func readSavedData(ctx context.Context, environment CoreConfig) (err error) {
+	ctx, finish := context.WithCancelCause(ctx)
+	defer finish(nil)
+	if environment.FS, err = vfs.NewOverlay(environment.FS); err == nil && environment.CounterFile.FS != nil {
+		environment.CounterFile.FS, err = vfs.NewOverlay(environment.CounterFile.FS)
+	}
+	if err != nil {
+		return err
+	}
+	dataLoop := loop.NewReal()
+	environment.Loop, environment.OnFatal, environment.isTrial = dataLoop, finish, true
+	counter, err := new(Core).openCustody(&environment, linkStarter(func() { finish(errStepFinished) }), 1, clock.NewOnboard(dataLoop))
+	if err != nil {
+		return err
+	} else if counter != nil && counter.Discontinuity != nil && !errors.Is(counter.Discontinuity, fs.ErrNotExist) {
+		return fmt.Errorf("counter_file does not match data_dir: %w", counter.Discontinuity)
+	}
+	dataLoop.Run(ctx)
+	return getStepError(ctx)
+}
