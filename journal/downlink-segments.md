@@ -34,6 +34,7 @@ and the spacecraft sent a segment again as soon as a later one had a receipt. So
 - **A new subscription at each handshake** made a leader change take 2.5 s on a backhaul of 540 ms, where the test allows 1.7. The key does not change then, so neither does the subscription.
 - **A client's gateway that could not hear the station** kept its streams for 3 s, until the offer lapsed. It now lists streams only within a second of a delivery.
 - **A recorder that swallows segments got every repeat,** which strands bytes at a site that has no other. The spacecraft bypasses it after the second loss.
+- **A recorder that claimed every range hid the loss of one in the station's memory** (simulator seed 750007100013), for half of its lifetime, because a verdict accepts any holder's word. Idle airtime now repeats such a range after 30 s.
 - **Broadcasting whenever no station answers** would have deleted the announcements of receive-only contacts. But if the listener starts 15 s after the fade, the stream's first bytes go to nobody, and the ground can use nothing: 0.00 of the pass instead of 0.85.
   So the spacecraft only presumes a listener until the first station has answered.
 

@@ -15,6 +15,8 @@ type modelHolder struct {
 	isReachable bool
 	// isWithholding makes it list its segments, but deliver none.
 	isWithholding bool
+	// claimsAllRanges makes it answer that it has whatever a query asks for.
+	claimsAllRanges bool
 	// segments is sorted by stream and start.
 	segments []heldSegment
 	// request has the leader's key and credit. delivery has its epoch and counts.
@@ -89,6 +91,9 @@ func (p *pair) serveLeader(name string, h *modelHolder) {
 	}
 	p.groundLink.ReceiveDelivery(p.getTime(), name, &delivery)
 	for _, query := range h.queries {
+		if h.claimsAllRanges {
+			ranges = query.Ranges
+		}
 		p.groundLink.ReceiveInventory(name, &segment.Inventory{QueryID: query.ID, Ranges: segment.NewRangeSet(slices.Clone(ranges))})
 	}
 	h.queries = nil

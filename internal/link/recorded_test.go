@@ -132,6 +132,20 @@ func TestRecorderThatSwallowsSegmentsIsBypassed(t *testing.T) {
 	p.waitUntilDrained(10 * time.Second)
 }
 
+func TestRecorderThatClaimsAllRangesDoesNotHideAnotherHoldersLoss(t *testing.T) {
+	p, isLost := newConnectedPair(t), false
+	p.holders[firstRecorder] = &modelHolder{isReachable: true, claimsAllRanges: true}
+	p.filterData = func(_ string, sealed []byte) []byte {
+		if !isLost {
+			isLost = true
+			return nil
+		}
+		return sealed
+	}
+	p.openFile(3, fileBytes)
+	p.waitUntilDrained(idleHandoverTimeout + 10*time.Second)
+}
+
 func TestPausedStreamWaitsAtARecorderAndOtherwiseOnBoard(t *testing.T) {
 	const byteCount = 10 * fileBytes
 	p := newConnectedPair(t)

@@ -185,7 +185,8 @@ func (s *Space) repeatWhenIdle(now time.Duration) {
 }
 
 // listRepeats returns, in a broadcast, all that no recorder has, because no receipt says what a fade has lost.
-// Otherwise it returns what other sites have recorded, newest stream first, because they hand over the oldest first.
+// Otherwise it returns what other sites have recorded, newest stream first, because they hand over the oldest first,
+// and what no known holder has handed over in time.
 func (s *Space) listRepeats(now time.Duration) []segment.Range {
 	d, sentBy := &s.downlink, now-held.CompactionAge
 	if s.broadcast != nil {
@@ -193,10 +194,11 @@ func (s *Space) listRepeats(now time.Duration) []segment.Range {
 		return d.table.ListRanges(func(entry *held.Entry) bool { return entry.RecorderTag == 0 && entry.SentAt <= sentBy })
 	}
 	ranges := d.table.ListRanges(func(entry *held.Entry) bool {
+		isOverdue := entry.SentAt+idleHandoverTimeout < now
 		if entry.RecorderTag == 0 || d.paused[entry.Stream] {
-			return false
+			return isOverdue && !d.paused[entry.Stream] // No verdict calls it lost while any recorder says that it has it.
 		}
-		if entry.Holder == d.holder && entry.SentAt+idleHandoverTimeout < now {
+		if entry.Holder == d.holder && isOverdue {
 			d.bypassUntil = now + failedBypassTime // The next list has the entry.
 		}
 		return entry.Holder != d.holder
