@@ -29,7 +29,18 @@ Only the agent decides whether it starts. Only the chosen option of each row was
 
 ## Measurements
 
-TABLE
+The `kovarra` fleet as separate processes on 16 cores of a shared machine, with data in memory, and all 300 spacecraft in a pass at 2 and 50 Mbit/s. Seconds for the whole command, in three runs:
+
+| Command | Targets | Seconds |
+|---|---|---|
+| `run`, queued in a gap | 300 | 0.22 to 0.23 |
+| `run --wait -- uname` | 1, 30, 300 | 0.19 to 0.20, 0.32 to 0.39, 1.3 to 1.5 |
+| `run --wait --json`, with 48 KiB of random output each | 300 | 3.7 to 4.8 |
+| `job output` of that, as text and as JSON | 300 | 2.2 to 2.5, 2.7 to 3.0 |
+| `file list --wait`, `file delete --wait` | 300 | 1.6 to 1.7, 0.8 |
+| `pull --append` of 1 MB each, and of 5 bytes each after 1 to 3 MB | 300 | 4.1 to 4.3, 1.3 to 1.8 |
+
+A gateway was killed 0.4 s after the start of a `run` on 300 targets, twice. Each time, all 300 ran once and had their output. Larger fleets were not measured.
 
 ## Wrong guesses
 
