@@ -42,6 +42,8 @@ One rollout with a check reached 300 spacecraft processes in 20 s, through that 
 
 ## Wrong guesses
 
+Each was found by reading or reasoning, before a test could show it.
+
 - A read of one job's transfers looked proportional to its targets. It scanned all of the customer's records in each shard, up to 3,000 jobs for each spacecraft. It now seeks to the job in each spacecraft's records.
 - A retry first was to write the transfers, and then clear the halt. A crash between the two leaves them waiting for ever. In the other order, the leader sees the old failures and halts again. So the retry is a change in the record.
 - A retry cannot start its lowest stage at once. A canary that ended `command_failed` is not retried, so the second stage would start although the first had failed. Every retried target therefore waits.

@@ -27,7 +27,9 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 	target := r.nameTarget(t)
 	target.State, target.Message, target.Attempt, target.IsDelta = progress.State, progress.Message, t.Attempt, !t.Request.Base.IsZero()
 	target.IsInDoubt = t.IsInDoubt && progress.State == api.JobFailed
-	target.UplinkBytes = t.EarlierUplinkBytes + t.Request.CountStreamBytes()
+	if target.UplinkBytes = t.EarlierUplinkBytes; !t.IsWaiting { // The body is chosen when the stage starts.
+		target.UplinkBytes += t.Request.CountStreamBytes()
+	}
 	target.SavedBytes, target.DeliveredBytes = t.EarlierUplinkBytes+int64(progress.SavedBytes), t.EarlierUplinkBytes+int64(progress.DeliveredBytes)
 	if t.Stream != 0 {
 		target.StreamID = t.GetStreamID(t.Stream).String()

@@ -36,8 +36,8 @@ const formatDelivery = (targets) => [targets.map((target) => target.delivered_by
 const findLastArrival = (targets) => targets.filter(({ state }) => ["queued", "active"].includes(state))
   .map((target) => target.estimated_delivery).sort((a, b) => Date.parse(a ?? "9999") - Date.parse(b ?? "9999")).at(-1);
 
-/** @param {API.Job} job */
-const describeOperation = (job) => `${formatIdentifier(job.operation)} ${job.path}`;
+/** A run has no path, and its arguments are stream data. @param {API.Job} job */
+const describeOperation = (job) => (job.operation === "run" ? "run" : `${formatIdentifier(job.operation)} ${job.path}`);
 
 /** A key has every text by which the API finds the job, so that the table's own search keeps the row. @type {import("./table.js").Columns<API.Job>} */
 const JOB_COLUMNS = {
