@@ -16,6 +16,7 @@ type Fleet struct {
 	Engineers  []Engineer   `json:"engineers"`
 	Devices    []Device     `json:"devices"`
 	Tokens     []Token      `json:"tokens"`
+	Grants     []Grant      `json:"grants"`
 }
 
 // Station is a ground station.
@@ -93,6 +94,10 @@ type Engineer struct {
 	Name     string `json:"name"`
 	Customer string `json:"customer,omitempty"`
 	Role     string `json:"role,omitempty"`
+	// IsRestricted limits the account to its grants and those of its Groups.
+	IsRestricted bool `json:"is_restricted,omitempty"`
+	// Groups come from the customer's identity provider. A request cannot set them.
+	Groups []string `json:"groups,omitempty"`
 }
 
 // Device is one WireGuard key of an engineer. The server assigns ID and Address.

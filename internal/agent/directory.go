@@ -113,6 +113,9 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	receipt := protocol.Receipt{Status: protocol.StatusOK}
 	rawName := cmp.Or(a.findRawName(protocol.RootPath, request.Path), request.Path)
 	info, err := a.root.Lstat(rawName)
+	if request.IsConfined {
+		err = cmp.Or(a.checkAncestors(rawName, nil), err)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		receipt.Message, err = "the path did not exist", nil

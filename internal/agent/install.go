@@ -141,6 +141,9 @@ func newVerifiedName() string { return path.Join(partialDirectory, rand.Text()) 
 
 // linkVerifiedArchive returns a new link to the archive that an earlier attempt has built from the whole body at bodyName, or "".
 func (a *agent) linkVerifiedArchive(request protocol.Request, bodyName string) (verifiedName string) {
+	if request.IsConfined { // The archive may be another account's, of which the sender knows only the digest.
+		return ""
+	}
 	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush || !a.hasFinishedJob(request.After) {
 		return ""
 	}
@@ -171,6 +174,9 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	defer a.installMutex.Unlock()
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
+	}
+	if err := a.checkConfinedPush(request, verifiedName); err != nil {
+		return receipt, err
 	}
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
 		receipt.Status = protocol.StatusCommandPending
@@ -213,7 +219,7 @@ func (a *agent) replacePath(request protocol.Request, verifiedName string) error
 	if err != nil && !isReplaced {
 		restoreVersion()
 	} else if request.Operation != protocol.OperationPush {
-		a.recordInstalledArchive(request.File)
+		a.recordInstalledArchive(request)
 	}
 	return err
 }

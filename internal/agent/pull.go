@@ -57,7 +57,7 @@ func (r pullReply) sendSource(index int) error {
 	source, err := protocol.CleanPath(r.request.Sources[index])
 	var info fs.FileInfo
 	if err == nil {
-		source, info, err = r.resolveLinks(source)
+		source, info, err = r.resolveSource(source)
 	}
 	if err != nil {
 		return r.sendStatus(entry, protocol.EntryFailed, err)
@@ -82,7 +82,7 @@ func (r pullReply) sendSource(index int) error {
 			encodedNames[entry.Path] = name
 		}
 		if err == nil {
-			name, info, err = r.resolveLinks(name)
+			name, info, err = r.resolveSource(name)
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist):

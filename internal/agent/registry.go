@@ -73,9 +73,9 @@ func (a *agent) listImages() []layout.Installed {
 	var images []layout.Installed
 	versions := map[string]int64{}
 	for _, file := range a.listArchives() {
-		if image, isFound := layout.FindInstalled(a.root, file.Path); isFound {
+		if image, isFound := layout.FindInstalled(a.root, file.Path); isFound && image.IndexDigest == file.ServedIndex {
 			var installed installedVersion
-			encoded, _ := a.root.ReadFile(getVersionName(protocol.Request{File: file}))
+			encoded, _ := a.root.ReadFile(getVersionName(protocol.Request{File: file.File}))
 			_ = wire.DecodeFile(encoded, &installed) // Without a record, it is the oldest.
 			images, versions[image.Directory] = append(images, image), installed.Version
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -23,6 +24,13 @@ func getArchiveRecordName(remotePath string) string {
 }
 
 func getFailedPrefix(remotePath string) string { return failedPrefix + protocol.HashNames(remotePath) }
+
+// archiveRecord is the latest push to a directory or image.
+type archiveRecord struct {
+	protocol.File
+	// ServedIndex identifies the index.json of the latest push from the gateways' registry. Any other could give an image a name that is not its sender's.
+	ServedIndex protocol.Digest `cbor:",omitzero"`
+}
 
 type cachedFile struct {
 	name string
@@ -58,17 +66,24 @@ func (a *agent) evictFiles(files []cachedFile, byteCount int64) {
 	}
 }
 
-func (a *agent) recordInstalledArchive(file protocol.File) {
+func (a *agent) recordInstalledArchive(request protocol.Request) {
+	var file archiveRecord
+	encoded, _ := a.root.ReadFile(getArchiveRecordName(request.Path))
+	_ = wire.DecodeFile(encoded, &file) // Without a record, no image is served.
+	if file.File = request.File; !request.Archive.Digest.IsZero() {
+		image, _ := layout.FindInstalled(a.root, request.Path)
+		file.ServedIndex = image.IndexDigest
+	}
 	if err := a.writeRecord(getArchiveRecordName(file.Path), wire.EncodeFile(file)); err != nil {
 		a.Logger.Warn("cannot record the delta base of a directory", "path", file.Path, "error", err)
 	}
 }
 
 // listArchives returns the latest push to each directory or image that still exists.
-func (a *agent) listArchives() (files []protocol.File) {
+func (a *agent) listArchives() (files []archiveRecord) {
 	entries, _ := fs.ReadDir(a.root.FS(), archiveDirectory)
 	for _, entry := range entries {
-		var file protocol.File
+		var file archiveRecord
 		if encoded, _ := a.root.ReadFile(path.Join(archiveDirectory, entry.Name())); wire.DecodeFile(encoded, &file) != nil {
 			continue
 		}

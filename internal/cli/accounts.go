@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,15 +14,22 @@ import (
 func newFleetEngineerCommand() *cobra.Command {
 	engineers := collection[api.Engineer]{
 		noun: "engineer", name: "engineers", listRecords: func(registry api.Fleet) []api.Engineer { return registry.Engineers },
-		header:   []any{"NAME", "CUSTOMER", "ROLE"},
-		buildRow: func(engineer api.Engineer) []any { return []any{engineer.Name, engineer.Customer, engineer.Role} },
+		header: []any{"NAME", "CUSTOMER", "ROLE", "ACCESS", "GROUPS"},
+		buildRow: func(engineer api.Engineer) []any {
+			return []any{engineer.Name, engineer.Customer, engineer.Role, selectText(engineer.IsRestricted, "restricted", "full"), strings.Join(engineer.Groups, ",")}
+		},
 	}
-	var role string
+	var request api.Engineer
 	add := engineers.newChangeCommand("add NAME [CUSTOMER]", "Register an account", func(s *session) (api.Engineer, error) {
-		return s.client.AddEngineer(s.ctx, api.Engineer{Name: s.arguments[0], Customer: s.getArgument(1), Role: role})
+		request.Name, request.Customer = s.arguments[0], s.getArgument(1)
+		return s.client.AddEngineer(s.ctx, request)
 	})
-	add.Flags().StringVar(&role, "role", "engineer", "engineer, administrator or operator")
-	return engineers.newCommand(add, newRemoveEngineerCommand())
+	add.Flags().StringVar(&request.Role, "role", "engineer", "engineer, administrator or operator")
+	add.Flags().BoolVar(&request.IsRestricted, "restricted", false, "allow the account nothing until it has a grant")
+	unrestrict := engineers.newChangeCommand("unrestrict NAME", "Remove an account's grants, and give it the full access of its role", func(s *session) (api.Engineer, error) {
+		return s.client.ClearRestriction(s.ctx, s.arguments[0])
+	})
+	return engineers.newCommand(add, unrestrict, newRemoveEngineerCommand())
 }
 
 func newFleetDeviceCommand() *cobra.Command {

@@ -30,10 +30,14 @@ func (s *session) removeAccess(collectionName string, isRetirement bool) (api.Re
 		removeRecord = s.client.RetireRecord
 	}
 	removal, err := removeRecord(s.ctx, collectionName, s.arguments[0])
-	if removal.MissingStationCount > 0 {
-		s.printNotice("The removal is in effect, but a restore or a recovery override can undo it until %d more of the stations have connected and stored it.", removal.MissingStationCount)
-	}
+	s.printMissingStations("removal", removal.MissingStationCount)
 	return removal, err
+}
+
+func (s *session) printMissingStations(change string, missingCount int) {
+	if missingCount > 0 {
+		s.printNotice("The %s is in effect, but a restore or a recovery override can undo it until %d more of the stations have connected and stored it.", change, missingCount)
+	}
 }
 
 // removeDevice prints the streams that are still pending afterwards. After a revocation, those may have been transmitted.

@@ -95,7 +95,7 @@ func (t *transaction) retryStream(failed *Stream, command *Retry) {
 		return
 	}
 	open := &Open{
-		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
+		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, ReadPaths: failed.ReadPaths, RegistryVersion: failed.RegistryVersion,
 		Key: buildRetryKey(failed), IsUnattended: true,
 	}
 	if !failed.isWholeFailure() || failed.belongsToJob() || failed.RetriedAs != 0 {

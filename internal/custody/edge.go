@@ -48,7 +48,7 @@ func (t *transaction) createStream(number uint64, open *Open) *Stream {
 	t.queue.lastSequence++
 	stream := &Stream{
 		ID: fleet.StreamID{Spacecraft: t.queue.spacecraft, Number: number}, Sequence: t.queue.lastSequence,
-		Spec: open.Spec, Engineer: open.Engineer, Device: open.Device, Key: open.Key, Label: open.Label,
+		Spec: open.Spec, Engineer: open.Engineer, Device: open.Device, Key: open.Key, Label: open.Label, ReadPaths: open.ReadPaths,
 		Dependency: open.Dependency, Connection: open.Connection, IsEstablished: open.Connection != nil,
 		State: StateQueued, OpenedAt: t.now, ActiveAt: t.now, RegistryVersion: open.RegistryVersion, IsRetained: open.IsRetained,
 		dialState: dialState{IsTentative: open.IsTentative, OpenCallID: open.CallID, IsUnattended: open.IsUnattended},

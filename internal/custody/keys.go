@@ -63,7 +63,7 @@ func (t *transaction) restoreKeys(command *RestoreKeys) {
 		}
 		info := &record.Stream
 		stream := Stream{
-			ID: info.ID, Spec: info.Spec, Engineer: info.Engineer, Device: info.Device, Key: string(record.Key), Label: info.Label,
+			ID: info.ID, Spec: info.Spec, Engineer: info.Engineer, Device: info.Device, Key: string(record.Key), Label: info.Label, ReadPaths: info.ReadPaths,
 			State: info.State, Reason: info.Reason, OpenedAt: info.OpenedAt, EndedAt: info.EndedAt,
 			IsDetached: true, IsReleased: true, IsLinkDone: true,
 			Out: Outbound{

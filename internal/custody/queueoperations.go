@@ -34,6 +34,8 @@ type Open struct {
 	ExpectedBytes uint64 `cbor:",omitempty"`
 	// CallID, if not 0, identifies the call for WithdrawOpen. Its retransmissions have the same one.
 	CallID uint64 `cbor:",omitempty"`
+	// ReadPaths are those of the Stream.
+	ReadPaths []string `cbor:",omitempty"`
 }
 
 func (o *Open) applyToQueue(t *transaction) { t.openStream(o, t.ownerEpoch) }

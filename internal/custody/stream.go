@@ -13,6 +13,8 @@ type Stream struct {
 	Device   fleet.DeviceID   `cbor:",omitempty"`
 	Key      string           `cbor:",omitempty"`
 	Label    string           `cbor:",omitempty"`
+	// ReadPaths are the sources of a restricted account's pull, which its grants must go on allowing. Snapshots share the array.
+	ReadPaths []string `cbor:",omitempty"`
 	// RegistryVersion is as in Open.
 	RegistryVersion uint64 `cbor:",omitempty"`
 	// Dependency is the stream that must be delivered before this one is connected. Its delivery moves it to DeliveredDependency.
@@ -207,7 +209,7 @@ func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerE
 // BuildInfo describes the stream, without a delivery estimate.
 func (s *Stream) BuildInfo() StreamInfo {
 	info := StreamInfo{
-		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, Dependency: s.Dependency, FirstAttempt: s.FirstAttempt,
+		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, ReadPaths: s.ReadPaths, Dependency: s.Dependency, FirstAttempt: s.FirstAttempt,
 		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused, IsTentative: s.IsTentative,
 		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
 		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,

@@ -210,6 +210,8 @@ type StreamInfo struct {
 	Device   fleet.DeviceID
 	// Label is the sender's own text, such as a job ID.
 	Label string
+	// ReadPaths are those of the Stream.
+	ReadPaths []string `cbor:",omitempty"`
 	// Dependency and FirstAttempt are those of the Stream.
 	Dependency, FirstAttempt uint64 `cbor:",omitempty"`
 	// Connection is the edge's record of the local TCP connection, or nil.

@@ -11,7 +11,7 @@ import (
 )
 
 func (g *Gateway) isDenied(info *custody.StreamInfo) bool {
-	return shard.IsStreamDenied(g.config.Registry(), info.Engineer, info.ID, &info.Spec)
+	return shard.IsStreamDenied(g.config.Registry(), info.Engineer, info.ID, &info.Spec, info.ReadPaths)
 }
 
 // resetDeniedStreams follows a change of grants. The leaders cut only streams that need the link, and not a reply that is still being read.

@@ -23,7 +23,12 @@ type EventLimiter struct {
 
 type accountEvents struct {
 	limiter *rate.Limiter
-	latest  map[Access]latestEvent
+	latest  map[eventKey]latestEvent
+}
+
+type eventKey struct {
+	access     Access
+	isDatagram bool
 }
 
 type latestEvent struct {
@@ -32,25 +37,26 @@ type latestEvent struct {
 }
 
 // CountDenial returns the number of denials that a new event stands for, or 0 if this one gets no event.
-func (l *EventLimiter) CountDenial(id fleet.EngineerID, access Access, now time.Time) uint64 {
+func (l *EventLimiter) CountDenial(id fleet.EngineerID, access Access, isDatagram bool, now time.Time) uint64 {
 	if l.accounts == nil {
 		l.accounts = map[fleet.EngineerID]*accountEvents{}
 	}
 	account := l.accounts[id]
 	if account == nil {
-		account = &accountEvents{rate.NewLimiter(rate.Every(EventInterval), maxEventBurst), map[Access]latestEvent{}}
+		account = &accountEvents{rate.NewLimiter(rate.Every(EventInterval), maxEventBurst), map[eventKey]latestEvent{}}
 		l.accounts[id] = account
 	}
-	latest, isRepeat := account.latest[access]
+	key := eventKey{access, isDatagram}
+	latest, isRepeat := account.latest[key]
 	if latest.repeatCount++; isRepeat && now.Sub(latest.time).Abs() < EventInterval || !account.limiter.AllowN(now, 1) {
 		if isRepeat {
-			account.latest[access] = latest
+			account.latest[key] = latest
 		}
 		return 0
 	}
 	if len(account.latest) > maxEventBurst {
-		maps.DeleteFunc(account.latest, func(_ Access, other latestEvent) bool { return now.Sub(other.time).Abs() >= EventInterval })
+		maps.DeleteFunc(account.latest, func(_ eventKey, other latestEvent) bool { return now.Sub(other.time).Abs() >= EventInterval })
 	}
-	account.latest[access] = latestEvent{time: now}
+	account.latest[key] = latestEvent{time: now}
 	return latest.repeatCount
 }

@@ -22,6 +22,9 @@ const (
 	AgentRegistryPort = 5000
 )
 
+// OutboxPath is what an account must read to receive from the inbox, and write to remove from it.
+const OutboxPath = "outbox"
+
 // RootPath is the agent's directory, as an Access's path and as a pattern.
 const RootPath = "."
 
@@ -43,6 +46,7 @@ const (
 	actionPullImage
 	actionPushImage
 	actionUpload
+	actionUseForeign
 )
 
 // Access is one thing that an account asks to do. No grant allows the zero value.
@@ -66,8 +70,10 @@ func Read(payload *fleet.Payload, remotePath string) Access {
 	return Access{action: actionRead, payload: payload, path: remotePath}
 }
 
-// List is to have a payload list its files for the gateways. Any path of a grant for the payload allows it.
-func List(payload *fleet.Payload) Access { return Access{action: actionList, payload: payload} }
+// List is to see the name of remotePath, which is as for Read. A grant to read or write anything at, above or below it allows that.
+func List(payload *fleet.Payload, remotePath string) Access {
+	return Access{action: actionList, payload: payload, path: remotePath}
+}
 
 // Write is to replace or delete remotePath and all below it. remotePath is as for Read.
 func Write(payload *fleet.Payload, remotePath string) Access {
@@ -85,6 +91,9 @@ func PushImage(repository string) Access { return Access{action: actionPushImage
 
 // Upload is to add to the customer's blob store. Any grant to write allows it.
 func Upload() Access { return Access{action: actionUpload} }
+
+// UseForeign is to see or change a job or stream of another account. No grant allows it.
+func UseForeign() Access { return Access{action: actionUseForeign} }
 
 // GetPayload returns nil for an access to the gateways' stores.
 func (a Access) GetPayload() *fleet.Payload { return a.payload }
@@ -109,7 +118,7 @@ func (a Access) String() string {
 	case actionRead:
 		return fmt.Sprintf("read %q on %s", a.path, target)
 	case actionList:
-		return "list the files of " + target
+		return fmt.Sprintf("list %q on %s", a.path, target)
 	case actionWrite:
 		return fmt.Sprintf("write %q on %s", a.path, target)
 	case actionExec:
@@ -120,6 +129,8 @@ func (a Access) String() string {
 		return fmt.Sprintf("write %q", RepositoryPrefix+a.path)
 	case actionUpload:
 		return "upload files"
+	case actionUseForeign:
+		return "use the jobs and streams of other accounts"
 	default:
 		return "make this request"
 	}
@@ -185,7 +196,7 @@ func allowsAction(row *fleet.Grant, access Access) bool {
 	case actionRead:
 		return coversPath(row.ReadPaths, false, access.path)
 	case actionList:
-		return slices.ContainsFunc(row.ReadPaths, isFilePattern) || slices.ContainsFunc(row.WritePaths, isFilePattern)
+		return overlapsPath(row.ReadPaths, access.path) || overlapsPath(row.WritePaths, access.path)
 	case actionWrite:
 		return coversPath(row.WritePaths, false, access.path)
 	case actionExec:
@@ -226,17 +237,30 @@ func matchPattern(pattern, name string) bool {
 func coversPath(patterns []string, isRepository bool, name string) bool {
 	return fs.ValidPath(name) && slices.ContainsFunc(patterns, func(pattern string) bool {
 		pattern, hasPrefix := strings.CutPrefix(pattern, RepositoryPrefix)
-		return hasPrefix == isRepository && (pattern == RootPath || name != RootPath && matchLeadingElements(pattern, name))
+		isOverlapping, isCovered := matchElements(pattern, name)
+		return hasPrefix == isRepository && isOverlapping && isCovered
 	})
 }
 
-// matchLeadingElements compares one element at a time, because a character class of path.Match can match a slash.
-func matchLeadingElements(pattern, name string) bool {
-	for patternElement := range strings.SplitSeq(pattern, "/") {
-		var element string
-		if element, name, _ = strings.Cut(name, "/"); element == "" || !matchPattern(patternElement, element) {
-			return false
+func overlapsPath(patterns []string, name string) bool {
+	return fs.ValidPath(name) && slices.ContainsFunc(patterns, func(pattern string) bool {
+		isOverlapping, _ := matchElements(pattern, name)
+		return isFilePattern(pattern) && isOverlapping
+	})
+}
+
+// matchElements compares the elements that both have, one at a time, because a character class of path.Match can match a slash.
+// isCovered says that name has at least as many as pattern.
+func matchElements(pattern, name string) (isOverlapping, isCovered bool) {
+	if pattern == RootPath || name == RootPath {
+		return true, pattern == RootPath
+	}
+	for pattern != "" && name != "" {
+		var patternElement, element string
+		patternElement, pattern, _ = strings.Cut(pattern, "/")
+		if element, name, _ = strings.Cut(name, "/"); !matchPattern(patternElement, element) {
+			return false, false
 		}
 	}
-	return true
+	return true, pattern == ""
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-const revocationCheckInterval = time.Second
+const (
+	// A long request asks a leader about its token in each revocationCheckInterval, and checks this gateway's registry in each accessCheckInterval.
+	revocationCheckInterval = time.Second
+	accessCheckInterval     = 500 * time.Millisecond
+)
 
 // findAccount returns a valid token and its account, or nils.
 func findAccount(registry *fleet.Registry, tokenHash string, now fleet.Time) (*fleet.Token, *fleet.Engineer) {
@@ -25,7 +29,7 @@ func findAccount(registry *fleet.Registry, tokenHash string, now fleet.Time) (*f
 	return nil, nil
 }
 
-// findCredential returns a valid token or invitation and its account, or nils.
+// findCredential returns a valid token or invitation and its account, or nils. A restricted administrator is an engineer.
 func findCredential(registry *fleet.Registry, tokenHash string, now fleet.Time) (*fleet.Token, *fleet.Engineer) {
 	token := registry.GetToken(tokenHash)
 	if token == nil || token.Expiry != 0 && token.Expiry <= now {
@@ -38,6 +42,10 @@ func findCredential(registry *fleet.Registry, tokenHash string, now fleet.Time) 
 	account := registry.GetEngineer(token.Engineer)
 	if account == nil || (account.Role == fleet.AccessOperator) != (account.Customer == 0) {
 		return nil, nil
+	}
+	if account.IsRestricted {
+		account = new(*account)
+		account.Role = fleet.AccessEngineer
 	}
 	return token, account
 }
@@ -94,27 +102,28 @@ func (r *request) waitForToken(hash string) {
 	}
 }
 
-// watchRevocation ends a long request once its token is no longer valid.
+// watchRevocation ends a long request once its token is no longer valid, or its grants no longer allow it.
 func (r *request) watchRevocation(cancel context.CancelCauseFunc) {
-	for isRunning := true; isRunning; isRunning = sleep.For(r.ctx, revocationCheckInterval) == nil {
+	for isRunning := true; isRunning; isRunning = sleep.For(r.ctx, accessCheckInterval) == nil {
 		if err := r.checkRevocation(); err != nil {
 			cancel(err)
 		}
 	}
 }
 
-// checkRevocation checks the request's token against the latest registry.
+// checkRevocation checks the request's token and grants against the latest registry.
 func (r *request) checkRevocation() error {
-	if token, _ := findAccount(r.Control.GetView().Registry, r.token.Hash, r.Clock.Now()); token == nil {
+	latest := r.Control.GetView().Registry
+	if token, _ := findAccount(latest, r.token.Hash, r.Clock.Now()); token == nil {
 		return newError(api.CodeUnauthenticated, "the token expired or was revoked")
 	}
-	return nil
+	return r.recheckGrants(latest)
 }
 
 func (r *request) isOperator() bool { return r.account.Role == fleet.AccessOperator }
 
 func (r *request) isAdministrator() bool {
-	return r.isOperator() || r.account.Role == fleet.AccessAdministrator && !r.account.IsRestricted
+	return r.isOperator() || r.account.Role == fleet.AccessAdministrator
 }
 
 func (r *request) canSeeCustomer(customer fleet.CustomerID) bool {
@@ -126,20 +135,18 @@ func (r *request) canSeeSpacecraft(spacecraft *fleet.Spacecraft) bool {
 }
 
 func (r *request) listVisiblePayloads(spacecraft fleet.SpacecraftID) []*fleet.Payload {
-	return slices.DeleteFunc(slices.Clone(r.registry.ListSpacecraftPayloads(spacecraft)), func(payload *fleet.Payload) bool {
-		return !r.canSeeCustomer(payload.Customer)
-	})
+	return slices.DeleteFunc(slices.Clone(r.registry.ListSpacecraftPayloads(spacecraft)), func(payload *fleet.Payload) bool { return !r.canSeePayload(payload) })
 }
 
-// parseEngineerFilter selects the caller's own records, or with all=true those of the whole customer.
+// parseEngineerFilter selects the caller's own records, or with all=true those of the whole customer, unless the caller is restricted.
 func (r *request) parseEngineerFilter() fleet.EngineerID {
-	if r.parseBool("all", false) || r.isOperator() {
+	if r.parseBool("all", false) && !r.account.IsRestricted || r.isOperator() {
 		return 0
 	}
 	return r.account.ID
 }
 
-// findPayload looks up a visible payload by address or name. Like a host name, the name may be in upper case.
+// findPayload looks up a payload of a visible customer by address or name. Like a host name, the name may be in upper case.
 func (r *request) findPayload(target string) *fleet.Payload {
 	payload := cmp.Or(r.registry.GetPayloadByName(target), r.registry.GetPayloadByName(strings.ToLower(target)))
 	if address, err := netip.ParseAddr(target); err == nil {
@@ -155,18 +162,23 @@ func (r *request) resolveSpacecraft(target string) (*fleet.Spacecraft, error) {
 	target = strings.TrimSuffix(target, fleet.DNSSuffix)
 	spacecraft := cmp.Or(r.registry.GetSpacecraftByName(target), r.registry.GetSpacecraftByName(strings.ToLower(target)))
 	if payload := r.findPayload(target); payload != nil {
-		spacecraft = r.registry.GetSpacecraft(payload.Spacecraft)
+		return r.registry.GetSpacecraft(payload.Spacecraft), r.checkGrant(grant.View(payload))
 	}
-	if !r.canSeeSpacecraft(spacecraft) {
-		return nil, newNotFoundError("target", target)
+	if r.canSeeSpacecraft(spacecraft) {
+		return spacecraft, nil
 	}
-	return spacecraft, nil
+	for _, payload := range r.registry.ListCustomerPayloads(r.account.Customer) {
+		if spacecraft != nil && payload.Spacecraft == spacecraft.ID {
+			return spacecraft, r.checkGrant(grant.View(payload))
+		}
+	}
+	return nil, newNotFoundError("target", target)
 }
 
 func (r *request) resolvePayload(target string) (*fleet.Payload, error) {
 	target = strings.TrimSuffix(target, fleet.DNSSuffix)
 	if payload := r.findPayload(target); payload != nil {
-		return payload, nil
+		return payload, r.checkGrant(grant.View(payload))
 	}
 	spacecraft, err := r.resolveSpacecraft(target)
 	if err != nil {

@@ -16,7 +16,7 @@ const tokenIDLength = 16
 const defaultInvitationLifetime = 72 * time.Hour
 
 func (r *request) convertEngineer(engineer fleet.Engineer) api.Engineer {
-	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role)}
+	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role), IsRestricted: engineer.IsRestricted, Groups: engineer.Groups.ListNames()}
 }
 
 func (r *request) convertDevice(device fleet.Device) api.Device {
@@ -56,7 +56,10 @@ func (r *request) addEngineer() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	engineer := fleet.Engineer{Name: body.Name, Customer: r.account.Customer, Role: cmp.Or(fleet.AccessRole(body.Role), fleet.AccessEngineer)}
+	engineer := fleet.Engineer{Name: body.Name, Customer: r.account.Customer, Role: cmp.Or(fleet.AccessRole(body.Role), fleet.AccessEngineer), IsRestricted: body.IsRestricted}
+	if len(body.Groups) > 0 {
+		return nil, newError(api.CodeInvalidRequest, "groups is set, but only the customer's identity provider assigns groups")
+	}
 	if engineer.Role == fleet.AccessOperator && !r.isOperator() {
 		return nil, newError(api.CodeForbidden, "only an operator can add an operator")
 	}

@@ -3,11 +3,13 @@ package httpapi
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 )
 
 // getBlobOwner gives the operators the store of updates.
@@ -32,9 +34,18 @@ func parseDigest(name, text string) (fleet.Digest, error) {
 }
 
 // getUploadID lets any of the customer's machines continue the upload of a blob.
-func getUploadID(digest fleet.Digest) string { return "api/" + digest.String() }
+// A restricted account has its own, since it must show that it has every byte.
+func (r *request) getUploadID(digest fleet.Digest) string {
+	if r.account.IsRestricted {
+		return fmt.Sprintf("api/%d/%s", r.account.ID, digest)
+	}
+	return "api/" + digest.String()
+}
 
 func (r *request) getBlobUsage() (any, error) {
+	if err := r.checkGrant(grant.Upload()); err != nil {
+		return nil, err
+	}
 	usedBytes, quotaBytes, err := r.Blobs.GetUsage(r.ctx, r.getBlobOwner())
 	return api.BlobUsage{UsedBytes: usedBytes, QuotaBytes: quotaBytes}, err
 }
@@ -42,6 +53,12 @@ func (r *request) getBlobUsage() (any, error) {
 // findBlob touches a complete blob, because its caller is about to use it instead of uploading it.
 func (r *request) findBlob(digest fleet.Digest) (api.Blob, error) {
 	stored := api.Blob{SHA256: digest.String()}
+	if err := r.checkGrant(grant.Upload()); err != nil {
+		return stored, err
+	}
+	if mayUse, err := r.Jobs.MayUseBlob(r.ctx, r.account, digest); !mayUse {
+		return stored, err
+	}
 	err := r.Blobs.TouchBlobs(r.ctx, r.getBlobOwner(), digest)
 	if stored.IsComplete = err == nil; stored.IsComplete {
 		stored.SavedBytes, err = r.Blobs.GetBlobBytes(r.ctx, r.getBlobOwner(), digest)
@@ -60,7 +77,7 @@ func (r *request) getBlob() (any, error) {
 	if err != nil || stored.IsComplete {
 		return stored, err
 	}
-	upload, err := r.Blobs.ResumeUpload(r.ctx, r.getBlobOwner(), getUploadID(digest))
+	upload, err := r.Blobs.ResumeUpload(r.ctx, r.getBlobOwner(), r.getUploadID(digest))
 	if err == nil {
 		stored.SavedBytes = upload.GetSavedBytes()
 	} else if !errors.Is(err, blob.ErrNotFound) {
@@ -88,12 +105,14 @@ func (r *request) uploadBlob() (any, error) {
 		_, _ = io.CopyN(io.Discard, r.incoming.Body, length) // Some clients take a response that precedes the end of their body for an error.
 		return stored, nil
 	}
-	upload, err := r.Blobs.StartUpload(r.ctx, r.getBlobOwner(), getUploadID(digest), uint64(length))
+	upload, err := r.Blobs.StartUpload(r.ctx, r.getBlobOwner(), r.getUploadID(digest), uint64(length))
 	if err != nil {
 		return nil, err
 	}
 	if err = r.saveBlobBody(upload, offset, length); err == nil && upload.GetWrittenBytes() >= length {
-		stored.IsComplete, err = true, upload.Commit(digest)
+		if stored.IsComplete, err = true, upload.Commit(digest); err == nil {
+			err = r.Jobs.RecordUpload(r.ctx, r.account, digest)
+		}
 	}
 	if stored.SavedBytes = upload.GetSavedBytes(); errors.Is(err, blob.ErrNotFound) {
 		err = newError(api.CodeConflict, "another request has ended the upload; get the blob's saved_bytes, and continue there")

@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -59,6 +60,9 @@ func (r *request) retryStreams() (any, error) {
 // retryMatchingStream counts a dependency on the failed stream of a job as met, once that job's later streams have reached the agent.
 func (r *request) retryMatchingStream(ctx context.Context, id fleet.StreamID, filter shard.StreamFilter) (custody.StreamInfo, error) {
 	info, err := r.Shards.GetStream(ctx, id)
+	if err == nil && info.Engineer == r.account.ID { // filter excludes the others of a restricted account.
+		err = r.checkStreamGrant(&info, actionRead)
+	}
 	isMet := false
 	if err == nil {
 		isMet, err = r.Jobs.HasDependencyReachedAgent(ctx, &info)
@@ -77,6 +81,8 @@ func (r *request) selectStreams(filter *shard.StreamFilter, mayChangeOthers bool
 		return nil, false, r.parameterErr
 	case filter.Spacecraft == 0 && filter.Label == "" && filter.Device == 0 && filter.Port == 0 && filter.State == "" && !filter.IsAbandoned && !r.parseBool("pending", false):
 		return nil, false, newError(api.CodeInvalidRequest, "no filter is given; expected target, label, device_id, port, state, abandoned or pending")
+	case r.account.IsRestricted && r.parseBool("all", false):
+		return nil, false, r.checkGrant(grant.UseForeign())
 	case filter.Engineer == 0 && !mayChangeOthers:
 		return nil, false, newError(api.CodeForbidden, "account %q may not change the streams of other engineers", r.account.Name)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
@@ -29,7 +30,12 @@ func (r *request) getManifest() (any, error) {
 	if err != nil || r.isOperator() {
 		return nil, cmp.Or(err, newError(api.CodeForbidden, "a payload's files belong to its customer; use an engineer's profile"))
 	}
-	manifest, err := r.Jobs.GetManifest(r.ctx, payload, remotePath)
+	if err := r.checkGrant(grant.List(payload, cmp.Or(remotePath, protocol.RootPath))); err != nil {
+		return nil, err
+	}
+	manifest, err := r.Jobs.GetManifest(r.ctx, payload, remotePath, func(name string) bool {
+		return r.isGranted(grant.Read(payload, name)) || r.isGranted(grant.Write(payload, name))
+	})
 	if !manifest.ListedAt.IsZero() {
 		manifest.ListedAt = r.convertTime(fleet.FromTime(manifest.ListedAt))
 	}
@@ -58,6 +64,9 @@ func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 	target, key := r.incoming.PathValue("target"), cmp.Or(r.incoming.Header.Get(api.IdempotencyKeyHeader), rand.Text())
 	jobID := "job-" + protocol.HashNames(r.account.Name, target, key, fmt.Sprint(message))[:12]
 	transfer, err := r.newTransfer(jobID, api.OpenStreamRequest{Target: target}, message)
+	if err == nil {
+		err = r.checkTransferGrants(transfer)
+	}
 	if err == nil {
 		err = r.Jobs.CreateJob(r.ctx, []*job.Transfer{transfer})
 	}

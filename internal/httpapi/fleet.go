@@ -19,11 +19,12 @@ func (r *request) getFleet() (any, error) {
 		Stations:   convertAll(records.Stations, convertStation),
 		Recorders:  convertSelected(records.Recorders, func(fleet.Recorder) bool { return r.account.Role == fleet.AccessOperator }, convertRecorder),
 		Spacecraft: convertSelected(records.Spacecraft, func(s fleet.Spacecraft) bool { return r.canSeeSpacecraft(&s) }, convertSpacecraft),
-		Payloads:   convertSelected(records.Payloads, func(p fleet.Payload) bool { return r.canSeeCustomer(p.Customer) }, r.convertPayload),
-		Customers:  convertSelected(records.Customers, func(c fleet.Customer) bool { return r.canSeeCustomer(c.ID) }, convertCustomer),
-		Engineers:  convertSelected(records.Engineers, func(e fleet.Engineer) bool { return r.canSeeCustomer(e.Customer) }, r.convertEngineer),
+		Payloads:   convertSelected(records.Payloads, func(p fleet.Payload) bool { return r.canSeePayload(&p) }, r.convertPayload),
+		Customers:  convertSelected(records.Customers, func(c fleet.Customer) bool { return r.canSeeCustomer(c.ID) }, r.convertVisibleCustomer),
+		Engineers:  convertSelected(records.Engineers, func(e fleet.Engineer) bool { return r.canSeeCustomer(e.Customer) && r.canSeeRecordOf(e.ID) }, r.convertEngineer),
 		Devices:    convertSelected(records.Devices, func(d fleet.Device) bool { return canSeeAccount(d.Engineer) }, r.convertDevice),
 		Tokens:     convertSelected(records.Tokens, func(t fleet.Token) bool { return canSeeAccount(t.Engineer) }, r.convertToken),
+		Grants:     r.listVisibleGrants(),
 	}, nil
 }
 
@@ -50,6 +51,13 @@ func (r *request) convertPayload(payload fleet.Payload) api.Payload {
 	return api.Payload{
 		Name: payload.Name, Spacecraft: r.getSpacecraftName(payload.Spacecraft), Customer: r.getCustomerName(payload.Customer), Address: payload.Address,
 	}
+}
+
+func (r *request) convertVisibleCustomer(customer fleet.Customer) api.Customer {
+	if r.account.IsRestricted {
+		customer.Bucket = fleet.Bucket{}
+	}
+	return convertCustomer(customer)
 }
 
 func convertCustomer(customer fleet.Customer) api.Customer {

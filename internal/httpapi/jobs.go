@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
@@ -43,7 +44,7 @@ func (r *request) describeTransfer(t *job.Transfer) (api.JobTarget, error) {
 	if progress.Refusal != nil {
 		target.Refusal = r.convertError(progress.Refusal)
 	}
-	if r.isOperator() || t.Request.Operation == protocol.OperationRun {
+	if r.isOperator() || t.Request.Operation == protocol.OperationRun || r.account.IsRestricted && !r.isGranted(t.ListAccesses(r.registry)...) {
 		return target, err
 	}
 	reply, isEvicted, replyErr := r.Jobs.GetReply(r.ctx, t)
@@ -134,7 +135,7 @@ func (r *request) listJobs() (any, error) {
 	var transfers []*job.Transfer
 	var err error
 	terms := strings.Fields(strings.ToLower(r.query.Get("search")))
-	if spacecraft == 0 && !isInstalled && len(terms) == 0 && !r.query.Has("path") {
+	if spacecraft == 0 && !isInstalled && len(terms) == 0 && !r.query.Has("path") && !r.account.IsRestricted {
 		transfers, err = r.Jobs.ListLatestTransfers(r.ctx, r.account.Customer, limit)
 	} else {
 		transfers, err = r.Jobs.ListTransfers(r.ctx, r.account.Customer, spacecraft, "")
@@ -143,7 +144,7 @@ func (r *request) listJobs() (any, error) {
 		return nil, err
 	}
 	payload := r.findPayload(r.query.Get("target"))
-	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
+	transfers = slices.DeleteFunc(r.selectVisibleTransfers(transfers), func(t *job.Transfer) bool {
 		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && (!t.State.IsInstalled() || !t.Request.Operation.IsPush()) || r.query.Has("path") && t.Request.Path != r.query.Get("path")
 	})
 	if len(terms) > 0 {
@@ -179,8 +180,13 @@ func (r *request) loadTransfers(jobID string) ([]*job.Transfer, error) {
 		return nil, newNotFoundError("job", jobID)
 	}
 	transfers, err := r.Jobs.LoadJob(r.ctx, r.account.Customer, jobID)
-	if err != nil || len(transfers) > 0 {
-		return transfers, err
+	if err != nil {
+		return nil, err
+	} else if len(transfers) > 0 {
+		if transfers = r.selectVisibleTransfers(transfers); len(transfers) == 0 {
+			return nil, r.checkGrant(grant.UseForeign())
+		}
+		return transfers, nil
 	}
 	if restoredAt := r.registry.Recovery.RestoredAt; restoredAt != 0 {
 		return nil, newError(api.CodeNotFound, "job %s was not found; the restore at %s lost the jobs created after its backup", jobID, r.convertTime(restoredAt).Format(time.RFC3339))

@@ -51,7 +51,7 @@ func (r *request) runOCIRequest(cancel context.CancelCauseFunc) error {
 	}
 	return server.ServeRequest(server.Caller{
 		Store: r.Blobs, Customer: r.account.Customer, CheckGrant: r.checkGrant, ReserveBody: r.reserveJobBody,
-		IsGranted: func(access grant.Access) bool { return grant.Check(r.registry, r.account.ID, access) == nil },
+		IsGranted: func(access grant.Access) bool { return r.isGranted(access) },
 	}, r.writer, r.incoming.WithContext(r.ctx))
 }
 

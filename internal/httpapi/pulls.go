@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -24,6 +25,25 @@ func checkPullSources(sources []string) error {
 	return nil
 }
 
+// maxRestrictedSourceBytes limits the sources that are stored with the stream of a restricted account's pull.
+const maxRestrictedSourceBytes = 16 << 10
+
+// listReadPaths returns the sorted custody.Stream.ReadPaths for valid sources.
+func (r *request) listReadPaths(sources []string) (readPaths []string, _ error) {
+	if !r.account.IsRestricted {
+		return nil, nil
+	}
+	if byteCount := len(strings.Join(sources, " ")); byteCount > maxRestrictedSourceBytes {
+		return nil, newError(api.CodeInvalidRequest, "sources has %d bytes, expected at most %d from a restricted account; pull their directory", byteCount, maxRestrictedSourceBytes)
+	}
+	for _, source := range sources {
+		cleaned, _ := protocol.CleanPath(source)
+		readPaths = append(readPaths, cleaned)
+	}
+	slices.Sort(readPaths)
+	return slices.Compact(readPaths), nil
+}
+
 // decodePullBody shares the memory limit of jobs.
 func (r *request) decodePullBody(body any) (release func(), err error) {
 	if release, err = r.reserveJobBody(); err != nil {
@@ -39,9 +59,13 @@ func (r *request) openPull() (any, error) {
 	if err := cmp.Or(err, checkPullSources(body.Sources)); err != nil {
 		return nil, err
 	}
+	readPaths, err := r.listReadPaths(body.Sources)
+	if err != nil {
+		return nil, err
+	}
 	return r.openRequestedStream(api.OpenStreamRequest{
 		Target: body.Target, Port: protocol.Port, Priority: body.Priority, LifetimeSeconds: body.LifetimeSeconds, Label: body.Label, IsUnstaged: body.IsUnstaged,
-	})
+	}, readPaths)
 }
 
 func parsePullRequest(body api.PullRequest) (protocol.PullRequest, error) {
@@ -75,5 +99,12 @@ func (r *request) savePullRequest() (any, error) {
 	if port := info.Spec.PayloadAddress.Port(); port != protocol.Port {
 		return nil, newError(api.CodeConflict, "stream %s goes to port %d, expected the stream of a pull", info.ID, port)
 	}
+	readPaths, err := r.listReadPaths(body.Sources)
+	if err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(readPaths, func(path string) bool { _, isFound := slices.BinarySearch(info.ReadPaths, path); return !isFound }) {
+		return nil, newError(api.CodeForbidden, "sources has a path that the pull was not opened with; open another pull")
+	}
+	message.IsConfined = len(info.ReadPaths) > 0
 	return r.saveUpload(bytes.NewReader(protocol.EncodePullRequest(message)))
 }

@@ -136,6 +136,9 @@ func (r *request) createJob() (any, error) {
 		return nil, err
 	}
 	transfers, err := r.parseJob(&body.CreateJobRequest)
+	if err == nil {
+		err = r.checkTransferGrants(transfers...)
+	}
 	if err == nil && body.IsDryRun {
 		return r.planJob(transfers)
 	} else if err := cmp.Or(err, checkJobID(body.ID)); err != nil {
@@ -212,6 +215,9 @@ func (r *request) retryJob() (any, error) {
 		isSpent := isUpdate(t) && t.State == api.JobRolledBack // A signature allows one trial.
 		return isSpent || body.Attempts != nil && (!isListed || attempt != t.Attempt)
 	})
+	if err := r.checkTransferGrants(transfers...); err != nil {
+		return nil, err
+	}
 	if err := r.Jobs.RetryJob(r.ctx, transfers, retry); err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func (r *request) listPassReports() (any, error) {
 func (r *request) findVisibleRemovedSpacecraft() map[string]bool {
 	isVisible := map[string]bool{}
 	for _, tombstone := range r.registry.Tombstones {
-		if id := tombstone.Key.Spacecraft; r.registry.IsSpacecraftRemoved(id) && (r.isOperator() || tombstone.Customer == r.account.Customer) {
+		if id := tombstone.Key.Spacecraft; r.registry.IsSpacecraftRemoved(id) && (r.isOperator() || tombstone.Customer == r.account.Customer && !r.account.IsRestricted) {
 			isVisible[r.getSpacecraftName(id)] = true
 		}
 	}
@@ -142,5 +142,6 @@ func (r *request) listLatestEvents() (any, error) {
 	}
 	filter.From, filter.To = r.registry.ConvertFromUTC(filter.From), r.registry.ConvertFromUTC(filter.To)
 	events, err := r.Shards.ListLatestEvents(r.ctx, filter)
+	events = slices.DeleteFunc(events, func(event custody.Event) bool { return !r.canSeeRecordOf(event.Engineer) })
 	return api.EventList{Events: convertAll(events, r.convertEvent)}, err
 }

@@ -44,6 +44,7 @@ type request struct {
 	plan, utcPlan *plan.Plan
 	token         *fleet.Token
 	account       *fleet.Engineer
+	used          *usedAccesses
 	// parameterErr is the first error of parseBool and parseUint.
 	parameterErr error
 	isStreaming  bool
@@ -57,7 +58,7 @@ func (r *request) setView(view control.View) {
 
 func (h *handler) newRequest(writer http.ResponseWriter, incoming *http.Request) (*request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
-	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming}
+	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming, used: &usedAccesses{}}
 	call.setView(h.Control.GetView())
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -100,7 +101,7 @@ func (r *request) admitAccount(required access, cancel context.CancelCauseFunc) 
 		return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
 	}
 	r.ctx = rpc.WithCredential(r.ctx, rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer})
-	watcher := time.AfterFunc(revocationCheckInterval, func() { r.watchRevocation(cancel) })
+	watcher := time.AfterFunc(accessCheckInterval, func() { r.watchRevocation(cancel) })
 	return func() {
 		watcher.Stop()
 		r.changeRequestCount(r.account.ID, -1)

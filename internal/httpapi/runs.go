@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
@@ -77,11 +78,16 @@ func (r *request) getRunResult() (any, error) {
 	if err != nil || r.isOperator() {
 		return nil, cmp.Or(err, newError(api.CodeForbidden, "a command's output belongs to its customer; use an engineer's profile"))
 	}
+	if err := r.checkGrant(grant.Exec(payload)); err != nil {
+		return nil, err
+	}
 	t, err := r.Jobs.FindTransfer(r.ctx, jobID, payload)
 	if errors.Is(err, job.ErrJobNotFound) || checkJobID(jobID) != nil {
 		return nil, newError(api.CodeNotFound, "job %.80q was not found, or has no target %s", jobID, payload.Name)
 	} else if err != nil {
 		return nil, err
+	} else if !r.canSeeRecordOf(t.Engineer) {
+		return nil, r.checkGrant(grant.UseForeign())
 	} else if t.Request.Operation != protocol.OperationRun {
 		return nil, newError(api.CodeConflict, "the operation of job %s is %s, expected run", jobID, t.Request.Operation.GetName())
 	}

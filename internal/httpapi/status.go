@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -165,6 +166,9 @@ func (r *request) listRoutes() (any, error) {
 
 func (r *request) listQueues() (any, error) {
 	infos, err := r.Shards.ListQueues(r.ctx, r.account.Customer)
+	infos = slices.DeleteFunc(infos, func(info shard.QueueInfo) bool {
+		return r.account.IsRestricted && len(r.listVisiblePayloads(info.Spacecraft)) == 0
+	})
 	queues := slices.DeleteFunc(convertAll(infos, r.convertQueue), func(queue api.Queue) bool { return len(queue.Customers) == 0 })
 	return api.QueueList{Queues: r.addQueueRecordings(queues)}, err
 }
@@ -183,6 +187,11 @@ func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
 	}
 	for _, usage := range info.Customers {
 		if r.canSeeCustomer(usage.Customer) {
+			if r.account.IsRestricted {
+				usage.Outboxes = slices.DeleteFunc(slices.Clone(usage.Outboxes), func(outbox shard.OutboxUsage) bool {
+					return !r.isGranted(grant.Read(r.registry.GetPayloadByName(outbox.Payload), grant.OutboxPath))
+				})
+			}
 			if !r.isOperator() {
 				queue.EstimatedDrain = r.convertTime(usage.EstimatedDrain)
 			}

@@ -39,6 +39,11 @@ func (r *request) authorizeStream(action streamAction) (custody.StreamInfo, erro
 		return custody.StreamInfo{}, newError(api.CodeInvalidRequest, "%v", err)
 	}
 	info, err := r.Shards.GetStream(r.ctx, id)
+	if err == nil && r.canSeeCustomer(info.Spec.Customer) {
+		if err := r.checkStreamGrant(&info, action); err != nil {
+			return custody.StreamInfo{}, err
+		}
+	}
 	isSender := info.Engineer == r.account.ID
 	switch {
 	case errors.Is(err, shard.ErrNotFound), err == nil && !r.canSeeCustomer(info.Spec.Customer):
@@ -114,6 +119,7 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 			return open, newError(api.CodeInvalidRequest, "after is %q, expected the ID of a stream to the same spacecraft", body.After)
 		}
 		open.After = after.Number
+		return open, r.checkDependency(after)
 	}
 	return open, nil
 }
@@ -123,13 +129,14 @@ func (r *request) openStream() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	return r.openRequestedStream(body)
+	return r.openRequestedStream(body, nil)
 }
 
-func (r *request) openRequestedStream(body api.OpenStreamRequest) (any, error) {
+// openRequestedStream takes the readPaths of shard.OpenRequest.
+func (r *request) openRequestedStream(body api.OpenStreamRequest, readPaths []string) (any, error) {
 	body.IdempotencyKey = cmp.Or(body.IdempotencyKey, r.incoming.Header.Get(api.IdempotencyKeyHeader))
 	open, err := r.parseOpenRequest(body)
-	if err != nil {
+	if open.ReadPaths = readPaths; err != nil {
 		return nil, err
 	}
 	finishAdmission, err := r.admitTraffic(overload.OpenCost, shard.Refusal{DeviceAddress: open.DeviceAddress, PayloadAddress: open.PayloadAddress, Reason: shard.ReasonOverloaded})
@@ -177,6 +184,8 @@ func (r *request) listStreams() (any, error) {
 	filter := r.parseStreamFilter()
 	if r.parameterErr != nil {
 		return nil, r.parameterErr
+	} else if r.account.IsRestricted && filter.Device == fleet.InboxDevice {
+		return r.listGrantedInbox(filter)
 	}
 	infos, isTruncated, err := r.fetchStreams(filter)
 	return api.StreamList{Streams: convertAll(infos, r.convertStream), IsTruncated: isTruncated}, err

@@ -39,7 +39,12 @@ type upload struct {
 	decided chan struct{}
 }
 
-func (r *request) uploadData() (any, error) { return r.saveUpload(r.incoming.Body) }
+func (r *request) uploadData() (any, error) {
+	if err := r.checkRawUpload(); err != nil {
+		return nil, err
+	}
+	return r.saveUpload(r.incoming.Body)
+}
 
 func (r *request) saveUpload(body io.Reader) (any, error) {
 	u := &upload{

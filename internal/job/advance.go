@@ -42,6 +42,8 @@ func (s *Service) queueTransfer(ctx context.Context, t *Transfer) (isQueued bool
 		}
 		t.ObsoleteStreams = nil
 		return false, s.saveTransfer(ctx, t)
+	case t.isRunning() && s.findDenial(t) != nil:
+		return s.stopDeniedTransfer(ctx, t)
 	case t.Stream == 0:
 		return false, s.openAttempt(ctx, t)
 	default:
@@ -211,6 +213,7 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 		t.freeBody()
 	}
 	t.markObsolete(t.Stream)
+	outcome = s.markDenial(t, outcome)
 	t.Outcome, t.EndedAt = t.markHalt(outcome), s.Clock.Now()
 	if err := s.separateReply(ctx, t); err != nil {
 		return err

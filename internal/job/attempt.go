@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -187,6 +188,7 @@ func (s *Service) startLifetime(t *Transfer) error {
 	lifetime := cmp.Or(t.Lifetime, cmp.Or(registry.GetCustomer(t.scope.Customer), &fleet.Customer{}).GetPortRule(protocol.Port).Lifetime, fleet.DefaultStreamLifetime)
 	t.setDeadline(s.Clock.Now().Add(min(lifetime, fleet.MaxLifetime)))
 	t.Request = t.Request.StampVersion()
+	t.Request.IsConfined = grant.IsRestricted(registry, t.Engineer)
 	t.IsAutomatic, t.IsFirstAttempt = true, t.Request.Operation != protocol.OperationList
 	return nil
 }

@@ -73,7 +73,8 @@ func startFixtureWithRecords(t testing.TB, records fleet.Records) *gapFixture {
 	}))
 	stopped, cancel := context.WithCancel(t.Context())
 	cancel()
-	f.Service = &Service{Config{cluster.Ground, blobs, bodies, cluster.Registry.Load, cluster, logger, nil}, leadertask.NewRunner(stopped, logger)}
+	f.Service = &Service{Config: Config{cluster.Ground, blobs, bodies, cluster.Registry.Load, cluster, logger, nil}, tasks: leadertask.NewRunner(stopped, logger)}
+	f.grants.startWatching(stopped, f.GetRegistry)
 	return f
 }
 

@@ -56,7 +56,8 @@ func isAtOrBelow(name, directory string) bool {
 }
 
 // GetManifest returns, with ListedAt in cluster time, a payload's stored listing at or below remotePath, which is empty or a result of protocol.CleanPath.
-func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
+// It has only the files and jobs whose path isVisible accepts.
+func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string, isVisible func(name string) bool) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
 	transfers, err := s.ListTransfers(ctx, payload.Customer, payload.Spacecraft, "")
 	if err := cmp.Or(listingErr, err); err != nil {
@@ -67,7 +68,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		answeredAt := cmp.Or(stored.AnsweredAt, stored.ListedAt)
 		manifest.ListedAt, manifest.AgeSeconds = answeredAt.ToTime(), s.Clock.Now().Sub(answeredAt).Seconds()
 		if err := protocol.ReadListing(bytes.NewReader(stored.Compressed), func(entry protocol.Receipt) {
-			if isAtOrBelow(entry.Path, remotePath) {
+			if isAtOrBelow(entry.Path, remotePath) && isVisible(entry.Path) {
 				manifest.Files = append(manifest.Files, api.RemoteFile{Path: entry.Path, Bytes: entry.Bytes, ModifiedAt: entry.GetModificationTime()})
 			}
 		}); err != nil {
@@ -78,7 +79,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 	for _, t := range slices.Backward(transfers) {
 		request := t.Request
 		if t.PayloadAddress == payload.Address && request.Operation != protocol.OperationList && (t.State == "" || t.EndedAt >= stored.RequestedAt) &&
-			(isAtOrBelow(request.Path, remotePath) || isAtOrBelow(remotePath, request.Path)) {
+			isVisible(request.Path) && (isAtOrBelow(request.Path, remotePath) || isAtOrBelow(remotePath, request.Path)) {
 			manifest.LaterJobs = append(manifest.LaterJobs, api.LaterJob{ID: t.JobID, Operation: request.Operation.GetName(), Path: request.Path, FileBytes: request.Bytes, State: t.State})
 		}
 	}

@@ -62,7 +62,7 @@ const fleetTargetCount = 20
 
 func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Transfer) {
 	shards := &failingShards{remainingPutCount: putCount}
-	service := &Service{Config: Config{Shards: shards, Clock: shards, Logger: slog.New(slog.DiscardHandler)}, tasks: leadertask.NewRunner(t.Context(), slog.Default())}
+	service := &Service{Config: Config{Shards: shards, GetRegistry: func() *fleet.Registry { return nil }, Clock: shards, Logger: slog.New(slog.DiscardHandler)}, tasks: leadertask.NewRunner(t.Context(), slog.Default())}
 	var transfers []*Transfer
 	for index := range byte(fleetTargetCount) {
 		payload := &fleet.Payload{Spacecraft: fleet.SpacecraftID(index + 1), Address: netip.AddrFrom4([4]byte{10, 128, index, 2})}

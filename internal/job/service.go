@@ -40,13 +40,15 @@ type Config struct {
 // Service is one gateway's part in jobs.
 type Service struct {
 	Config
-	tasks *leadertask.Runner
+	tasks  *leadertask.Runner
+	grants grantWatcher
 }
 
 // Start runs the jobs of the shards that this gateway leads, until ctx ends.
 func Start(ctx context.Context, config Config) *Service {
 	s := &Service{Config: config, tasks: leadertask.NewRunner(ctx, config.Logger)}
 	s.Shards = admittedShards{config.Shards, &s.Config}
+	s.grants.startWatching(ctx, config.GetRegistry)
 	go s.tasks.FollowWork(config.Shards, config.GetRegistry, s.listTasks)
 	return s
 }
@@ -87,5 +89,5 @@ func (s *Service) advanceRecord(ctx context.Context, record custody.Record) erro
 	if err != nil {
 		return err
 	}
-	return s.advanceTransfer(ctx, t)
+	return s.advanceWhileWatching(ctx, t)
 }

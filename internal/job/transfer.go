@@ -25,11 +25,12 @@ const (
 	kindJob      = "job"       // JOB/, with custody.NoSpacecraft: a jobRecord
 	kindEvent    = "job_event" // JOB/TIME/VERSION/: empty; that version of the job record has published its event
 	kindReply    = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
+	kindUpload   = "upload"    // ENGINEER/DIGEST/, with custody.NoSpacecraft: empty; that restricted account has uploaded the blob
 	kindListing  = "listing"   // PAYLOAD_ADDRESS/: a listing
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindJob: 4 << 20, kindEvent: 16 << 10, kindListing: 16 << 20}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindJob: 4 << 20, kindEvent: 16 << 10, kindUpload: 1 << 20, kindListing: 16 << 20}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20

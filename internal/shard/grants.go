@@ -13,18 +13,24 @@ import (
 // ReasonForbidden is the reason of the events of traffic that its sender or recipient may not have.
 const ReasonForbidden = "forbidden"
 
-// BuildStreamAccess returns what a stream needs, unless it belongs to a job or to the inbox.
-func BuildStreamAccess(registry *fleet.Registry, spec *custody.Spec, isFromSpace bool) grant.Access {
-	server := spec.PayloadAddress
+// ListStreamAccesses returns what a stream needs, unless it belongs to a job or to the inbox. readPaths are those of custody.Stream.
+func ListStreamAccesses(registry *fleet.Registry, spec *custody.Spec, isFromSpace bool, readPaths []string) (accesses []grant.Access) {
+	payload, server := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()), spec.PayloadAddress
+	for _, path := range readPaths {
+		accesses = append(accesses, grant.Read(payload, path))
+	}
 	if isFromSpace {
 		server = spec.DeviceAddress
 	}
-	return grant.Connect(registry.GetPayloadByAddress(spec.PayloadAddress.Addr()), server.Port())
+	if accesses == nil {
+		accesses = append(accesses, grant.Connect(payload, server.Port()))
+	}
+	return accesses
 }
 
 // IsStreamDenied reports whether engineer is restricted, and may not have a stream that belongs to no job.
-func IsStreamDenied(registry *fleet.Registry, engineer fleet.EngineerID, id fleet.StreamID, spec *custody.Spec) bool {
-	return grant.IsRestricted(registry, engineer) && grant.Check(registry, engineer, BuildStreamAccess(registry, spec, id.IsFromSpace())) != nil
+func IsStreamDenied(registry *fleet.Registry, engineer fleet.EngineerID, id fleet.StreamID, spec *custody.Spec, readPaths []string) bool {
+	return grant.IsRestricted(registry, engineer) && grant.Check(registry, engineer, ListStreamAccesses(registry, spec, id.IsFromSpace(), readPaths)...) != nil
 }
 
 // CheckDatagram is grant.Check for a packet, or the headers of its first fragment, between a device of engineer and a payload.

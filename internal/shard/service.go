@@ -144,6 +144,8 @@ type OpenRequest struct {
 	IsConfirmedLater bool
 	// IsRetained keeps delivered bytes for ReadUndelivered until their deadline or CancelStream.
 	IsRetained bool
+	// ReadPaths are those of custody.Stream. With them, a restricted account needs no grant for the port.
+	ReadPaths []string
 	// IsUnstaged opts out of staging even if the port rule does not.
 	IsUnstaged bool
 	Label      string

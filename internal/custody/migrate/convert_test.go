@@ -43,6 +43,8 @@ var removedFields = map[string]string{
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
+	"StreamInfo.ReadPaths":        "no account was restricted",
+	"Stream.ReadPaths":            "no account was restricted",
 	"Inbound.Carrier":             "zero means the queue's downlink source, as before",
 	"KnownBoot.DataSalt":          "the next handshake chooses one",
 	"history.RestartCount":        "zero until a single gateway restarts",

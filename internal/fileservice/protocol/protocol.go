@@ -130,6 +130,8 @@ type Conditions struct {
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
 	After JobKey `cbor:",omitzero"`
+	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
+	IsConfined bool `cbor:",omitempty"`
 	// Archive is set for an image of the gateways' registry.
 	Archive Archive `cbor:",omitzero"`
 }

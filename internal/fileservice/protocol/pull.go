@@ -36,6 +36,8 @@ type PullRequest struct {
 	Fingerprints []uint64 `cbor:",omitempty"`
 	// Prefixes has, by path in the agent's directory, the length and digest of each file's start that the client has.
 	Prefixes map[string]File `cbor:",omitempty"`
+	// IsConfined is as in Conditions.
+	IsConfined bool `cbor:",omitempty"`
 }
 
 // GetFingerprint identifies a file's content. The client verifies the whole digest.

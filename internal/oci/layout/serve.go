@@ -2,6 +2,7 @@ package layout
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,8 +26,10 @@ import (
 // Installed is a layout that has an image of the gateways' registry.
 type Installed struct {
 	Directory string
-	name      manifest.Reference
-	root      ocispec.Descriptor
+	// IndexDigest is that of the index.json that has the name.
+	IndexDigest protocol.Digest
+	name        manifest.Reference
+	root        ocispec.Descriptor
 }
 
 func readJSONFile(root *os.Root, name string) ([]byte, error) {
@@ -41,12 +44,13 @@ func readJSONFile(root *os.Root, name string) ([]byte, error) {
 // FindInstalled reports whether directory is such a layout.
 func FindInstalled(root *os.Root, directory string) (_ Installed, isFound bool) {
 	var index manifest.Manifest
-	if encoded, err := readJSONFile(root, path.Join(directory, ocispec.ImageIndexFile)); err != nil || json.Unmarshal(encoded, &index) != nil || len(index.Manifests) != 1 {
+	encoded, err := readJSONFile(root, path.Join(directory, ocispec.ImageIndexFile))
+	if err != nil || json.Unmarshal(encoded, &index) != nil || len(index.Manifests) != 1 {
 		return Installed{}, false
 	}
 	text, isServed := strings.CutPrefix(index.Manifests[0].Annotations[NameAnnotation], servedPrefix)
 	name, err := manifest.ParseReference(text)
-	return Installed{directory, name, index.Manifests[0]}, isServed && err == nil
+	return Installed{directory, sha256.Sum256(encoded), name, index.Manifests[0]}, isServed && err == nil
 }
 
 // NewHandler serves the layouts that list returns. Of those with one tag, the first has it.

@@ -33,7 +33,7 @@ func (l *localEvents) addDenial(denial *grant.DenialError, event custody.Event) 
 		return
 	}
 	l.mutex.Lock()
-	event.Count = l.denials.CountDenial(account.ID, denial.Access, l.host.config.Clock.Now().ToTime())
+	event.Count = l.denials.CountDenial(account.ID, denial.Access, event.IsDatagram, l.host.config.Clock.Now().ToTime())
 	l.mutex.Unlock()
 	if event.Count == 0 {
 		return

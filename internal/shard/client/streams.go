@@ -56,7 +56,7 @@ func (h *Host) StartOpenContext(ctx context.Context, request shard.OpenRequest, 
 	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Key, fleet.DefaultStreamLifetime)
 	// Package job checks the request that a job's stream carries.
 	if registry, engineer := h.GetRegistry(), call.Open.Engineer; err == nil && grant.IsRestricted(registry, engineer) && !custody.IsJobKey(request.Key) {
-		err = h.denyTraffic(grant.Check(registry, engineer, shard.BuildStreamAccess(registry, &call.Open.Spec, false)), request.DeviceAddress, false)
+		err = h.denyTraffic(grant.Check(registry, engineer, shard.ListStreamAccesses(registry, &call.Open.Spec, false, request.ReadPaths)...), request.DeviceAddress, false)
 	}
 	if err != nil {
 		h.config.Loop.Post(func() { done(nil, err) })
@@ -67,7 +67,7 @@ func (h *Host) StartOpenContext(ctx context.Context, request shard.OpenRequest, 
 	open.Key = cmp.Or(request.Key, fmt.Sprintf("\x00%x-%x", h.Incarnation, h.LastCounter))
 	open.Label, open.Dependency, open.Connection = request.Label, request.After, request.Connection
 	open.IsTentative = open.IsTentative || request.IsConfirmedLater
-	open.IsUnattended, open.IsRetained = request.IsUnattended, request.IsRetained
+	open.IsUnattended, open.IsRetained, open.ReadPaths = request.IsUnattended, request.IsRetained, request.ReadPaths
 	open.Spec.IsUnstaged = open.Spec.IsUnstaged || request.IsUnstaged
 	open.Spec.Priority = *cmp.Or(request.Priority, &open.Spec.Priority)
 	open.Spec.Lifetime = min(cmp.Or(max(request.Lifetime, 0), open.Spec.Lifetime), fleet.MaxLifetime)

@@ -92,7 +92,7 @@ func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
 		return g.deferDuringReplay(registry, stream, forbidCommand)
 	case g.host.IsCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
 		return forbidDeviceCommand
-	case !shard.IsStreamDenied(registry, stream.Engineer, stream.ID, &stream.Spec) || custody.IsJobKey(stream.Key):
+	case !shard.IsStreamDenied(registry, stream.Engineer, stream.ID, &stream.Spec, stream.ReadPaths) || custody.IsJobKey(stream.Key):
 	case !stream.ID.IsFromSpace():
 		return g.deferDuringReplay(registry, stream, forbidCommand)
 	case stream.Out.IsSending() || !stream.State.IsOutcome():
@@ -193,7 +193,7 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 			spec.Lifetime = fleet.InboxRetention
 		}
 		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
-		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.buildID(report.Number), &spec)
+		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.buildID(report.Number), &spec, nil)
 		return result
 	}
 	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.spacecraft.ID {
