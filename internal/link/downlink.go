@@ -10,14 +10,20 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
+	"github.com/kovarra-orbital/passvpn/internal/link/sealing"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 )
 
 // This file sends a spacecraft's data segments. resend.go decides when a range goes again.
 
-// minResendDelay bounds how often a range is sent because its lifetime is at risk.
-const minResendDelay = time.Minute
+const (
+	// minResendDelay bounds how often a range is sent because its lifetime is at risk.
+	minResendDelay = time.Minute
+	// From minSealAheadRate on, batches of sealAheadTime of airtime are sealed beside the loop.
+	minSealAheadRate = 2e9
+	sealAheadTime    = 2 * time.Millisecond
+)
 
 // downlink is the spacecraft's state of data segments. It outlives sessions and passes.
 type downlink struct {
@@ -38,6 +44,8 @@ type downlink struct {
 	table       *held.Table
 	// paused has the streams that the ground has paused.
 	paused map[uint64]bool
+	// batch has the segments that follow those in the bulk lane.
+	batch sealing.Batch[held.Entry]
 	// unsettled has the segments that their hop may yet lose, oldest first.
 	unsettled []unsettledSegment
 	// repeats has the ranges that idle airtime sends again.
@@ -134,8 +142,8 @@ func (s *Space) usesSession(c *cursor) bool {
 	return s.channel.path.rates.IsTwoWay() && !isRecorded && offset >= c.dataEnd && view.SendEnd <= offset+custody.OpeningBytes && view.Priority > fleet.PriorityBulk
 }
 
-// sendDataSegment sends a stream's first lost range, or else new bytes. It sends nothing while they are loaded from disk.
-func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
+// encodeDataSegment adds a stream's first lost range, or else new bytes, to the batch. It adds nothing while they are loaded from disk.
+func (s *Space) encodeDataSegment(now time.Duration, c *cursor) {
 	o, d, view := s.outbox, &s.downlink, c.view
 	defer o.rankCursor(c)
 	added, maxBytes := c.getNextRange(), o.segmentBytes
@@ -177,14 +185,50 @@ func (s *Space) sendDataSegment(now time.Duration, c *cursor) {
 	if entry.Range = label.Range; label.Start == label.End {
 		return
 	}
-	sealed := content.Seal(d.cipher, &label, parts, length)
-	o.ready.Charge(c.item.GetRank(), len(sealed))
-	kind := byte(relay.KindData)
-	if d.holder == (held.Holder{}) {
-		kind = relay.KindUnrecordedData
+	unsealed := content.Encode(&label, parts, length)
+	o.ready.Charge(c.item.GetRank(), unsealed.SealedBytes)
+	d.batch.AddSegment(unsealed, entry)
+	d.nextNumber++
+}
+
+// countSealAheadBytes returns the size of a batch, or 0 at a rate that the loop seals itself.
+func (d *downlink) countSealAheadBytes() int {
+	if d.rate < minSealAheadRate {
+		return 0
 	}
-	s.output.Send(hop.LaneBulk, []byte{kind}, sealed)
-	s.config.Counters.SentSegments++
-	d.nextNumber, d.unsettled = d.nextNumber+1, append(d.unsettled, unsettledSegment{label.Range, s.output, s.output.GetPosition()[hop.LaneBulk], now})
-	d.table.AddEntry(entry)
+	return d.rate.CountBytes(sealAheadTime)
+}
+
+// addDataSegment reports false if the lane and the batch have enough, or there is no key.
+func (s *Space) addDataSegment(now time.Duration, c *cursor) bool {
+	d, aheadBytes := &s.downlink, s.downlink.countSealAheadBytes()
+	switch {
+	case d.cipher == nil || d.batch.IsStarted():
+		return false
+	case aheadBytes == 0 && s.output.NeedsMessage(hop.LaneBulk):
+		s.encodeDataSegment(now, c)
+		d.batch.Start(d.cipher, nil)
+		s.sendBatch()
+		return true
+	case d.batch.CountBytes() < aheadBytes && s.output.CountQueuedBytes() < 2*aheadBytes:
+		s.encodeDataSegment(now, c)
+		return true
+	default:
+		return false
+	}
+}
+
+// sendBatch waits for the started segments. It must precede a change of the output, the holder or the key.
+func (s *Space) sendBatch() {
+	d := &s.downlink
+	d.batch.Finish(func(sealed []byte, entry held.Entry) {
+		kind := byte(relay.KindData)
+		if entry.Holder == (held.Holder{}) {
+			kind = relay.KindUnrecordedData
+		}
+		s.output.Send(hop.LaneBulk, []byte{kind}, sealed)
+		s.config.Counters.SentSegments++
+		d.unsettled = append(d.unsettled, unsettledSegment{entry.Range, s.output, s.output.GetPosition()[hop.LaneBulk], entry.SentAt})
+		d.table.AddEntry(entry)
+	})
 }

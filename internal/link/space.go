@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
+	"github.com/kovarra-orbital/passvpn/internal/link/sealing"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
@@ -43,6 +44,8 @@ type SpaceConfig struct {
 	SaveKey func(SavedKey)
 	// Disk, unless nil, takes the received bytes beyond a hole that exceed the memory.
 	Disk *reorder.Disk
+	// StartTask may be nil.
+	StartTask sealing.StartTask
 }
 
 // Space is a spacecraft's end of its link, for one boot. It transmits on carrier lock, and needs no plan.
@@ -262,7 +265,7 @@ func (s *Space) forgetOrdersAbove(fence fleet.Fence) {
 
 // Advance does what is due under the carrier's rates, and returns when to call it again. Call AppendFrame afterwards.
 func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.Duration) {
-	if s.rates.Send == 0 {
+	if s.sendBatch(); s.rates.Send == 0 {
 		s.hint, s.carrierAt = handshakeTimer{}, now
 	}
 	if s.rates = rates; rates.Receive > 0 {
@@ -370,7 +373,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 	}
 }
 
-// AppendFrame appends the next frame to buffer, if there is anything to send.
+// AppendFrame appends the next frame to buffer, if there is anything to send. Call Advance after the last of a series of frames.
 func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 	switch {
 	case s.rates.Send == 0:
@@ -398,8 +401,11 @@ func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 		}
 	}
 	if s.broadcast != nil {
-		buffer = s.broadcast.AppendFrame(now, buffer)
+		if extended := s.broadcast.AppendFrame(now, buffer); len(extended) > len(buffer) {
+			return extended
+		}
 	}
+	s.sendBatch()
 	return buffer
 }
 
@@ -429,8 +435,12 @@ func (s *Space) fillLanes(now time.Duration) {
 	hasRoom := s.output.NeedsMessage(datagramLane)
 	if s.output.NeedsMessage(hop.LaneBulk) { // This probe goes first, because data segments can fill the lane.
 		s.sendSegment(hop.LaneBulk, c.sealProbe(now, hop.LaneBulk))
+		s.sendBatch()
 	}
 	for next := s.outbox.peekCursor(); next != nil && s.sendStream(now, next); next = s.outbox.peekCursor() {
+	}
+	if s.downlink.batch.Start(s.downlink.cipher, s.config.StartTask); s.output.NeedsMessage(hop.LaneBulk) {
+		s.sendBatch()
 	}
 	if hasRoom && len(c.datagrams.taken) > 0 {
 		s.sendSegment(datagramLane, c.sealDatagrams(now, datagramLane))
@@ -443,11 +453,7 @@ func (s *Space) fillLanes(now time.Duration) {
 // sendStream reports false if the next segment has to wait for its lane or its key.
 func (s *Space) sendStream(now time.Duration, next *cursor) bool {
 	if !s.usesSession(next) {
-		isReady := s.downlink.cipher != nil && s.output.NeedsMessage(hop.LaneBulk)
-		if isReady {
-			s.sendDataSegment(now, next)
-		}
-		return isReady
+		return s.addDataSegment(now, next)
 	}
 	if !s.output.NeedsMessage(hop.LaneCommand) {
 		return false

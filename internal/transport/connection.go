@@ -78,6 +78,9 @@ func (c *connection) waitForClose() error {
 	return err
 }
 
+// minPipelinedBytes is the size from which a message is worth waking the loop's own thread, so that the next one is decrypted meanwhile.
+const minPipelinedBytes = 224 << 10
+
 func (c *connection) readMessages() error {
 	var header messageHeader
 	deliverInbox := c.deliverInbox
@@ -100,7 +103,11 @@ func (c *connection) readMessages() error {
 			continue
 		}
 		isFull := c.inbox.addMessage(message)
-		if (isFull || !header.hasSuccessor()) && c.inbox.claimDelivery() {
+		switch {
+		case !isFull && header.hasSuccessor() || !c.inbox.claimDelivery():
+		case len(message.content) >= minPipelinedBytes:
+			c.network.config.Loop.Post(deliverInbox)
+		default:
 			c.network.config.Loop.PostAndRun(deliverInbox)
 		}
 		if isFull {

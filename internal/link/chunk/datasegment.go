@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"bytes"
+	"crypto/aes"
 	"math"
 	"slices"
 
@@ -34,8 +35,19 @@ func (f *specFields) listNumbers() []*uint64 {
 // GetOffset returns the offset of the first byte at or after position.
 func GetOffset(position uint64) uint64 { return max(position, 1) - 1 }
 
-// Seal takes the bytes as parts, of length bytes in all, instead of d.Data.
-func (d *DataSegment) Seal(cipher *session.DataCipher, label *segment.Label, parts [][]byte, length int) []byte {
+// UnsealedSegment shares only its stream's bytes with the caller, so any thread may seal it.
+type UnsealedSegment struct {
+	SealedBytes int
+
+	label      segment.Label
+	labelBytes int
+	parts      [][]byte
+}
+
+var tagSpace [aes.BlockSize]byte
+
+// Encode takes the bytes as parts, of length bytes in all, instead of d.Data.
+func (d *DataSegment) Encode(label *segment.Label, parts [][]byte, length int) UnsealedSegment {
 	facts, end := &d.Facts, d.Offset+uint64(length)
 	header := wire.AppendVarints(make([]byte, 0, 64), facts.Saved-end, uint64(facts.End))
 	header = wire.AppendBytes(header, encodeDeadlines(d.Offset, end, d.Deadlines))
@@ -46,10 +58,14 @@ func (d *DataSegment) Seal(cipher *session.DataCipher, label *segment.Label, par
 		}
 	}
 	labelled := label.AppendTo(make([]byte, 0, segment.MaxLabelBytes))
-	var tagSpace [session.MaxOverheadBytes]byte
-	// Unlike make, bytes.Join does not zero the buffer first.
-	sealed := bytes.Join(slices.Concat([][]byte{wire.AppendBytes(labelled, header)}, parts, [][]byte{tagSpace[:]}), nil)
-	return cipher.Seal(label, sealed[:len(sealed)-len(tagSpace)], len(labelled))
+	head := wire.AppendBytes(labelled, header)
+	return UnsealedSegment{len(head) + length + len(tagSpace), *label, len(labelled), slices.Concat([][]byte{head}, parts, [][]byte{tagSpace[:]})}
+}
+
+// Seal returns the segment in new memory.
+func (u *UnsealedSegment) Seal(cipher *session.DataCipher) []byte {
+	sealed := bytes.Join(u.parts, nil) // Unlike make, it does not zero the buffer first.
+	return cipher.Seal(&u.label, sealed[:len(sealed)-len(tagSpace)], u.labelBytes)
 }
 
 // OpenDataSegment decrypts sealed in place. It starts with label, in labelBytes bytes.

@@ -60,7 +60,7 @@ func (t *Table) BuildClaims(now, sentBy time.Duration, current Holder, maxCount 
 }
 
 func (t *Table) appendClaims(claims []Claim, now, sentBy time.Duration, current Holder, entries []Entry) []Claim {
-	// An entry before lastReachable blocks that one, unless it has the same holder.
+	// An entry before lastReachable blocks that one, unless it has the same holder, or the ground hears both recorders: the later range can then wait on its disk.
 	lastReachable := len(entries) - 1
 	for lastReachable > 0 && entries[lastReachable].Holder != current && !t.isRecorderReachable(now, entries[lastReachable].RecorderTag) {
 		lastReachable--
@@ -71,7 +71,8 @@ func (t *Table) appendClaims(claims []Claim, now, sentBy time.Duration, current 
 			continue
 		}
 		isElsewhere := entry.RecorderTag != 0 && entry.Holder != current
-		isBlocking := index < lastReachable && entry.Holder != entries[lastReachable].Holder
+		isBlocking := index < lastReachable && entry.Holder != entries[lastReachable].Holder &&
+			(entries[lastReachable].RecorderTag == 0 || t.isSilent[entry.RecorderTag])
 		claim := Claim{entry.Range, entry.RecorderTag, t.IsOverdue(now, entry) || isElsewhere && (entry.IsUrgent || isBlocking)}
 		if last := len(claims) - 1; last >= 0 && claims[last] == (Claim{segment.Range{Stream: claim.Stream, Start: claims[last].Start, End: claim.Start}, claim.RecorderTag, claim.IsDue}) {
 			claims[last].End = claim.End
@@ -91,6 +92,10 @@ func (t *Table) isRecorderReachable(now time.Duration, tag uint32) bool {
 func (t *Table) ApplyVerdict(now time.Duration, verdict *Verdict) (lost []Entry) {
 	for _, tag := range verdict.HeardTags {
 		t.heardAt[tag] = now
+		delete(t.isSilent, tag)
+	}
+	for _, tag := range verdict.SilentTags {
+		t.isSilent[tag] = true
 	}
 	for _, target := range verdict.Lost {
 		lost = append(lost, t.RemoveRange(target, verdict.SentBy)...)

@@ -44,13 +44,15 @@ type Table struct {
 	// streams has sorted entries that do not overlap.
 	streams map[uint64][]Entry
 	// heardAt is when a Verdict last named each recorder.
-	heardAt         map[uint32]time.Duration
+	heardAt map[uint32]time.Duration
+	// isSilent has the recorders that the leader did not hear at the last Verdict that named them.
+	isSilent        map[uint32]bool
 	nextClaimStream uint64
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{streams: map[uint64][]Entry{}, heardAt: map[uint32]time.Duration{}}
+	return &Table{streams: map[uint64][]Entry{}, heardAt: map[uint32]time.Duration{}, isSilent: map[uint32]bool{}}
 }
 
 // IsEmpty reports whether the table has no entry.

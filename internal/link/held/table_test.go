@@ -99,3 +99,23 @@ func FuzzClaimsAndVerdict(f *testing.F) {
 		}
 	})
 }
+
+func TestEarlierRangeIsDueOnlyIfTheLaterOneCannotWaitForIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		current  Holder
+		verdict  Verdict
+		expected bool
+	}{
+		"both recorders are heard":       {Holder{RecorderTag: 9}, Verdict{HeardTags: []uint32{7, 9}}, false},
+		"the earlier recorder is silent": {Holder{RecorderTag: 9}, Verdict{HeardTags: []uint32{9}, SilentTags: []uint32{7}}, true},
+		"the later holder is a station":  {Holder{}, Verdict{HeardTags: []uint32{7}}, true},
+	} {
+		table := NewTable()
+		table.AddEntry(Entry{Range: segment.Range{Stream: 3, End: 100}, Holder: Holder{RecorderTag: 7}, Deadline: never})
+		table.AddEntry(Entry{Range: segment.Range{Stream: 3, Start: 100, End: 200}, Holder: test.current, Deadline: never})
+		table.ApplyVerdict(time.Second, &test.verdict)
+		if claims := table.BuildClaims(time.Second, time.Second, test.current, 10).Claims; len(claims) != 2 || claims[0].IsDue != test.expected {
+			t.Errorf("%s: the claims are %+v, expected two, of which the first has IsDue %t", name, claims, test.expected)
+		}
+	}
+}

@@ -295,3 +295,13 @@ func TestDatagramFloodDelaysNoOtherCustomersCommand(t *testing.T) {
 		f.assertRange("share of the datagrams", share, 0.7, 1)
 	}
 }
+
+func TestSegmentsThatAreSealedAheadSurviveLOS(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, pass{"gs-1", 3, 3.7, uplinkBPS, 2.1e9, 10, defaultLoss}, pass{"gs-2", 6, 20, uplinkBPS, 400e6, 10, defaultLoss})
+	f.addBacklog(f.spaceStore, 3, 60e6)
+	f.runUntil(6)
+	f.assertRange("bytes of the fast pass", float64(f.groundStore.ReceivedBytes), 10e6, 170e6)
+	f.runUntil(15)
+	f.assertRange("bytes of both passes", float64(f.groundStore.ReceivedBytes), 180e6, 180e6)
+}

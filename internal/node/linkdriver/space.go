@@ -2,6 +2,7 @@ package linkdriver
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
@@ -64,7 +65,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 	s.pacer = pacer.New(config.Loop, &s.endpoint)
 	s.endpoint = spaceEndpoint{modem: config.Modem, Space: link.NewSpace(link.SpaceConfig{
 		Config:      link.Config{Keys: config.Keys, Store: store, Counters: &s.Counters, OnWork: s.pacer.ScheduleRun},
-		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey, Disk: config.Disk,
+		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey, Disk: config.Disk, StartTask: startTask,
 		GetTimeBounds: func() (earliest, latest fleet.Time) {
 			return config.Clock.GetEarliestTime(), config.Clock.GetLatestTime()
 		},
@@ -103,6 +104,12 @@ func (s *Space) GetTwoWayTime() time.Duration {
 		return 0
 	}
 	return s.endpoint.GetTwoWayTime(s.config.Loop.Now())
+}
+
+func startTask(task func()) (wait func()) {
+	var worker sync.WaitGroup
+	worker.Go(task)
+	return worker.Wait
 }
 
 // spaceEndpoint implements pacer.Endpoint.

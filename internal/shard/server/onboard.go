@@ -35,6 +35,8 @@ type onboardSide struct {
 	// On a fast link these alone exceed ingestThrottleBytes, although they no longer wait.
 	releasedBytes float64
 	releasedAt    time.Duration
+	// The downlink counts as being in use until activeUntil.
+	activeUntil time.Duration
 }
 
 func newOnboardSide(q *queueLeader) *onboardSide {
@@ -62,6 +64,9 @@ func (*onboardSide) observeWriterRemoval(uint64) {}
 func (o *onboardSide) observeRelease(byteCount uint64) {
 	now := o.loop.Now()
 	o.releasedBytes, o.releasedAt = o.releasedBytes*math.Exp(float64(o.releasedAt-now)/float64(releaseDecayTime))+float64(byteCount), now
+	if byteCount > 0 {
+		o.activeUntil = now + releaseDecayTime
+	}
 }
 
 func (o *onboardSide) getLimitBytes() int64 { return o.getDownlinkLimitBytes() }
@@ -74,6 +79,10 @@ func (*onboardSide) isOutOfContact() bool { return false }
 func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
 	// The link is about to run out of this stream's bytes, however many more wait for the ground's report.
 	if out := &stream.Out; out.Saved-out.SendLimit < min(out.SendLimit-out.Durable, ingestThrottleBytes) {
+		return grant
+	}
+	// Between passes no commit is urgent, and the next pass may need more files than the limited rate can save until then.
+	if stream.Device == fleet.InboxDevice && o.loop.Now() >= o.activeUntil {
 		return grant
 	}
 	var precedingBytes int64

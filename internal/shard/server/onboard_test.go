@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -26,6 +27,13 @@ func TestIngestThrottleSparesAStreamThatTheLinkWaitsFor(t *testing.T) {
 		if grant := newOnboardSide(q).limitGrant(&stream, maxWindowBytes); grant != expectedGrant {
 			t.Errorf("the grant is %d with %d of %d bytes released, expected %d", grant, sendLimit, stream.Out.Saved, expectedGrant)
 		}
+	}
+	file, side := getStream(), newOnboardSide(q)
+	file.Device = fleet.InboxDevice
+	grantInGap := side.limitGrant(&file, maxWindowBytes)
+	side.observeRelease(1)
+	if grantInPass := side.limitGrant(&file, maxWindowBytes); grantInGap != maxWindowBytes || grantInPass != ingestBytesPerSecond/10 {
+		t.Errorf("a file's grant is %d in a gap and %d in a pass, expected %d and %d", grantInGap, grantInPass, maxWindowBytes, ingestBytesPerSecond/10)
 	}
 }
 

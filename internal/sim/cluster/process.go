@@ -43,13 +43,15 @@ type process struct {
 }
 
 // selectEnvironment limits a node's processors. Each of hundreds of processes would otherwise keep threads and
-// caches for every core, and wake them for each message. One processor is too few for a link of 1 Gbit/s.
+// caches for every core, and wake them for each message. One processor is too few for a link of 1 Gbit/s, and two for one of 5.
 func (c *Cluster) selectEnvironment(name string, role fleet.Role) []string {
 	switch {
 	case len(c.options.NodeCPUs[name]) > 0:
 		return nil
 	case role != fleet.RoleGateway && len(c.registry.Spacecraft) >= largeFleetSize:
 		return []string{"GOMAXPROCS=1"}
+	case len(c.registry.Spacecraft) == 1 && !c.hasManyLocalStations():
+		return nil
 	case role == fleet.RoleSpacecraft || role.IsAtSite():
 		return []string{"GOMAXPROCS=2"}
 	case c.hasManyLocalStations():
