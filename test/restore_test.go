@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -14,9 +16,12 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
@@ -138,7 +143,14 @@ func TestRestoreKeepsJobsAndSealsSecrets(t *testing.T) {
 
 	d.restoreBackup()
 	d.waitForRestoreProblem("", "")
-	requireText(t, string(readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))), secret)
+	var config gateway.Config
+	var bootstrap control.Bootstrap
+	encoded := readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))
+	requireSuccess(t, errors.Join(json.Unmarshal(encoded, &bootstrap), json.Unmarshal(readFile(t, d.getConfigPath("gateway-1")), &config)))
+	bucket, openErr := pki.OpenBucket(config.BucketKey, fleet.NewRegistry(bootstrap.Records).GetCustomerByName("acme").Bucket)
+	if bucket.SecretAccessKey != secret || bytes.Contains(encoded, []byte(secret)) {
+		t.Errorf("the restored bucket opens as %+v, %v, expected its secret, and no plain text in bootstrap.json", bucket, openErr)
+	}
 	requireText(t, d.runCLI(d.manifest.EngineerProfile, 0, nil, "job", "show", installed.ID).stdout.String(), "installed")
 	requireText(t, d.runCLI(d.manifest.EngineerProfile, 1, nil, "job", "show", later.ID).stderr.String(), "lost the jobs created after its backup")
 	d.stopNodes(syscall.SIGKILL, deployedGateways...)

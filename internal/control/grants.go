@@ -40,26 +40,58 @@ func restrictAccounts(current, next *fleet.Registry, change *RegistryChange) *fl
 	if len(next.Grants) == 0 || len(change.Add.Grants)+len(change.Add.Engineers)+len(change.Update.Engineers) == 0 {
 		return next
 	}
-	records := next.Records
-	for index := range next.Engineers {
-		account := next.Engineers[index]
+	return modifyAccounts(next, func(account *fleet.Engineer) {
 		previous := current.GetEngineer(account.ID)
 		if account.IsRestricted || len(change.Add.Grants) == 0 && previous != nil && previous.Groups == account.Groups {
-			continue
+			return
 		}
-		for row := range next.IterateGrants(&account) {
+		for row := range next.IterateGrants(account) {
 			isNew := previous == nil || !slices.Contains(previous.Groups.ListNames(), row.Group) ||
 				slices.ContainsFunc(change.Add.Grants, func(added fleet.Grant) bool { return added.ID == row.ID })
 			account.IsRestricted = account.IsRestricted || row.Engineer != 0 || isNew && account.Role == fleet.AccessEngineer && current.Version != 0
 		}
 		if account.IsRestricted {
-			if fleet.IsSameSlice(records.Engineers, next.Engineers) {
-				records.Engineers = slices.Clone(records.Engineers)
-			}
-			records.Engineers[index], change.Update.Engineers = account, append(change.Update.Engineers, account)
+			change.Update.Engineers = append(change.Update.Engineers, *account)
 		}
+	})
+}
+
+// recordNarrowing sets the NarrowedVersion of each account that may do less in next than in current.
+func recordNarrowing(current, next *fleet.Registry, change *RegistryChange) *fleet.Registry {
+	if len(change.Remove.Grants)+len(change.Update.Engineers) == 0 {
+		return next
 	}
-	return next.DeriveRegistry(records)
+	return modifyAccounts(next, func(account *fleet.Engineer) {
+		previous := current.GetEngineer(account.ID)
+		if previous == nil {
+			return
+		}
+		if account.NarrowedVersion = previous.NarrowedVersion; account.IsRestricted && (!previous.IsRestricted || previous.Groups != account.Groups) {
+			account.NarrowedVersion = next.Version
+		}
+		for row := range current.IterateGrants(previous) {
+			if account.IsRestricted && slices.ContainsFunc(change.Remove.Grants, func(removed fleet.Grant) bool { return removed.ID == row.ID }) {
+				account.NarrowedVersion = next.Version
+			}
+		}
+	})
+}
+
+// modifyAccounts passes modify a copy of each account, and returns a registry with the results.
+func modifyAccounts(registry *fleet.Registry, modify func(*fleet.Engineer)) *fleet.Registry {
+	records := registry.Records
+	var account fleet.Engineer
+	for index := range registry.Engineers {
+		account = registry.Engineers[index]
+		if modify(&account); account == registry.Engineers[index] {
+			continue
+		}
+		if fleet.IsSameSlice(records.Engineers, registry.Engineers) {
+			records.Engineers = slices.Clone(records.Engineers)
+		}
+		records.Engineers[index] = account
+	}
+	return registry.DeriveRegistry(records)
 }
 
 func (v *validator) checkGrants(previous []fleet.Grant) {

@@ -40,6 +40,11 @@ func TestGrantRestrictsUntilTheMarkIsCleared(t *testing.T) {
 	requireState("a grant", true, 1)
 	changeRegistry(t, state, RegistryChange{Remove: own})
 	requireState("its removal", true, 0)
+	narrowedVersion := state.view.Registry.Version
+	updateAccount(t, state, 1, func(account *fleet.Engineer) { account.NarrowedVersion = 0 })
+	if actual := state.view.Registry.GetEngineer(1).NarrowedVersion; actual != narrowedVersion {
+		t.Errorf("the account was narrowed in version %d, expected %d", actual, narrowedVersion)
+	}
 	changeRegistry(t, state, RegistryChange{Add: own})
 	updateAccount(t, state, 1, clearMark)
 	requireState("clearing the mark", false, 0)
@@ -82,7 +87,9 @@ func TestChangesOfGrantsSurviveARestoreAndAnOverride(t *testing.T) {
 		reportLog(t, state, "gs-2", lost.GetView())
 		requireSuspension(t, state, "")
 		actual, expected := state.view.Registry, lost.view.Registry
-		if !reflect.DeepEqual(actual.Grants, expected.Grants) || !slices.Equal(actual.Engineers, expected.Engineers) || !actual.GetEngineer(2).IsRestricted {
+		if !reflect.DeepEqual(actual.Grants, expected.Grants) || slices.ContainsFunc(actual.Engineers, func(account fleet.Engineer) bool {
+			return !account.IsRestricted || account.NarrowedVersion <= survivor.view.Registry.Version
+		}) {
 			t.Errorf("the %s has %+v and %+v, expected %+v and %+v", name, actual.Grants, actual.Engineers, expected.Grants, expected.Engineers)
 		}
 	}

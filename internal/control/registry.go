@@ -85,7 +85,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	if change.PrunesTokens {
 		pruneTokens(current, &records, change.Add.Tokens, now)
 	}
-	next := restrictAccounts(current, current.DeriveRegistry(records), &change)
+	next := recordNarrowing(current, restrictAccounts(current, current.DeriveRegistry(records), &change), &change)
 	if err := validateRegistry(current, next); err != nil {
 		return added, err
 	}

@@ -198,6 +198,8 @@ type Engineer struct {
 	// IsRestricted limits the account to its grants and those of its Groups. It outlasts their removal.
 	IsRestricted bool     `json:"is_restricted,omitempty"`
 	Groups       GroupSet `json:"groups,omitempty"`
+	// NarrowedVersion is that of the latest registry that has restricted the account, or taken a grant from it. Only package control sets it.
+	NarrowedVersion uint64 `json:"narrowed_version,omitempty"`
 }
 
 // Device is one WireGuard key of an engineer, with its VPN address.

@@ -100,7 +100,7 @@ func (r *request) admitAccount(required access, cancel context.CancelCauseFunc) 
 		r.changeRequestCount(r.account.ID, -1)
 		return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
 	}
-	r.ctx = rpc.WithCredential(r.ctx, rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer})
+	r.ctx = rpc.WithCredentialSource(r.ctx, r.newCredentialSource())
 	watcher := time.AfterFunc(accessCheckInterval, func() { r.watchRevocation(cancel) })
 	return func() {
 		watcher.Stop()

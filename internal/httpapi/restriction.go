@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -63,6 +64,18 @@ func (r *request) recheckGrants(latest *fleet.Registry) error {
 	r.used.mutex.Lock()
 	defer r.used.mutex.Unlock()
 	return grant.Check(latest, r.account.ID, r.used.accesses...)
+}
+
+// newCredentialSource gives the leaders the latest registry version that allows the request. They reject one from before the account was narrowed.
+func (r *request) newCredentialSource() func() rpc.Credential {
+	initial := rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer}
+	return func() rpc.Credential {
+		credential, latest := initial, r.Control.GetView().Registry
+		if account := latest.GetEngineer(r.account.ID); account != nil && account.NarrowedVersion > initial.RegistryVersion && r.recheckGrants(latest) == nil {
+			credential.RegistryVersion = account.NarrowedVersion
+		}
+		return credential
+	}
 }
 
 func (r *request) canSeePayload(payload *fleet.Payload) bool {

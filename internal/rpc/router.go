@@ -122,6 +122,7 @@ const (
 	kindRevoked        // answers a call whose Credential is revoked
 	kindPage
 	kindLastPage
+	kindOutdated // answers a call whose Credential precedes a change of its account's grants
 )
 
 // NewRouter returns a router that serves no group.
@@ -377,8 +378,8 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 		remote.hasLostReplies = true
 	case kindCall:
 		r.acceptCall(from.Name, head, content)
-	case kindRevoked:
-		r.finishCall(head.CallID, body{}, ErrRevoked)
+	case kindRevoked, kindOutdated:
+		r.finishCall(head.CallID, body{}, rejectionErrors[head.Kind])
 	case kindReply:
 		r.finishCall(head.CallID, content, nil)
 	case kindPage, kindLastPage:

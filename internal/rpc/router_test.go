@@ -92,10 +92,15 @@ func TestLongPollsMoveToANewLeaderInBatchesNewestFirst(t *testing.T) {
 func TestLeaderRejectsOnlyATokenThatItKnowsToBeRevoked(t *testing.T) {
 	cluster := newTestCluster(1, 0)
 	leader := cluster.routers["a"]
-	registry := fleet.NewRegistry(fleet.Records{Version: 5, Gateways: leader.config.GetRegistry().Gateways, Tokens: []fleet.Token{{Hash: "valid"}}})
+	registry := fleet.NewRegistry(fleet.Records{
+		Version: 5, Gateways: leader.config.GetRegistry().Gateways,
+		Tokens: []fleet.Token{{Hash: "valid"}, {Hash: "narrowed", Engineer: 1}}, Engineers: []fleet.Engineer{{ID: 1, NarrowedVersion: 4}},
+	})
 	leader.config.GetRegistry = func() *fleet.Registry { return registry }
 	leader.Serve(1, fleet.Fence{Term: 1})
-	for credential, expected := range map[Credential]error{{"valid", 4, 1}: nil, {"revoked", 4, 1}: ErrRevoked, {"new", 6, 0}: nil} {
+	for credential, expected := range map[Credential]error{
+		{"valid", 4, 1}: nil, {"revoked", 4, 1}: ErrRevoked, {"new", 6, 0}: nil, {"narrowed", 4, 1}: nil, {"narrowed", 3, 1}: rejectionErrors[kindOutdated],
+	} {
 		for _, caller := range []string{"a", "b"} {
 			actual := ErrUnavailable
 			methodDouble.Call(cluster.routers[caller], 1, 1, Options{Credential: credential}, func(_ int, _ []byte, err error) { actual = err })

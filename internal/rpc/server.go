@@ -108,8 +108,8 @@ func (r *Router) acceptCall(from string, head header, request body) {
 	if _, isServed := r.served[group]; !isServed || r.incoming[key] != nil {
 		return
 	}
-	if r.isRevoked(head.Credential) {
-		r.rejectCall(key)
+	if rejection, isRejected := r.findRejection(head.Credential); isRejected {
+		r.rejectCall(key, rejection)
 		return
 	}
 	if r.pagedReplies[key] != nil {
@@ -135,11 +135,11 @@ func (r *Router) acceptCall(from string, head header, request body) {
 	})
 }
 
-func (r *Router) rejectCall(key callKey) {
+func (r *Router) rejectCall(key callKey, rejection messageKind) {
 	if key.from == r.config.Name {
-		r.finishCall(key.id, body{}, ErrRevoked)
+		r.finishCall(key.id, body{}, rejectionErrors[rejection])
 	} else {
-		r.sendMessage(key.from, header{Kind: kindRevoked, CallID: key.id}, body{})
+		r.sendMessage(key.from, header{Kind: rejection, CallID: key.id}, body{})
 	}
 }
 
