@@ -37,8 +37,8 @@ type Control interface {
 	// RequestConfirmation makes IsConfirmationPending true until a gateway has confirmed the plan, or none answers.
 	RequestConfirmation()
 	IsConfirmationPending() bool
-	// IsContactWithdrawn reports whether a plan that has yet to arrive has no contact with spacecraft at now.
-	IsContactWithdrawn(spacecraft string, now fleet.Time) bool
+	// ListStationContacts is that of the plan, but also follows what is known of one that has yet to arrive.
+	ListStationContacts(station string, from, to fleet.Time) []*fleet.Contact
 }
 
 // CoreConfig is the environment of a Core.
@@ -199,9 +199,9 @@ func findNextTransition(contact *fleet.Contact, now fleet.Time) fleet.Time {
 // selectPasses makes c.passes the contacts that are in progress or within route.PrepareTime.
 func (c *Core) selectPasses(now fleet.Time) {
 	var passes []*pass
-	for _, contact := range c.config.Control.GetPlan().ListStationContacts(c.config.Name, now, now.Add(route.PrepareTime)) {
+	for _, contact := range c.config.Control.ListStationContacts(c.config.Name, now, now.Add(route.PrepareTime)) {
 		spacecraft := c.config.Control.GetRegistry().GetSpacecraftByName(contact.Spacecraft)
-		if spacecraft == nil || c.config.Control.IsContactWithdrawn(contact.Spacecraft, max(now, contact.Start)) {
+		if spacecraft == nil {
 			continue
 		}
 		current := c.findPass(contact.ID)

@@ -77,8 +77,8 @@ func (f *fixture) RequestConfirmation()         { f.confirmedAt = f.scheduler.No
 func (f *fixture) IsConfirmationPending() bool  { return f.scheduler.Now() < f.confirmedAt }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
-func (f *fixture) IsContactWithdrawn(spacecraft string, _ fleet.Time) bool {
-	return spacecraft == f.withdrawnSpacecraft
+func (f *fixture) ListStationContacts(station string, from, to fleet.Time) []*fleet.Contact {
+	return slices.DeleteFunc(slices.Clone(f.GetPlan().ListStationContacts(station, from, to)), func(contact *fleet.Contact) bool { return contact.Spacecraft == f.withdrawnSpacecraft })
 }
 
 func newFixture(t testing.TB, contacts ...fleet.Contact) *fixture {

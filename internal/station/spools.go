@@ -55,7 +55,7 @@ func (c *Core) findContact(id fleet.ContactID) *fleet.Contact {
 	if now == 0 || !c.config.Control.IsCurrent() {
 		return nil
 	}
-	for _, contact := range c.config.Control.GetPlan().ListStationContacts(c.config.Name, now, now.Add(backhaul.MaxStagingLead)) {
+	for _, contact := range c.config.Control.ListStationContacts(c.config.Name, now, now.Add(backhaul.MaxStagingLead)) {
 		if contact.ID == id {
 			return contact
 		}

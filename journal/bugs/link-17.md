@@ -1,6 +1,6 @@
 # link-17: on a slow backhaul, a station transmits 2.3 s after a plan change ended its pass
 
-Status: fixed for a pass that ends. A pass that a large change adds still starts late.
+Status: fixed.
 
 Found by a model tester of the link. The round trip was 1.48 s.
 
@@ -21,8 +21,10 @@ Until it has that revision, the station tracks no contact at a time that the sum
 
 **Test.** `TestLargePlanChangeWithdrawsContactInOneDelay`, `TestP2WithdrawnContactEndsBeforeThePlanArrives`. On the executables, the station releases the pass after 0.91 s. One of 73b1aa6 ignores the summary: 2.23 s.
 
-**Cost.** An additive field. A pass that a large change adds or extends still waits for the fetch.
-The expected failure `passes/large_plan_change_delays_pass.py` measures a lock after 2.22 s, and after 0.74 s with a small change.
+**Cost.** An additive field. A pass that a large change added still waited for the fetch: a lock after 2.22 s, against 0.74 s with a small change.
+
+**Added passes.** The summary now has whole contacts, with up to four rates each, and the station lists its contacts through it. That replaced the separate test for a withdrawn contact.
+The lock came after 0.90 s, in one run on a busy machine. `TestLargePlanChangeAddsContactInOneDelay` covers it.
 
 ## The set-up that delivered nothing
 

@@ -13,3 +13,6 @@ Observed by the developers, and reproduced by a model tester.
 **Cost.** The transmitter and the backhaul carry repeats until LOS.
 
 An uplink-only pass that a backlog fills has the same limit; see [kernel-5](kernel-5.md).
+
+**Considered, not built.** A fixed share for repeats costs that share of every such pass, and at an eighth reaches a hole in the first minute only after eight. Spans of 8,192 blocks would survive 1,100 frames at today's overhead,
+but take 10 s at 10 Mbit/s, and a loss in the last span before LOS cannot be repaired. A second code across spans avoids that, for about 6 % more parity.

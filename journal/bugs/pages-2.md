@@ -24,6 +24,6 @@
 **Test.** `TestUnreadableUplinkStreamsBlockOnlyTheirSuccessors`. On the executables, the other engineer's upload arrived 1.9 s into the pass. So did, during the errors, the same engineer's upload behind a stream that was unreadable only after its opening.
 The waiting streams arrived once and in order after the errors, and a successor did after a cancellation. With the errors on board, another engineer's command took 0.1 s.
 
-**Status.** Open, with a script, for the later streams of the same engineer, payload and priority if the opening itself is unreadable. `status` does not show read errors on board.
+**Status.** A limit, by a second reader, for the later streams of the same engineer, payload and priority if the opening itself is unreadable. `status` does not show read errors on board.
 Failing the stream is the first bug, because an EIO does not say whether it will last. Skipping it breaks the order of connections.
 Connecting it without its bytes would keep that order, but was rejected without a trial: a short EIO would then make commands run out of order, and a server's read timeout would fail an intact stream.

@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,11 +18,16 @@ func (c *testCluster) replacePlan(contacts []fleet.Contact) {
 	}
 }
 
+func (c *testCluster) listContactsAt(minute int) []*fleet.Contact {
+	start := testNow.Add(time.Duration(minute) * time.Minute)
+	return c.station.ListStationContacts("gs-0", start, start.Add(time.Second))
+}
+
 func (c *testCluster) checkWithdrawals(expectedByMinute map[int]bool) {
 	c.t.Helper()
 	for minute, expected := range expectedByMinute {
-		if actual := c.station.IsContactWithdrawn("sat", testNow.Add(time.Duration(minute)*time.Minute)); actual != expected {
-			c.t.Errorf("IsContactWithdrawn is %t at minute %d, expected %t", actual, minute, expected)
+		if contacts := c.listContactsAt(minute); (len(contacts) == 0) != expected {
+			c.t.Errorf("the contacts at minute %d are %v, expected none: %t", minute, contacts, expected)
 		}
 	}
 }
@@ -45,4 +51,19 @@ func TestLargePlanChangeWithdrawsContactInOneDelay(t *testing.T) {
 	cluster.RunFor(2 * time.Second)
 	cluster.checkStation(10_002, true)
 	cluster.checkWithdrawals(map[int]bool{2: false, 4: false})
+}
+
+func TestLargePlanChangeAddsContactInOneDelay(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.delayMessages(740*time.Millisecond, 10*time.Second)
+	contacts := newContacts(0, 20_000)
+	contacts[1].Station, contacts[1].Rates[0].UplinkBPS, contacts[2].Rates[0].DownlinkBPS = "gs-0", 9600, 1200
+	cluster.replacePlan(contacts)
+	cluster.RunFor(760 * time.Millisecond)
+	cluster.checkStation(100, true)
+	for _, minute := range []int{1, 2} {
+		if actual := cluster.listContactsAt(minute); len(actual) != 1 || actual[0].ID == "" || !slices.Equal(actual[0].Rates, contacts[minute].Rates) {
+			t.Errorf("the contacts at minute %d are %v, expected %v with an ID", minute, actual, contacts[minute])
+		}
+	}
 }

@@ -96,7 +96,9 @@ func (f *fixture) RequestConfirmation()         {}
 func (f *fixture) IsConfirmationPending() bool  { return false }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
-func (f *fixture) IsContactWithdrawn(string, fleet.Time) bool { return false }
+func (f *fixture) ListStationContacts(station string, from, to fleet.Time) []*fleet.Contact {
+	return f.GetPlan().ListStationContacts(station, from, to)
+}
 
 func newFixture(t testing.TB, seed uint64, passes ...pass) *fixture {
 	return newFixtureWithConditions(t, seed, defaultConditions, passes...)

@@ -211,10 +211,6 @@ class Cluster:
         finally:
             connection.close()
 
-    def get_leader(self, spacecraft, gateway=None):
-        shard = self.spacecraft.index(spacecraft) % SHARD_COUNT + 1
-        return next(row["leader"] for row in self.call_api("operator", "GET", "status", gateway=gateway)[1]["groups"] if row["group"] == shard)
-
     def listen_tcp(self, name, port, backlog=512):
         listener = self.namespaces[name].create_socket()
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

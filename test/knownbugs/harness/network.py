@@ -3,7 +3,6 @@ import contextlib
 import ctypes
 import os
 import socket
-import struct
 import subprocess
 import time
 
@@ -73,12 +72,3 @@ class RecordingServer:
         except OSError:
             entry["end"] = entry["end"] or "rst"
         connection.close()
-
-
-def count_received_bytes(server):
-    return sum(len(entry["data"]) for entry in server.connections)
-
-
-def get_acknowledged_bytes(connection):
-    """Returns tcpi_bytes_acked, which counts the FIN, and the SYN of an active open."""
-    return struct.unpack_from("Q", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232), 120)[0]

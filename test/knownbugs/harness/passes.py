@@ -2,7 +2,7 @@
 import time
 
 from harness.network import RecordingServer
-from harness.script import format_time, require_result, wait_until
+from harness.script import require_result, wait_until
 from harness.streams import get_stream, send_stream
 
 LATE_PASS = ("gs-01", 3000, 3600, 2_000_000, 50_000_000)
@@ -34,7 +34,3 @@ def start_pass(cluster, uplink_bps=2_000_000, account="a1"):
 def end_pass(cluster):
     plan_passes(cluster, [(3000, 3600)])
     time.sleep(3)
-
-
-def fade_station(cluster, station, start, end, loss=1.0):
-    cluster.set_radio_conditions([{"station": station, "spacecraft": "sat-001", "start": format_time(start), "end": format_time(end), "loss": loss}])

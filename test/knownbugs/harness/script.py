@@ -22,11 +22,6 @@ def format_time(seconds):
     return datetime.datetime.fromtimestamp(seconds, datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%f")[:-3] + "Z"
 
 
-def parse_time(text):
-    head, _, fraction = text.rstrip("Z").partition(".")
-    return datetime.datetime.fromisoformat(head + "+00:00").timestamp() + float("0." + (fraction or "0"))
-
-
 def sleep_until(seconds):
     time.sleep(max(0, seconds - time.time()))
 

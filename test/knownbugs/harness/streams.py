@@ -47,12 +47,6 @@ def get_stream(cluster, stream_id, account="a1", gateway=None):
     return stream
 
 
-def list_streams(cluster, query="", account="a1", gateway=None):
-    status, page = cluster.call_api(account, "GET", "streams?limit=1000" + query, gateway=gateway)
-    require_result(status == 200, f"GET streams returned {status}: {page}")
-    return page["streams"] or []
-
-
 def run_json_command(cluster, *arguments, data=b"", account="a1", timeout_s=60):
     code, output, errors = cluster.run_command(account, *arguments, "--json", data=data, timeout_s=timeout_s)
     if not output:
