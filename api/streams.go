@@ -179,7 +179,7 @@ type Event struct {
 	RetryAt           time.Time      `json:"retry_at,omitzero"`
 	EstimatedDelivery time.Time      `json:"estimated_delivery,omitzero"`
 	JobID             string         `json:"job_id,omitempty"`
-	// Path is a job's path on the payload, the URL of a stored file, or the path of an expired file in its outbox.
+	// Path is a job's path on the payload, the URL of a stored file, the path of an expired file in its outbox, or what no grant has allowed.
 	Path string `json:"path,omitempty"`
 	// LagSeconds, for a bucket, is the time since the ground learned of the file, or of its last part.
 	LagSeconds float64 `json:"lag_s,omitempty"`

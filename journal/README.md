@@ -176,6 +176,7 @@ These decisions shape everything else.
 
 | Page | Decision | Main number |
 |---|---|---|
+| [Grants](grants.md) | One function, endpoints that deny by default, and a check again at the leader and on board | No check for a TCP segment |
 | [Revocation](revocation.md) | The leader checks each call's credential, and cancels a revoked device's streams | Its first version raised command delay from 0.3 to 0.77 s |
 | [Traffic after an override](traffic-after-override.md) | Pending traffic fails in doubt, as after a restore | Simulated overrides with a violation: 19 of 100, then 0 of 1,500 |
 | [Station quorum](station-quorum.md) | A recovery resumes on a read quorum of stations, and sibling overrides erase nothing | A revocation waits up to 2 s |

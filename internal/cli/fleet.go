@@ -70,8 +70,8 @@ func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command
 }
 
 func newFleetCommand() *cobra.Command {
-	return newParentCommand("fleet", "Manage customers, accounts, spacecraft, stations and recorders",
-		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(),
+	return newParentCommand("fleet", "Manage customers, accounts, grants, spacecraft, stations and recorders",
+		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(), newFleetGrantCommand(),
 		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand(), newFleetRecorderCommand(), newAuditCommand())
 }
 

@@ -149,7 +149,7 @@ func (s *session) followInbox(receivers []*filetransfer.Receiver) error {
 		group.Go(func() error {
 			for delay := time.Duration(0); sleep.For(ctx, delay) == nil; delay = inboxPollInterval {
 				received, err := receiver.ReceiveFiles(ctx)
-				if received.Files == nil && (client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeNotFound)) {
+				if received.Files == nil && (client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeNotFound)) {
 					return err
 				}
 				printReceipt(received, err)

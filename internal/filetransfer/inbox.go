@@ -180,6 +180,9 @@ func (r *Receiver) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 // DiscardStream implements inbox.Source.
 func (r *Receiver) DiscardStream(ctx context.Context, stream inbox.Stream) error {
 	err := r.freeStream(ctx, stream)
+	if client.HasCode(err, api.CodeForbidden) { // An account that may only read the inbox skips the copy from now on.
+		return r.client.state.WriteFile(r.getMarkerName(stream.ID), nil, 0o600)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Discarded = append(r.result.Discarded, stream)

@@ -132,6 +132,9 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 		RetryAt: r.convertTime(event.RetryAt), EstimatedDelivery: r.convertTime(event.EstimatedDelivery), Count: event.Count,
 		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(), AgeSeconds: event.Age.Seconds(),
 	}
+	if !address.IsValid() && event.Reason == shard.ReasonForbidden { // Its spacecraft only stores the denial.
+		converted.Spacecraft, converted.Payload = "", ""
+	}
 	if converted.Reason, converted.IsFINUnconfirmed = splitReason(event.Reason); event.Stream.Number != 0 {
 		converted.StreamID = event.Stream.String()
 	}
