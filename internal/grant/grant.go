@@ -43,10 +43,12 @@ const (
 	actionList
 	actionWrite
 	actionExec
+	// The actions from here on have no payload.
 	actionPullImage
 	actionPushImage
 	actionUpload
 	actionUseForeign
+	actionCall
 )
 
 // Access is one thing that an account asks to do. No grant allows the zero value.
@@ -95,6 +97,9 @@ func Upload() Access { return Access{action: actionUpload} }
 // UseForeign is to see or change a job or stream of another account. No grant allows it.
 func UseForeign() Access { return Access{action: actionUseForeign} }
 
+// Call is to use an endpoint that is closed to restricted accounts. No grant allows it.
+func Call(endpoint string) Access { return Access{action: actionCall, path: endpoint} }
+
 // GetPayload returns nil for an access to the gateways' stores.
 func (a Access) GetPayload() *fleet.Payload { return a.payload }
 
@@ -103,7 +108,7 @@ func (a Access) GetPort() uint16 { return a.port }
 
 // String completes "may not".
 func (a Access) String() string {
-	target := "an unknown payload"
+	target := "any payload"
 	if a.payload != nil {
 		target = a.payload.Name
 	}
@@ -129,6 +134,8 @@ func (a Access) String() string {
 		return fmt.Sprintf("write %q", RepositoryPrefix+a.path)
 	case actionUpload:
 		return "upload files"
+	case actionCall:
+		return "call " + a.path
 	case actionUseForeign:
 		return "use the jobs and streams of other accounts"
 	default:

@@ -65,7 +65,7 @@ func (r *request) authorizeRequest(required access) error {
 	case r.account == nil:
 		return newError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
 	case r.account.IsRestricted && required != accessGranted && required != accessDiagnostic:
-		return r.checkGrant(grant.Access{})
+		return r.checkGrant(grant.Call(r.incoming.Pattern))
 	case (required == accessOperator || required == accessRecovery) && !r.isOperator():
 		return newError(api.CodeForbidden, "account %q has the role %s, expected operator", r.account.Name, r.account.Role)
 	case required == accessAdministrator && !r.isAdministrator():

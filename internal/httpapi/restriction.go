@@ -141,7 +141,7 @@ func (r *request) listGrantedInbox(filter shard.StreamFilter) (any, error) {
 		return !r.canSeePayload(payload) || !shard.MatchesUnlessZero(filter.Spacecraft, payload.Spacecraft) || !shard.MatchesUnlessZero(filter.Payload, payload.Address)
 	})
 	if len(payloads) == 0 {
-		return nil, r.checkGrant(grant.Access{})
+		return nil, r.checkGrant(grant.Read(nil, grant.OutboxPath))
 	} else if !slices.ContainsFunc(payloads, func(payload *fleet.Payload) bool { return r.isGranted(grant.Read(payload, grant.OutboxPath)) }) {
 		return nil, r.checkGrant(grant.Read(payloads[0], grant.OutboxPath))
 	}
