@@ -15,14 +15,19 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 )
 
-func TestStatusNamesTheSpacecraftWithAFullDisk(t *testing.T) {
+// startClusterWithSpacecraftDisk gives sat-001 a data disk of its own.
+func startClusterWithSpacecraftDisk(t *testing.T) *fixture {
 	skipUnless(t, os.Geteuid() == 0, "root")
-	f := startCluster(t, func(options *cluster.Options) {
+	return startCluster(t, func(options *cluster.Options) {
 		directory := filepath.Join(options.Directory, "data", "sat-001")
 		requireSuccess(t, os.MkdirAll(directory, 0o700))
 		skipUnless(t, unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", int64(ampleDiskBytes))) == nil, "permission to mount a tmpfs")
 		t.Cleanup(func() { requireSuccess(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	})
+}
+
+func TestStatusNamesTheSpacecraftWithAFullDisk(t *testing.T) {
+	f := startClusterWithSpacecraftDisk(t)
 	hasProblem := func() bool {
 		var status api.Status
 		output, err := f.buildCLICommand(f.manifest.OperatorProfile, "status", "--json").Output()

@@ -287,3 +287,33 @@ func TestBadUpdateHaltsItsStagesAndFullQueueBlocksNone(t *testing.T) {
 	requireJobStates(t, job, "halted: rolled_back halted")
 	requireJobStates(t, f.runOperatorJob(1, "job", "retry", job.ID, "--max-failures", "2", "--wait"), "completed: rolled_back rolled_back")
 }
+
+func TestSlotsSwitchOnlyInTwoWayPassWithTimeLeft(t *testing.T) {
+	f := startCluster(t, nil)
+	f.openPass()
+	f.requireEcho()
+	f.replacePlan()
+	f.waitForRoutes()
+	job := f.startUpdate("sat-001", "--config")
+	uplinkOnly := buildContact("gs-01", time.Now().Add(time.Second), 7*time.Second, fastBPS)
+	uplinkOnly.DownlinkBPS = 0
+	short := buildContact("gs-02", uplinkOnly.End.Add(time.Second), 3*time.Second, fastBPS)
+	f.replacePlan(uplinkOnly, short)
+	time.Sleep(time.Until(short.End))
+	spacecraftNode, err := f.GetNode("sat-001")
+	requireSuccess(t, err)
+	if log := readFile(t, spacecraftNode.LogFile); bytes.Contains(log, []byte("trial")) {
+		t.Fatalf("the spacecraft has started the trial: %s", log)
+	}
+	f.openPass()
+	waitUntil(f.ctx, t, "the trial starts", func() bool { return bytes.Contains(readFile(t, spacecraftNode.LogFile), []byte("trial")) })
+	f.requireUpdateState(job, api.JobInstalled, "")
+}
+
+func TestUpdateCrossesDataDiskThatCustomersHaveFilled(t *testing.T) {
+	f := startClusterWithSpacecraftDisk(t)
+	f.setFreeBytes(60<<20, "sat-001") // The log's reserve is 64 MiB.
+	f.openPass()
+	build := f.writeWrapper("# " + base64.StdEncoding.EncodeToString(generateContent(1<<20)))
+	f.requireUpdateState(f.startUpdate("sat-001", "--executable", build), api.JobInstalled, "")
+}
