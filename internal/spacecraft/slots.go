@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -153,7 +152,7 @@ func (c *Command) buildArguments(slot update.Slot, step string) []string {
 
 func (c *Command) replaceProcess(slot update.Slot, step string) error {
 	arguments := c.buildArguments(slot, step)
-	return fmt.Errorf("execute %s: %w", arguments[0], syscall.Exec(arguments[0], arguments, os.Environ()))
+	return fmt.Errorf("execute %s: %w", arguments[0], executeProgram(arguments))
 }
 
 // loadState returns the zero state if there is no store, or if its state is damaged, as update.Selector does.

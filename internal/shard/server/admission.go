@@ -48,7 +48,9 @@ func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int6
 	smallBytes := countSmallBytes(offset)
 	freeBytes, reason := a.countFreeQueueBytes(spec, smallBytes, a.countUsedBytes), shard.ReasonQueueFull
 	if diskBytes := max(a.shard.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
-		freeBytes, reason = diskBytes, shard.ReasonDiskFull
+		if freeBytes, reason = diskBytes, shard.ReasonDiskFull; spec.Customer == fleet.OperatorCustomer {
+			freeBytes = max(freeBytes, smallBytes) // An update's receipt may use the log's reserve.
+		}
 	}
 	if spec.IsToInbox() {
 		usedBytes := a.countUsedBytes(spec.Customer)

@@ -199,6 +199,7 @@ func (p *backpressure) updatePressure() {
 		customers[payload.Customer] = struct{}{}
 	}
 	p.shareBytes = p.side.getReceiveShareBytes(len(customers))
+	customers[fleet.OperatorCustomer] = struct{}{} // An update takes no share, but needs the reserve of a full disk too.
 	if p.receiver.pendingBytes > 0 || len(p.receiver.buffers) > 0 {
 		p.receiver.memory.ExtendCapacity(int64(p.host.ComputeBurstBytes(p.spacecraft)), p.loop.Now())
 		p.scheduleUpdate()

@@ -2,6 +2,11 @@
 
 package spacecraft
 
-import "os/exec"
+import (
+	"errors"
+	"os/exec"
+)
+
+func executeProgram([]string) error { return errors.ErrUnsupported }
 
 func runInProcessGroup(child *exec.Cmd) error { return child.Run() }
