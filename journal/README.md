@@ -162,6 +162,7 @@ These decisions shape everything else.
 |---|---|---|
 | [File deltas](file-deltas.md) | The sender computes a delta alone, on inflated ELF sections | 13 kB for two changed lines of a Go binary, against rsync's 5.8 MB |
 | [Blob store](blob-store.md) | A push is stored once in one shard, and the gateways compute its deltas | An image for 300 spacecraft: 14 MB uploaded instead of one copy for each |
+| [OCI registry](oci-registry.md) | A layer travels as its content and a recipe that restores its compressed bytes | 75 kB for a changed line of Go, with the digest kept, against skopeo's 3.6 MB |
 | [Cluster jobs](cluster-jobs.md) | Jobs are records of a shard, and its leader resumes them | A 3-byte change without a local copy: 11 MiB to 3.3 KiB |
 | [Rollouts](rollouts.md) | One record orders a job's changes and stages, and the payload rolls back by itself | 300 and 3,000 targets: 18 reads and 4 writes for each |
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"hash/crc32"
 	"net/url"
 	"strings"
 
@@ -43,6 +44,8 @@ func newImageRegistryCommand() *cobra.Command {
 
 func (s *session) getRegistryInfo() (login.Info, error) {
 	info := login.Info{CACertificate: s.profile.CACertificate, Username: "passvpn", Password: s.profile.Token}
+	// The address is part of an image's name, so it stays the same for a profile while that gateway is healthy.
+	s.client.PreferGateway(int(crc32.ChecksumIEEE([]byte(s.profile.Token)) % uint32(len(s.profile.Gateways))))
 	if err := s.client.CheckToken(s.ctx); err != nil {
 		return info, err
 	}
