@@ -107,4 +107,7 @@ The estimates lost their model of the wait for a downlink (`DependencyWait`, `Fi
 ### Tests
 
 The simulator had checked no order, and had no dependents. It now checks both in every seed. `TestDependentsUseAPassThatCannotReportTheirDependency` and `TestExpiredPredecessorsDoNotBlockAPassWithoutABackhaul` fail on the earlier code.
-Witness-5 also had commands that missed a pass after an uplink-only one with 60 to 90 % loss. `TestCommandsArriveWithoutABackhaulAfterALossyUplinkOnlyPass` imitates that.
+Witness-5 also had commands that missed a pass after an uplink-only one with 60 to 90 % loss. `TestCommandsArriveWithoutABackhaulAfterALossyUplinkOnlyPass` imitates that, but passes on the earlier code too,
+as did three runs on real processes. So that symptom was not reproduced, and its cause stays unknown.
+
+Of 1,180 new seeds, 480 with dependents, one failed. It failed on the earlier code too, through [a recorder's false claims](downlink-segments.md#what-went-wrong).

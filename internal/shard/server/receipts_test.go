@@ -1,0 +1,45 @@
+package server
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+)
+
+func TestDetachedInboxStreamGetsTheGroundsAnswerAsItsReceipt(t *testing.T) {
+	for name, test := range map[string]struct {
+		report        custody.Report
+		answer        string
+		expectedState receipt.State
+		expectedStop  custody.Stop
+	}{
+		"no answer yet":   {custody.Report{}, "", receipt.StateWaiting, custody.StopNone},
+		"confirmed":       {custody.Report{End: custody.EndFIN}, "", receipt.StateConfirmed, custody.StopComplete},
+		"after a restore": {custody.Report{End: custody.EndFIN, Saved: 2}, "\x01\x02", receipt.StateConfirmed, custody.StopComplete},
+		"cut":             {custody.Report{IsCut: true}, "", receipt.StateUnknown, custody.StopCut},
+	} {
+		l, payload := startLocalLeader(1, nil), netip.MustParseAddrPort("10.128.1.2:40000")
+		q, stream := l.replicas[1].queues[1], (*custody.Stream)(nil)
+		q.store.StartSession(custody.PeerBoot{})
+		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Hour}
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+			stream = result.Stream
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
+		})
+		l.RunFor(time.Second)
+		test.report.Number = stream.ID.Number
+		if q.store.SaveReports([]custody.Report{test.report}); test.answer != "" {
+			q.store.SaveData(stream.ID.Number, 0, []byte(test.answer))
+		}
+		l.RunFor(5 * time.Second)
+		receipts, isComplete := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)})
+		if actual := receipts[0]; !isComplete || actual.State != test.expectedState || string(actual.InboxAnswer) != test.answer || stream.In.Stop != test.expectedStop {
+			t.Errorf("%s: the receipt is %+v and In.Stop is %d, expected %+v", name, actual, stream.In.Stop, test)
+		}
+	}
+}
