@@ -52,7 +52,15 @@ func (m *SpacecraftModem) OnFrames(callback func(Batch)) { m.handleFrames = call
 func (m *SpacecraftModem) GetLink() Link { return m.link }
 
 // GetBacklog returns the bytes that were sent and are not yet transmitted.
-func (m *SpacecraftModem) GetBacklog() int { return m.backlog.GetBacklog(m.loop.Now()) }
+// The estimate presumes that the connection keeps up with the radio. If it does not, its queue counts several times, so that it never overflows.
+func (m *SpacecraftModem) GetBacklog() int {
+	const maxNormalBytes, weight = 8 << 20, 3
+	backlog := m.backlog.GetBacklog(m.loop.Now())
+	if queuedBytes := m.network.GetPath(m.radio.Name).QueuedBytes[transport.ClassBulk]; queuedBytes > maxNormalBytes {
+		return max(backlog, weight*queuedBytes)
+	}
+	return backlog
+}
 
 // CountDroppedMessages returns the number of malformed, unauthorized and unsendable messages.
 func (m *SpacecraftModem) CountDroppedMessages() uint64 { return m.droppedMessageCount }

@@ -96,6 +96,7 @@ func (p *Pacer) fillQueue(now time.Duration) bool {
 	}
 	p.depth.isInteractive = p.endpoint.IsInteractive(now)
 	targetBytes, backlog := max(p.rate.CountBytes(p.depth.advanceDepth(now)), 1), p.endpoint.GetBacklog()
+	targetBytes = min(targetBytes, radio.ComputeQueueLimit(uint64(p.rate))*7/8)
 	if now > p.lastSentAt+p.rate.ComputeTime(backlog)+backlogTimeout {
 		backlog = min(backlog, targetBytes-1)
 	}

@@ -13,8 +13,10 @@ const (
 	minReadAheadBytes   = 32 << 10
 	maxReadAheadBytes   = 4 << 20
 	maxReadAheadExtents = 256
-	cacheSweepInterval  = 2 * time.Second
-	readRetryDelay      = 100 * time.Millisecond
+	// Released bytes are read only while the cache has less than this. A fast link releases hundreds of megabytes ahead.
+	maxPrefetchBytes   = 48 << 20
+	cacheSweepInterval = 2 * time.Second
+	readRetryDelay     = 100 * time.Millisecond
 )
 
 // extentCache holds the outbound bytes that the link is about to transmit.
@@ -24,12 +26,19 @@ type extentCache struct {
 
 	streams map[uint64]*streamCache
 	sweeps  *loop.WorkQueue[uint64]
+	// byteCount is that of all ranges. prefetches wait for it to fall, in the order of their release.
+	byteCount  uint64
+	prefetches []prefetch
 }
+
+type prefetch struct{ number, start, end uint64 }
 
 type streamCache struct {
 	// ranges are sorted, and do not overlap.
 	ranges  []*cachedRange
 	wasUsed bool
+	// readEnd follows the bytes that ReadStream returned last.
+	readEnd uint64
 	// isUnreadable says that a read has failed since ReadStream last returned bytes.
 	isUnreadable bool
 }
@@ -54,8 +63,36 @@ func (c *streamCache) findRange(offset uint64) (index int, isFound bool) {
 	return index, index < len(c.ranges) && c.ranges[index].start <= offset
 }
 
-func (c *streamCache) removeRange(removed *cachedRange) {
-	c.ranges = slices.DeleteFunc(c.ranges, func(cached *cachedRange) bool { return cached == removed })
+func (e *extentCache) removeRanges(cache *streamCache, isRemoved func(*cachedRange) bool) {
+	cache.ranges = slices.DeleteFunc(cache.ranges, func(cached *cachedRange) bool {
+		if !isRemoved(cached) {
+			return false
+		}
+		e.byteCount -= cached.end - cached.start
+		return true
+	})
+}
+
+func (e *extentCache) removeRange(cache *streamCache, removed *cachedRange) {
+	e.removeRanges(cache, func(cached *cachedRange) bool { return cached == removed })
+}
+
+// prefetchRange reads a stream's bytes from start to end once the cache has room.
+func (e *extentCache) prefetchRange(number, start, end uint64) {
+	e.prefetches = append(e.prefetches, prefetch{number, start, end})
+	e.resumePrefetches()
+}
+
+func (e *extentCache) resumePrefetches() {
+	for ; len(e.prefetches) > 0 && e.byteCount < maxPrefetchBytes; e.prefetches = e.prefetches[1:] {
+		next := e.prefetches[0]
+		if cache := e.streams[next.number]; cache != nil {
+			next.start = max(next.start, cache.readEnd)
+		}
+		if stream := e.queue.GetStream(next.number); stream != nil {
+			e.loadRanges(stream, max(next.start, stream.Out.Start), next.end)
+		}
+	}
 }
 
 // ReadStream implements link.Store.
@@ -70,7 +107,7 @@ func (e *extentCache) ReadStream(number, offset uint64, maxBytes int) []byte {
 	if !current.hasReadAhead {
 		current.hasReadAhead = true
 		// Other ranges behind it stay, since another spool may be waiting for them.
-		cache.ranges = slices.DeleteFunc(cache.ranges, func(cached *cachedRange) bool { return cached.end <= min(stream.Out.Durable, offset) })
+		e.removeRanges(cache, func(cached *cachedRange) bool { return cached.end <= min(stream.Out.Durable, offset) })
 		e.loadRanges(stream, current.end, max(stream.Out.SendLimit, current.end+minReadAheadBytes))
 	}
 	if current.data == nil {
@@ -78,8 +115,9 @@ func (e *extentCache) ReadStream(number, offset uint64, maxBytes int) []byte {
 	}
 	cache.isUnreadable = false
 	data := current.data[offset-current.start:]
-	if len(data) <= maxBytes {
-		cache.removeRange(current)
+	if cache.readEnd = offset + uint64(min(len(data), maxBytes)); len(data) <= maxBytes {
+		e.removeRange(cache, current)
+		e.resumePrefetches()
 	}
 	return slices.Clip(data[:min(len(data), maxBytes)])
 }
@@ -109,6 +147,7 @@ func (e *extentCache) loadRanges(stream *custody.Stream, start, end uint64) *str
 			cached.end = min(cached.end, cache.ranges[index].start)
 		}
 		cache.ranges, offset, count = slices.Insert(cache.ranges, index, cached), cached.end, count+len(extents)
+		e.byteCount += cached.end - cached.start
 		e.readRange(number, cache, cached, extents)
 	}
 	return cache
@@ -122,7 +161,7 @@ func (e *extentCache) readRange(number uint64, cache *streamCache, cached *cache
 			return
 		}
 		e.host.config.Loop.NewTimer(func() {
-			cache.removeRange(cached)
+			e.removeRange(cache, cached)
 			cache.isUnreadable = true
 			e.changes.notifyLink(number)
 		}).Reset(readRetryDelay)
@@ -140,5 +179,7 @@ func (e *extentCache) sweepStream(number uint64) {
 		e.sweeps.Add(number)
 	} else {
 		delete(e.streams, number)
+		e.removeRanges(cache, func(*cachedRange) bool { return true })
+		e.resumePrefetches()
 	}
 }

@@ -81,3 +81,25 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestReleasedBytesAreReadOnlyAsTheLinkTakesThem(t *testing.T) {
+	const extentBytes, savedBytes = 256 << 10, maxPrefetchBytes + 4*maxReadAheadBytes
+	scheduler, q, streams := startIndexFixture(t)
+	number, content := streams[0].ID.Number, make([]byte, extentBytes)
+	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
+		q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: offset}}, content, nil)
+		scheduler.RunFor(10 * time.Millisecond)
+	}
+	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
+		q.store.prefetchRange(number, offset, offset+extentBytes)
+	}
+	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
+		scheduler.RunFor(10 * time.Millisecond)
+		if expected := min(maxPrefetchBytes, savedBytes-offset); q.store.byteCount != expected {
+			t.Fatalf("the cache has %d bytes at offset %d, expected %d", q.store.byteCount, offset, expected)
+		}
+		if data := q.store.ReadStream(number, offset, extentBytes); len(data) != extentBytes {
+			t.Fatalf("ReadStream returned %d bytes at offset %d, expected %d", len(data), offset, extentBytes)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	}
 	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
 	s.requestedLimits[number] = limit
-	s.loadRanges(stream, stream.Out.SendLimit, limit)
+	s.prefetchRange(number, stream.Out.SendLimit, limit)
 	s.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)

@@ -82,7 +82,7 @@ func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
 		return grant
 	}
 	// Between passes no commit is urgent, and the next pass may need more files than the limited rate can save until then.
-	if stream.Device == fleet.InboxDevice && o.loop.Now() >= o.activeUntil {
+	if stream.Spec.IsToInbox() && o.loop.Now() >= o.activeUntil {
 		return grant
 	}
 	var precedingBytes int64

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestIngestThrottleSparesAStreamThatTheLinkWaitsFor(t *testing.T) {
 		}
 	}
 	file, side := getStream(), newOnboardSide(q)
-	file.Device = fleet.InboxDevice
+	file.Spec.DeviceAddress = netip.AddrPortFrom(fleet.InboxAddress, 1)
 	grantInGap := side.limitGrant(&file, maxWindowBytes)
 	side.observeRelease(1)
 	if grantInPass := side.limitGrant(&file, maxWindowBytes); grantInGap != maxWindowBytes || grantInPass != ingestBytesPerSecond/10 {
