@@ -186,8 +186,14 @@ func IsRestricted(registry *fleet.Registry, id fleet.EngineerID) bool {
 }
 
 func hasGrant(registry *fleet.Registry, account *fleet.Engineer, access Access) bool {
+	spacecraftName, address := "", make([]byte, 0, len("255.255.255.255"))
+	if payload := access.payload; payload != nil {
+		if address = payload.Address.AppendTo(address); registry.GetSpacecraft(payload.Spacecraft) != nil {
+			spacecraftName = registry.GetSpacecraft(payload.Spacecraft).Name
+		}
+	}
 	for row := range registry.IterateGrants(account) {
-		if allowsAction(row, access) && (access.action >= actionPullImage || allowsPayload(registry, row, access.payload)) {
+		if allowsAction(row, access) && (access.action >= actionPullImage || allowsPayload(row, access.payload, spacecraftName, address)) {
 			return true
 		}
 	}
@@ -224,18 +230,26 @@ func IsAgentPort(port uint16) bool { return port == AgentPort || port == AgentRe
 
 func isFilePattern(pattern string) bool { return !strings.HasPrefix(pattern, RepositoryPrefix) }
 
-func allowsPayload(registry *fleet.Registry, row *fleet.Grant, payload *fleet.Payload) bool {
+func isSpecial(character byte) bool {
+	return character == '*' || character == '?' || character == '[' || character == '\\'
+}
+
+func allowsPayload(row *fleet.Grant, payload *fleet.Payload, spacecraftName string, address []byte) bool {
 	if payload == nil || payload.Customer != row.Customer {
 		return false
 	}
-	spacecraft := registry.GetSpacecraft(payload.Spacecraft)
-	var buffer [len("255.255.255.255")]byte
 	return slices.ContainsFunc(row.Targets, func(pattern string) bool {
-		return matchPattern(pattern, payload.Name) || spacecraft != nil && matchPattern(pattern, spacecraft.Name) || pattern == string(payload.Address.AppendTo(buffer[:0]))
+		return matchPattern(pattern, payload.Name) || matchPattern(pattern, spacecraftName) || pattern == string(address)
 	})
 }
 
+// matchPattern compares the literal prefix itself, because path.Match is slow to report a mismatch, and each datagram may need many.
 func matchPattern(pattern, name string) bool {
+	for index := 0; index < len(pattern) && !isSpecial(pattern[index]); index++ {
+		if index == len(name) || pattern[index] != name[index] {
+			return false
+		}
+	}
 	isMatch, _ := path.Match(pattern, name) // An invalid pattern matches nothing.
 	return isMatch
 }

@@ -115,7 +115,10 @@ func FuzzPathStaysBelowItsPattern(f *testing.F) {
 		}
 		isExpected := row.ReadPaths[0] == RootPath
 		for ancestor := path.Clean(name); ancestor != RootPath && ancestor != "/"; ancestor = path.Dir(ancestor) {
-			isExpected = isExpected || matchPattern(row.ReadPaths[0], ancestor)
+			isMatch, _ := path.Match(row.ReadPaths[0], ancestor)
+			if isExpected = isExpected || isMatch; matchPattern(row.ReadPaths[0], ancestor) != isMatch {
+				t.Errorf("matchPattern differs from path.Match for %q and %q", row.ReadPaths[0], ancestor)
+			}
 		}
 		if coversPath(row.ReadPaths, false, name) && !isExpected {
 			t.Errorf("%q covers %q", row.ReadPaths[0], name)
