@@ -7,9 +7,11 @@ import (
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/sendqueue"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -20,6 +22,7 @@ const (
 	completionPollInterval = 5 * time.Millisecond
 	// A reader that has been behind for longer only reads. A backlog of connections can be answered, and one in the socket cannot.
 	maxSharedBacklogAge = 10 * time.Millisecond
+	coresPerSender      = 4
 )
 
 // Server runs an edge in real time, on a loop of its own, and owns its devices. It is safe for concurrent use.
@@ -27,6 +30,8 @@ type Server struct {
 	Loop    *loop.Real
 	edge    *Edge
 	devices []tunnel.Device
+	// sender is nil on a spacecraft.
+	sender *sendqueue.Sender
 	// ctx ends with the loop.
 	ctx       context.Context
 	closeOnce func() error
@@ -52,7 +57,9 @@ func newServer(config *Config, custody Custody) *Server {
 // ServeGateway starts a gateway's edge on server. config.Tunnel defaults to that.
 func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) (*Server, error) {
 	s := newServer(&config.Config, custody)
-	config.Tunnel = cmp.Or(config.Tunnel, Tunnel(server))
+	output := queuedTunnel{Tunnel: cmp.Or(config.Tunnel, Tunnel(server))}
+	output.sender = sendqueue.New(s.Loop, (runtime.GOMAXPROCS(0)+coresPerSender/2)/coresPerSender, output.Tunnel.Send)
+	config.Tunnel, s.sender = output, output.sender
 	gateway, err := NewGateway(config)
 	if s.devices = []tunnel.Device{server}; err != nil {
 		return nil, errors.Join(err, s.closeDevices())
@@ -60,14 +67,29 @@ func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) 
 	s.startLoop(gateway.Edge)
 	server.SetSessionHandler(gateway)
 	server.SetReceiver(func(packets [][]byte) {
-		receive := func() { gateway.ReceivePackets(packets) }
-		if server.GetBacklogAge() > maxSharedBacklogAge {
-			s.Loop.RunAlone(receive)
-		} else {
-			s.Loop.RunOnCaller(receive)
+		if server.GetBacklogAge() <= maxSharedBacklogAge {
+			s.Loop.RunOnCaller(func() { gateway.ReceivePackets(packets) })
+			return
 		}
+		s.Loop.RunAlone(func() {
+			gateway.ReceivePackets(packets)
+			s.sender.Flush()
+		})
 	})
 	return s, nil
+}
+
+// queuedTunnel sends through a sendqueue.Sender.
+type queuedTunnel struct {
+	Tunnel
+	sender *sendqueue.Sender
+}
+
+func (t queuedTunnel) Send(packets [][]byte) { t.sender.Send(getDestination(packets[0]), packets) }
+
+func (t queuedTunnel) Disconnect(address netip.Addr) {
+	t.sender.Drain(address)
+	t.Tunnel.Disconnect(address)
 }
 
 // ServeSpacecraft starts a spacecraft's edge on devices, which become config.Payloads.
@@ -106,6 +128,9 @@ func (s *Server) startLoop(edge *Edge) {
 }
 
 func (s *Server) closeDevices() (err error) {
+	if s.sender != nil {
+		s.sender.Close()
+	}
 	for _, device := range s.devices {
 		err = errors.Join(err, device.Close())
 	}
