@@ -154,17 +154,17 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 	g.sendMessage(output.GetTo(), &message{Raft: &part})
 }
 
-// writeStreak tells whether a group logs an entry in every tick of its host.
+// writeStreak tells whether a group logs an entry in at least every maxStreakGap ticks of its host.
 type writeStreak struct {
 	firstTick, lastTick   int
 	lastLargePayloadIndex uint64
 }
 
-// minStreakTicks is the length of a writeStreak from which another entry is expected within a tick.
-const minStreakTicks = 10
+// minStreakTicks is the length of a writeStreak from which another entry is expected within maxStreakGap ticks.
+const minStreakTicks, maxStreakGap = 10, heartbeatTicks
 
 func (s *writeStreak) addEntry(tick int, index uint64, payloadBytes int) {
-	if tick > s.lastTick+1 {
+	if tick > s.lastTick+maxStreakGap {
 		s.firstTick = tick
 	}
 	if s.lastTick = tick; payloadBytes > maxUrgentBytes {
@@ -178,7 +178,7 @@ func (s *writeStreak) addEntry(tick int, index uint64, payloadBytes int) {
 func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 	previous, streak := g.reportedIndexes[to], &g.streak
 	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index &&
-		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-1)
+		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
 	if isOmitted {
 		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Commit}
 	}

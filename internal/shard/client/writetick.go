@@ -13,12 +13,16 @@ import (
 // small writes until the next tick of cluster time, like a delayed ACK. All gateways then send at once, and a shard
 // logs one entry for each tick. See journal/write-ticks.md.
 
-const defaultBusyWriterCount = 9
+const (
+	defaultBusyWriterCount = 9
+	// While a tick would give each shard fewer than minTickWriteCount writes, the calls and entries cost more than those. Every second tick is then skipped.
+	minTickWriteCount = 16
+)
 
 // writeLoad counts the streams that write through a node. It is safe for concurrent use.
 type writeLoad struct {
 	busyCount int
-	// isBusy says that this tick or the previous one has at least busyCount.
+	// isBusy says that this protocol.LongWriteTick or the previous one has at least busyCount.
 	isBusy atomic.Bool
 
 	mutex                       sync.Mutex
@@ -45,6 +49,7 @@ type inputList struct {
 	// These belong to the loop.
 	readPrompt, armTick func()
 	tickTimer           loop.Timer
+	tickInterval        time.Duration
 	spare               []*Handle
 	isReadingTick       bool
 
@@ -56,11 +61,11 @@ type inputList struct {
 }
 
 func newInputList(host *Host) *inputList {
-	l := &inputList{host: host}
+	l := &inputList{host: host, tickInterval: protocol.WriteTick}
 	l.tickTimer = host.config.Loop.NewTimer(l.runTick)
 	l.readPrompt = func() { l.readInputs(&l.prompt) }
 	l.armTick = func() {
-		l.tickTimer.Reset(protocol.WriteTick - time.Duration(host.config.Clock.Now())%protocol.WriteTick)
+		l.tickTimer.Reset(l.tickInterval - time.Duration(host.config.Clock.Now())%l.tickInterval)
 	}
 	return l
 }
@@ -88,8 +93,10 @@ func (l *inputList) startTicking() {
 // runTick repeats while the node is busy, so that a write need not wake the loop, and so that the load is seen to fall.
 func (l *inputList) runTick() {
 	l.isReadingTick = true
-	l.readInputs(&l.held)
-	l.isReadingTick = false
+	isSparse := l.readInputs(&l.held) < int(l.tickInterval/protocol.WriteTick)*minTickWriteCount*len(l.host.writes.batchers)
+	if l.isReadingTick, l.tickInterval = false, protocol.WriteTick; isSparse {
+		l.tickInterval = protocol.LongWriteTick
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isTicking = len(l.held) > 0 || l.host.writeLoad.isBusy.Load(); l.isTicking {
@@ -97,12 +104,12 @@ func (l *inputList) runTick() {
 	}
 }
 
-func (l *inputList) readInputs(list *[]*Handle) {
+func (l *inputList) readInputs(list *[]*Handle) (handleCount int) {
 	l.mutex.Lock()
 	handles := *list
 	*list = l.spare
 	l.mutex.Unlock()
-	tick, writerCount := int64(l.host.config.Clock.Now())/int64(protocol.WriteTick), 0
+	tick, writerCount := int64(l.host.config.Clock.Now())/int64(protocol.LongWriteTick), 0
 	for _, handle := range handles {
 		if handle.readInput(); handle.writes.lastTick != tick {
 			handle.writes.lastTick, writerCount = tick, writerCount+1
@@ -117,4 +124,5 @@ func (l *inputList) readInputs(list *[]*Handle) {
 		defer l.mutex.Unlock()
 		l.startTicking()
 	}
+	return len(handles)
 }

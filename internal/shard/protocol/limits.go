@@ -57,5 +57,8 @@ const MaxBatchLength = 256
 // WriteTick is the interval of cluster time at which busy gateways send their small writes, and leaders log the commands that may wait.
 const WriteTick = 40 * time.Millisecond
 
+// LongWriteTick replaces WriteTick for the small writes of a gateway that has only a few for each shard.
+const LongWriteTick = 2 * WriteTick
+
 // MaxAppendBytes is the size limit of an extent that the local end writes.
 const MaxAppendBytes = 256 << 10

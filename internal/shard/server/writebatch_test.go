@@ -63,22 +63,30 @@ func startBusyWriters(g *groundLeader, streamCount int) (handles []*client.Handl
 }
 
 func TestBusyGatewayLogsOneEntryForEachTick(t *testing.T) {
-	const streamCount, tickCount = 200, 25
+	t.Run("many writes", func(t *testing.T) { checkEntryForEachTick(t, time.Millisecond, protocol.WriteTick) })
+	t.Run("few writes", func(t *testing.T) { checkEntryForEachTick(t, 4*time.Millisecond, protocol.LongWriteTick) })
+}
+
+func checkEntryForEachTick(t *testing.T, writeInterval, expectedTick time.Duration) {
+	const streamCount, duration = 200, 4 * time.Second
 	g := startGroundLeader(t)
-	handles, writeCount := startBusyWriters(g, streamCount), tickCount*int(protocol.WriteTick/time.Millisecond)
+	handles, writeCount, tickCount := startBusyWriters(g, streamCount), int(duration/writeInterval), uint64(duration/expectedTick)
 	g.RunFor(protocol.WriteTick)
-	firstIndex := g.replicas[1].group.(*localGroup).lastIndex
+	firstIndex, startedAt := g.replicas[1].group.(*localGroup).lastIndex, g.Now()
 	for index := range writeCount {
-		handle, writtenAt := handles[index%streamCount], g.Now()
+		handle, writtenAt, tick := handles[index%streamCount], g.Now(), expectedTick
+		if writtenAt-startedAt < protocol.LongWriteTick { // The previous tick had no write.
+			tick = protocol.LongWriteTick
+		}
 		handle.SetObserver(func() {
-			if delay := g.Now() - writtenAt; delay > protocol.WriteTick+5*time.Millisecond {
-				t.Errorf("write %d was saved after %v, expected one tick", index, delay)
+			if delay := g.Now() - writtenAt; delay > tick+5*time.Millisecond {
+				t.Errorf("write %d was saved after %v, expected one tick of %v", index, delay, tick)
 			}
 		})
 		handle.Write(uint64(1+index/streamCount), []byte{1})
-		g.RunFor(time.Millisecond)
+		g.RunFor(writeInterval)
 	}
-	g.RunFor(2 * protocol.WriteTick)
+	g.RunFor(2 * expectedTick)
 	if count := g.replicas[1].group.(*localGroup).lastIndex - firstIndex; count > tickCount+10 {
 		t.Errorf("%d writes took %d entries, expected about %d", writeCount, count, tickCount)
 	}
@@ -100,7 +108,7 @@ func TestOnlySmallLaterWritesOfABusyGatewayAreHeld(t *testing.T) {
 		"full segment":  {otherCount: 20, offset: 1, byteCount: 1200},
 		"with a FIN":    {otherCount: 20, offset: 1, byteCount: 1, isFIN: true},
 		"few writers":   {otherCount: 3, offset: 1, byteCount: 1},
-		"after the end": {otherCount: 20, offset: 1, byteCount: 1, idleTime: 3 * protocol.WriteTick},
+		"after the end": {otherCount: 20, offset: 1, byteCount: 1, idleTime: 3 * protocol.LongWriteTick},
 	} {
 		g := startGroundLeader(t)
 		handle := g.requireOpen("")
@@ -114,7 +122,7 @@ func TestOnlySmallLaterWritesOfABusyGatewayAreHeld(t *testing.T) {
 		if g.RunFor(protocol.WriteTick / 2); (handle.PeekStatus().Saved < end) != test.isHeld {
 			t.Errorf("%s: %d of %d bytes were saved before the tick", name, handle.PeekStatus().Saved, end)
 		}
-		if g.RunFor(protocol.WriteTick); handle.PeekStatus().Saved != end {
+		if g.RunFor(protocol.LongWriteTick); handle.PeekStatus().Saved != end {
 			t.Errorf("%s: %d of %d bytes were saved after the tick", name, handle.PeekStatus().Saved, end)
 		}
 	}
