@@ -2,22 +2,24 @@ package gateway
 
 import (
 	"context"
-	"os"
+	"math"
 	"runtime"
 	"time"
 )
 
-// With an idle processor, the Go scheduler wakes another thread for each goroutine that becomes runnable.
-// That takes a quarter of the CPU of a gateway whose load fits on one core. With Config.MinimizeCPU it runs on one
-// processor, and takes the others as soon as that is busy. See journal/gateway-cpu.md.
+// With an idle processor, the Go scheduler wakes another thread for each goroutine that becomes runnable, on a core with cold
+// caches. That takes a quarter of the CPU time of a lightly loaded gateway. So it runs on a number of processors
+// that follows its load, and takes all as soon as those are busy. See journal/gateway-cpu.md.
 const (
 	loadSampleInterval = 100 * time.Millisecond
-	// One processor is busy at this utilization, or if the sampling goroutine waits this long for it.
-	busyCores    = 0.9
-	busyLateness = 25 * time.Millisecond
-	// A load of up to maxSerialCores on all processors is about 0.7 on one.
+	// The processors are busy at this utilization, or if the sampling goroutine waits this long for one.
+	busyUtilization = 0.8
+	busyLateness    = 25 * time.Millisecond
+	// Work comes in bursts, behind which a command must not wait. So there are processorsPerCore for each core of load, and one more.
+	processorsPerCore, minProcessorCount = 3, 3
+	// With Config.MinimizeCPU, a load of up to maxSerialCores gets one processor, on which it takes about 0.7.
 	maxSerialCores = 1.0
-	// The load is averaged over a window that doubles whenever one processor sufficed for less than minLoadWindow.
+	// The load is averaged over a window that doubles whenever fewer processors sufficed for less than minLoadWindow.
 	minLoadWindow = 2 * time.Second
 	maxLoadWindow = 32 * time.Second
 )
@@ -25,48 +27,56 @@ const (
 // loadSample describes one interval. lateness is the part of elapsed beyond the intended length.
 type loadSample struct{ elapsed, cpuTime, lateness time.Duration }
 
-func (s loadSample) getUtilization() float64 { return s.cpuTime.Seconds() / s.elapsed.Seconds() }
+func (s loadSample) getCores() float64 { return s.cpuTime.Seconds() / s.elapsed.Seconds() }
 
-// parallelismPolicy chooses between one processor and all. The zero value uses all.
+// parallelismPolicy chooses count, the number of processors.
 type parallelismPolicy struct {
-	isSerial bool
-	window   time.Duration
+	count, maxCount int
+	minimizesCPU    bool
+	window          time.Duration
+	// limitedTime has passed since count was maxCount.
+	limitedTime time.Duration
 	// total sums the samples since the last decision.
 	total loadSample
+}
+
+func newParallelismPolicy(maxCount int, minimizesCPU bool) *parallelismPolicy {
+	return &parallelismPolicy{count: maxCount, maxCount: maxCount, minimizesCPU: minimizesCPU, window: minLoadWindow}
 }
 
 func (p *parallelismPolicy) addSample(sample loadSample) {
 	p.total.elapsed += sample.elapsed
 	p.total.cpuTime += sample.cpuTime
+	if p.limitedTime += sample.elapsed; p.count == p.maxCount {
+		p.limitedTime = 0
+	}
 	switch {
-	case p.isSerial && (sample.getUtilization() >= busyCores || sample.lateness >= busyLateness):
-		if p.window = min(2*max(p.window, minLoadWindow), maxLoadWindow); p.total.elapsed >= minLoadWindow {
+	case p.count < p.maxCount && (sample.getCores() >= busyUtilization*float64(p.count) || sample.lateness >= busyLateness):
+		if p.window = min(2*p.window, maxLoadWindow); p.limitedTime >= minLoadWindow {
 			p.window = minLoadWindow
 		}
-		p.isSerial, p.total = false, loadSample{}
-	case !p.isSerial && p.total.elapsed >= max(p.window, minLoadWindow):
-		p.isSerial, p.total = p.total.getUtilization() <= maxSerialCores, loadSample{}
+		p.count, p.total = p.maxCount, loadSample{}
+	case p.total.elapsed >= p.window:
+		p.count, p.total = p.computeCount(p.total.getCores()), loadSample{}
 	}
 }
 
-// adjustParallelism applies a parallelismPolicy to the process until ctx ends, unless the environment sets GOMAXPROCS.
-func adjustParallelism(ctx context.Context) {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return
+func (p *parallelismPolicy) computeCount(cores float64) int {
+	if p.minimizesCPU && cores <= maxSerialCores {
+		return 1
 	}
-	var policy parallelismPolicy
-	for ctx.Err() == nil {
-		startedAt, initialCPUTime, wasSerial := time.Now(), readCPUTime(), policy.isSerial
+	return min(max(int(math.Round(processorsPerCore*cores))+1, minProcessorCount), p.maxCount)
+}
+
+// adjustParallelism applies a parallelismPolicy to the process until ctx ends. It must follow all code that sizes itself by GOMAXPROCS.
+func adjustParallelism(ctx context.Context, minimizesCPU bool) {
+	policy := newParallelismPolicy(runtime.GOMAXPROCS(0), minimizesCPU)
+	for ctx.Err() == nil && policy.computeCount(0) < policy.maxCount {
+		startedAt, initialCPUTime, previousCount := time.Now(), readCPUTime(), policy.count
 		time.Sleep(loadSampleInterval)
 		elapsed := time.Since(startedAt)
-		sample := loadSample{elapsed, readCPUTime() - initialCPUTime, elapsed - loadSampleInterval}
-		if policy.addSample(sample); policy.isSerial == wasSerial {
-			continue
-		}
-		if policy.isSerial {
-			runtime.GOMAXPROCS(1)
-		} else {
-			runtime.SetDefaultGOMAXPROCS()
+		if policy.addSample(loadSample{elapsed, readCPUTime() - initialCPUTime, elapsed - loadSampleInterval}); policy.count != previousCount {
+			runtime.GOMAXPROCS(policy.count)
 		}
 	}
 }

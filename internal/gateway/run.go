@@ -59,11 +59,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	requestHugePages(memoryLimitBytes)
 	go adjustMemoryLimit(ctx, memoryLimitBytes)
 	readProcessorTime := buildProcessorClock()
-	if config.MinimizeCPU {
-		go adjustParallelism(ctx)
-	}
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
 	if err != nil {
 		return err
@@ -116,6 +114,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	go adjustParallelism(ctx, config.MinimizeCPU)
 	go clockFile.followClock(ctx, core.Clock, runtime.Logger)
 	go core.runPlacement(ctx, cmp.Or(time.Duration(config.DeadGatewayTimeoutSeconds)*time.Second, defaultDeadGatewayTimeout))
 	context.AfterFunc(ctx, func() {
