@@ -64,6 +64,7 @@ func TestNoInterfaceReachesAnotherCustomer(t *testing.T) {
 	f.waitForStream("the inbox has the file", func(stream api.Stream) bool {
 		return stream.IsFromPayload && stream.IsReplyComplete && stream.IsComplete
 	})
+	f.runCLI(f.manifest.OperatorProfile, 0, nil, "fleet", "grant", "add", "group:interns", "--customer", cluster.DemoCustomer, "--targets", "*")
 	f.streams, f.records = f.readState()
 
 	f.checkReadsHideRecords()
@@ -166,7 +167,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 	targets := []string{demoPayload, strings.ToUpper(demoPayload), demoPayload + ".passvpn.internal", f.getPayloadAddress(0).Addr().String(), "sat-002"}
 	keys := map[string][]string{
 		"routes": targets, "targets": targets, "payloads": {demoPayload}, "customers": {cluster.DemoCustomer}, "engineers": {cluster.DemoEngineer, cluster.Operator},
-		"spacecraft": {"sat-001", "sat-002"}, "stations": {"gs-01"}, "recorders": {"gs-01-recorder"}, "gateways": allGateways,
+		"spacecraft": {"sat-001", "sat-002"}, "stations": {"gs-01"}, "recorders": {"gs-01-recorder"}, "gateways": allGateways, "grants": {f.records.Grants[0].ID},
 	}
 	for _, stream := range f.streams {
 		keys["streams"] = append(keys["streams"], stream.ID)
@@ -175,6 +176,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 		}
 		f.requireDenial("post", "/v1/streams", fmt.Sprintf(`{"target": %q, "port": 7, "after": %q}`, stream.Spacecraft, stream.ID))
 	}
+	keys["pulls"] = keys["streams"]
 	for _, token := range f.records.Tokens {
 		if !strings.HasPrefix(token.Engineer, cluster.SecondCustomer) {
 			keys["tokens"], keys["devices"] = append(keys["tokens"], token.ID), append(keys["devices"], fmt.Sprint(token.DeviceID))
@@ -187,6 +189,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 	}
 	f.requireDenial("post", "/v1/fleet/engineers", `{"name": "new", "customer": "demo"}`)
 	f.requireDenial("post", "/v1/fleet/engineers", `{"name": "new", "role": "operator"}`)
+	f.requireDenial("post", "/v1/fleet/grants", fmt.Sprintf(`{"account": %q, "targets": ["*"]}`, cluster.DemoEngineer))
 	f.requireDenial("post", "/v1/fleet/payloads", `{"name": "new", "spacecraft": "sat-002", "customer": "acme"}`)
 	for _, target := range targets {
 		f.requireDenial("post", "/v1/streams", fmt.Sprintf(`{"target": %q, "port": 7}`, target))
@@ -204,7 +207,7 @@ func (f *tenantFixture) checkRequestsForRecordsFail() {
 		}
 		for method := range methods {
 			for _, key := range keys[match[1]] {
-				f.requireDenial(method, strings.Replace(path, match[2], key, 1), map[string]string{"patch": `{"priority": "bulk"}`, "post": "{}", "put": "bytes"}[method])
+				f.requireDenial(method, strings.Replace(path, match[2], key, 1), map[string]string{"patch": `{"priority": "bulk"}`, "post": "{}", "put": `{"sources": ["x"]}`}[method])
 			}
 		}
 	}
