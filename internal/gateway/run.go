@@ -59,7 +59,6 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	requestHugePages(memoryLimitBytes)
 	go adjustMemoryLimit(ctx, memoryLimitBytes)
 	readProcessorTime := buildProcessorClock()
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
