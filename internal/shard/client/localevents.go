@@ -24,7 +24,9 @@ const (
 	localRepeatWindow        = 10 * time.Second
 	LocalEventCommitInterval = time.Second
 	maxCommittedEventCount   = 1024
-	// maxNamedPauseCount bounds the pauses of one sender and port that name their streams, in each LocalEventCommitInterval.
+	// An event costs more than the write that it refuses. So each one for overload postpones the next commit, until which its repeats join it.
+	overloadEventDelay, maxOverloadCommitDelay = 10 * time.Millisecond, 8 * time.Second
+	// maxNamedPauseCount bounds an engineer's pauses that name their streams, in each commit.
 	maxNamedPauseCount = 4
 	// RefusalSaveTimeout is how long a refusal waits for a stalled disk.
 	RefusalSaveTimeout = 2 * time.Second
@@ -41,8 +43,9 @@ type localEvents struct {
 	// unlisted has the index in events of the latest event of each kind that no reader has seen.
 	unlisted     map[custody.RepeatKey]int
 	lastSequence uint64
-	// pauseCounts counts the pauses since the last commit, by the key of an event without their streams.
-	pauseCounts map[custody.RepeatKey]int
+	// pauseCounts counts the pauses since the last commit. The next does not start before commitAt.
+	pauseCounts map[fleet.EngineerID]int
+	commitAt    time.Duration
 	// committing has the one command in flight for each spacecraft, so that sequences reach the log in order.
 	committing        map[fleet.SpacecraftID][]custody.LocalEvent
 	timer             loop.Timer
@@ -54,7 +57,7 @@ type localEvents struct {
 }
 
 func openLocalEvents(host *Host) *localEvents {
-	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, pauseCounts: map[custody.RepeatKey]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
+	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, pauseCounts: map[fleet.EngineerID]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
 	l.timer = host.config.Loop.NewTimer(l.commitLocalEvents)
 	l.loadLocalEvents()
 	return l
@@ -100,18 +103,18 @@ func (l *localEvents) reportUnknownOutcome(spacecraft fleet.SpacecraftID, event 
 func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody.Event) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.scheduleSave()
 	event.Stream.Spacecraft, event.Time, event.Count = spacecraft, l.host.config.Clock.Now(), max(event.Count, 1)
 	isFull := len(l.Events) >= maxLocalEventCount
 	if isFull {
 		event.RemovePort()
 	}
-	if event.Reason == shard.ReasonOverloadPause {
-		unnamed := event
-		unnamed.Stream.Number, unnamed.SavedBytes = 0, 0
-		key := unnamed.BuildRepeatKey()
-		if l.pauseCounts[key]++; isFull || l.pauseCounts[key] > maxNamedPauseCount {
-			event = unnamed
+	// A pause loses nothing, so unless the timer is idle, its event is saved only at that.
+	if event.Reason != shard.ReasonOverloadPause || len(l.Events) == 0 {
+		l.scheduleSave()
+	}
+	if l.isDirty = true; event.Reason == shard.ReasonOverloadPause {
+		if l.pauseCounts[event.Engineer]++; isFull || l.pauseCounts[event.Engineer] > maxNamedPauseCount {
+			event.Stream.Number, event.SavedBytes = 0, 0
 		}
 	}
 	if index, isRepeat := l.unlisted[event.BuildRepeatKey()]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
@@ -149,13 +152,24 @@ func (l *localEvents) getLastSequence() uint64 {
 func (l *localEvents) commitLocalEvents() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now := l.host.config.Loop.Now()
+	if l.isDirty {
+		l.scheduleSave()
+	}
+	if now < l.commitAt {
+		loop.ArmTimer(l.timer, LocalEventCommitInterval)
+		return
+	}
 	batches := map[fleet.SpacecraftID][]custody.LocalEvent{}
 	l.Events = slices.DeleteFunc(l.Events, func(event custody.LocalEvent) bool {
 		spacecraft := event.Stream.Spacecraft
-		shard := l.host.FindShard(spacecraft)
-		if shard != 0 && l.host.GetHost(shard).router.GetLeader(shard) == "" || l.committing[spacecraft] != nil || len(batches[spacecraft]) == maxCommittedEventCount {
+		group := l.host.FindShard(spacecraft)
+		if group != 0 && l.host.GetHost(group).router.GetLeader(group) == "" || l.committing[spacecraft] != nil || len(batches[spacecraft]) == maxCommittedEventCount {
 			loop.ArmTimer(l.timer, LocalEventCommitInterval)
 			return false
+		}
+		if event.Reason == shard.ReasonOverloaded || event.Reason == shard.ReasonOverloadPause {
+			l.commitAt = min(max(l.commitAt, now)+overloadEventDelay, now+maxOverloadCommitDelay)
 		}
 		batches[spacecraft] = append(batches[spacecraft], event)
 		return true
