@@ -103,7 +103,7 @@ func (u *Upload) sendBuffer() {
 	if len(u.buffer) == 0 || u.err != nil {
 		return
 	}
-	finishAdmission, err := u.store.config.Limiter.Wait(u.ctx, u.customer, overload.KindPausable, overload.ComputeWriteCost(uint64(len(u.buffer))))
+	finishAdmission, err := u.store.config.Limiter.Wait(u.ctx, u.customer, overload.KindDeferrable, overload.ComputeWriteCost(uint64(len(u.buffer))))
 	if u.err = err; err != nil {
 		return
 	}

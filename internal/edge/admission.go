@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/reply"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
@@ -112,11 +113,38 @@ func (p *pump) admitBytes() bool {
 		p.writer.RecordSaved(p.status.Saved)
 	}
 	verdict := p.writer.AdmitBytes(p.conn.PeekReceivedEnd())
-	if p.setPaused(verdict == overload.Refused) && p.isPaused {
-		p.peer.edge.counters[pausedConnections]++
-		p.peer.edge.service.ReportRefusal(shard.BuildPause(p.info, p.status.Saved))
+	windowVerdict := p.writer.GetWindowVerdict()
+	if p.setPaused(verdict == overload.Refused || windowVerdict == overload.Queued) && p.isPaused {
+		p.reportPause()
+	}
+	switch {
+	case windowVerdict != overload.Admitted:
+		p.reopenedUntil = time.Time{}
+	case p.reopenedUntil.IsZero():
+		p.reopenedUntil = p.now.Add(p.peer.timing.ReopeningTimeout)
+		p.conn.Commit(p.committed.saved, p.committed.isFINSaved, p.committed.credit) // It sends the window update.
+	}
+	if p.hasReached(p.reopenedUntil) {
+		p.reopenedUntil = time.Time{}
+		p.writer.ReleaseWindow()
 	}
 	return verdict == overload.Admitted
+}
+
+// closeWindowIfThrottled precedes an ACK.
+func (p *pump) closeWindowIfThrottled() {
+	if p.conn.PeekReceivedEnd() > p.conn.CountReceivedBytes() || !p.writer.CloseWindow() { // No byte follows a FIN.
+		return
+	}
+	if p.conn.CloseWindow(); !p.isPaused {
+		p.isPaused = true
+		p.reportPause()
+	}
+}
+
+func (p *pump) reportPause() {
+	p.peer.edge.counters[pausedConnections]++
+	p.peer.edge.service.ReportRefusal(shard.BuildPause(p.info, p.status.Saved))
 }
 
 func (p *pump) setPaused(isPaused bool) (hasChanged bool) {

@@ -96,3 +96,43 @@ func TestFloodIsRefusedInBulkAndCountedInEvents(t *testing.T) {
 		return f.countEvents(custody.EventRefused, shard.ReasonOverloaded) == batchLength*batchCount
 	})
 }
+
+func TestThrottledConnectionGetsAZeroWindowWithItsACKAndContinuesInItsTurn(t *testing.T) {
+	t.Parallel()
+	var now atomic.Int64
+	records := shardtest.NewRecords()
+	f, customer := startSpaceSegment(t, records), records.Customers[0].ID
+	f.limiter = overload.NewLimiter(func() time.Duration { return time.Duration(now.Load()) })
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
+	f.startEngineer()
+	client, server := f.connectPair()
+	backlog := &overload.Request{Customer: customer}
+	f.limiter.Submit(backlog, f.limiter.GetStatus().WindowCost)
+	requireValue(client.Write([]byte("first ")))
+	f.waitUntil("the write waits", func() bool { return f.limiter.GetStatus().DelayedRequests == 1 })
+	var competitors [2]overload.Request // The first follows the write into the window, and the second stays queued.
+	for index := range competitors {
+		competitors[index] = overload.Request{Customer: customer, Kind: overload.KindDeferrable, Notify: func(overload.Verdict) {}}
+		f.limiter.Submit(&competitors[index], 1<<20)
+	}
+	now.Store(int64(overload.MaxWait))
+	f.limiter.Tick(overload.Load{IsSaturated: true})
+	f.limiter.DecideRequests()
+	f.limiter.Finish(backlog)
+	f.waitUntil("the first write is acknowledged", func() bool {
+		acked, _ := client.GetAckedBytes()
+		return acked > 0
+	})
+
+	before := f.limiter.GetStatus()
+	go sendAndClose(client, []byte("second"))
+	time.Sleep(500 * time.Millisecond)
+	if after := f.limiter.GetStatus(); before.QueuedCost != 1<<20+1 || after.DelayedRequests != before.DelayedRequests {
+		t.Errorf("the status went from %+v to %+v, expected one queued reopening, and the next write to wait in its client", before, after)
+	}
+	f.limiter.Finish(&competitors[1])
+	f.limiter.Finish(&competitors[0])
+	f.expectBytes(server, []byte("first second"))
+	f.waitUntil("no work is in flight", func() bool { return f.limiter.GetStatus().InFlightCost == 0 })
+}

@@ -31,6 +31,8 @@ type pump struct {
 	// writer admits the peer's bytes. isPaused says that conn has a zero window because they are refused.
 	writer   overload.Writer
 	isPaused bool
+	// reopenedUntil, unless zero, ends the wait for the bytes that a reopened window brings.
+	reopenedUntil time.Time
 }
 
 // commitPoint holds the arguments of tcp.Conn.Commit.
@@ -76,6 +78,9 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 		return true, status.Err
 	}
 	if point := (commitPoint{status.Saved, p.computeWindowEnd(), status.IsFINSaved}); point != p.committed {
+		if point.saved > p.committed.saved {
+			p.closeWindowIfThrottled()
+		}
 		p.committed = point
 		p.conn.Commit(point.saved, point.isFINSaved, point.credit)
 	}

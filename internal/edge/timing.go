@@ -21,6 +21,8 @@ type Timing struct {
 	ClaimTimeout time.Duration
 	// RepeatedSYNValidity is how long after a repeat of a SYN its client still waits. It is below the interval between late repeats.
 	RepeatedSYNValidity time.Duration
+	// ReopeningTimeout is how long a window that overload had closed holds a charge for the bytes that it may bring.
+	ReopeningTimeout time.Duration
 	// FlowReuseTimeout is how long a committed SYN waits for the end of its flow's earlier connection.
 	FlowReuseTimeout time.Duration
 	// HandshakeTimeout ends an accepted connection whose peer has never answered. It exceeds the 63 s for which Linux repeats a SYN-ACK.
@@ -118,7 +120,7 @@ func NewTiming() *Timing {
 	const ms, s, minute = time.Millisecond, time.Second, time.Minute
 	return &Timing{
 		RetryInterval: 100 * ms, MaxSlotDuration: 200 * ms, FloodInterval: 50 * ms,
-		ClaimTimeout: 2 * s, RepeatedSYNValidity: 750 * ms, FlowReuseTimeout: 30 * s, HandshakeTimeout: 90 * s, ConfirmationOrderTimeout: 3 * s,
+		ClaimTimeout: 2 * s, RepeatedSYNValidity: 750 * ms, ReopeningTimeout: 200 * ms, FlowReuseTimeout: 30 * s, HandshakeTimeout: 90 * s, ConfirmationOrderTimeout: 3 * s,
 
 		MaxHalfOpenDuration: 5 * s, MinAcceptTimeout: 10 * ms, MaxAcceptTimeout: 100 * ms, MaxCommittedDuration: 300 * ms,
 		MinRepeatDelay: ms, MaxRepeatDelay: 100 * ms, MaxPollDuration: 20 * s, MinRedialDelay: 200 * ms, MaxRedialDelay: s, RedialSpacing: ms,

@@ -108,9 +108,10 @@ func TestAdmittedUploadsAndJobsWaitForTheirShare(t *testing.T) {
 	c.cluster.LimiterTime.Store(int64(overload.MaxWait))
 	limiter.Tick(overload.Load{IsSaturated: true})
 	limiter.DecideRequests()
+	overdue := limiter.GetStatus()
 	limiter.Finish(backlog)
-	if saved := <-responses; saved.status != http.StatusOK || limiter.GetStatus().RefusedRequests != 1 {
-		t.Errorf("the upload gave %+v with status %+v, expected it to succeed after a pause", saved, limiter.GetStatus())
+	if saved := <-responses; saved.status != http.StatusOK || overdue.QueuedCost == 0 {
+		t.Errorf("the upload gave %+v after status %+v, expected it to wait beyond MaxWait, and to succeed", saved, overdue)
 	}
 
 	admittedCount = limiter.GetStatus().AdmittedRequests

@@ -22,7 +22,7 @@ func (s admittedShards) OpenStream(ctx context.Context, request shard.OpenReques
 		return nil, shard.ErrUnavailable
 	}
 	if payload := registry.GetPayloadByAddress(request.PayloadAddress.Addr()); payload != nil {
-		finish, err := s.config.Limiter.Wait(ctx, payload.Customer, overload.KindPausable, attemptCost)
+		finish, err := s.config.Limiter.Wait(ctx, payload.Customer, overload.KindDeferrable, attemptCost)
 		if err != nil {
 			return nil, err
 		}

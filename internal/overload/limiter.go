@@ -38,6 +38,8 @@ const (
 	maxSmallBacklogCost, smallBacklogsCost = 640, 2 * restingWindowCost
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
 	chargeEpoch = 1500 * time.Millisecond
+	// throttleDuration is how long after a refusal a customer's windows close with their ACKs.
+	throttleDuration = 3 * time.Second
 	// reportDuration is how long Status names a customer after a refusal.
 	reportDuration = 10 * time.Second
 )
@@ -89,6 +91,7 @@ const (
 	rebuildQueue = iota
 	pausedQueue
 	waitingQueue
+	deferredQueue
 	queueCount
 )
 
@@ -154,17 +157,19 @@ func (l *Limiter) admitQueued(c *customer, now time.Duration, maxCount int) (cou
 }
 
 // decideOverdue decides up to maxCount requests of c that have waited for too long. It refuses them only if c is above its share.
-func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (count int) {
+func (l *Limiter) decideOverdue(c *customer, queue *list.List, now time.Duration, maxCount int) (count int) {
 	maxWait := l.window.computeMaxWait()
-	for queue := &c.queues[waitingQueue]; queue.Len() > 0 && count < maxCount; count++ {
+	for ; queue.Len() > 0 && count < maxCount; count++ {
 		request := queue.Front().Value.(*Request)
 		switch {
 		case now-request.queuedAt < maxWait:
 			return count
-		case l.isAboveShare(c, now):
-			l.refuseRequest(request, now)
-		default:
+		case !l.isAboveShare(c, now):
 			l.admitRequest(request, now)
+		case request.Kind == KindDeferrable:
+			return count
+		default:
+			l.refuseRequest(request, now)
 		}
 		request.Notify(request.verdict)
 	}
@@ -172,8 +177,17 @@ func (l *Limiter) decideOverdue(c *customer, now time.Duration, maxCount int) (c
 }
 
 // isQueueFull is true while packets wait in the socket too, because even queueing a request costs the reader time.
-func (l *Limiter) isQueueFull(c *customer) bool {
+// It is true behind an overdue deferrable request, which a new one would overtake.
+func (l *Limiter) isQueueFull(c *customer, now time.Duration) bool {
+	if oldest := c.queues[deferredQueue].Front(); oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait() {
+		return true
+	}
 	return c.queuedCost >= queueWindowFactor*int(l.window.cost) || l.window.inputDelay >= targetDelay
+}
+
+// isThrottled reports whether the next bytes of c are likely to be refused.
+func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
+	return c.queuedCost > 0 && now < c.reportedUntil-reportDuration+throttleDuration && l.isAboveShare(c, now)
 }
 
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
@@ -233,7 +247,8 @@ func (l *Limiter) DecideRequests() (hasMore bool) {
 		c := l.customers[0]
 		l.customers = append(l.customers[1:], c)
 		budget -= l.admitQueued(c, now, budget)
-		budget -= l.decideOverdue(c, now, budget)
+		budget -= l.decideOverdue(c, &c.queues[waitingQueue], now, budget)
+		budget -= l.decideOverdue(c, &c.queues[deferredQueue], now, budget)
 	}
 	return budget == 0
 }

@@ -239,3 +239,39 @@ func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
 		t.Errorf("the window is %d while the reader is behind and %d afterwards, expected 0 and the resting one", closed.WindowCost, reopened.WindowCost)
 	}
 }
+
+func TestThrottledCustomerWaitsWithClosedWindows(t *testing.T) {
+	m := newModel(0)
+	newWriter := func(id fleet.CustomerID) *Writer {
+		return &Writer{Limiter: m.Limiter, Request: Request{Customer: id, Kind: KindPausable, Notify: func(Verdict) {}}}
+	}
+	backlog, paused, first, idle := fillWindow(m.Limiter, 0), newWriter(0), newWriter(0), newWriter(0)
+	if paused.AdmitBytes(100); first.CloseWindow() {
+		t.Fatal("a window closed before any refusal")
+	}
+	m.now = MaxWait
+	m.Tick(Load{IsSaturated: true})
+	m.DecideRequests()
+	if !first.CloseWindow() || !idle.CloseWindow() || newWriter(1).CloseWindow() {
+		t.Fatal("expected only the refused customer's windows to close")
+	}
+	m.now += MaxWait
+	m.Tick(Load{IsSaturated: true})
+	m.Submit(backlog, 1)
+	if m.DecideRequests(); first.GetWindowVerdict() != Queued || m.Submit(&Request{}, OpenCost) != Refused {
+		t.Fatal("expected an overdue window to stay closed, and no SYN to overtake it")
+	}
+
+	m.Finish(backlog)
+	blocker := fillWindow(m.Limiter, 0)
+	if first.GetWindowVerdict() != Admitted || first.AdmitBytes(bytesPerCost) != Admitted || first.GetWindowVerdict() != Idle {
+		t.Fatal("expected the bytes of a reopened window not to wait, although the limiter is full again")
+	}
+	idle.ReleaseWindow()
+	first.RecordSaved(bytesPerCost)
+	paused.Close()
+	m.Finish(blocker)
+	if status := m.GetStatus(); status.QueuedCost != 0 || status.InFlightCost > 1 {
+		t.Errorf("status is %+v, expected no charge but that of the paused write", status)
+	}
+}

@@ -18,10 +18,13 @@ type Kind uint8
 const (
 	// KindRefusable ends as Refused: a SYN, a datagram or an API request.
 	KindRefusable Kind = iota
-	// KindPausable becomes Refused, but keeps its position, and is Admitted later: the bytes of a TCP connection or a blob, and the steps of a job.
+	// KindPausable becomes Refused, but keeps its position, and is Admitted later: the bytes of a TCP connection.
 	KindPausable
 	// KindRebuild precedes the customer's other requests, and is never refused, because its client can be answered only afterwards.
 	KindRebuild
+	// KindDeferrable follows the customer's other requests, and is never refused, because no byte of it waits
+	// for an answer: the reopening of a TCP window, the next chunk of a blob, or the next attempt of a job.
+	KindDeferrable
 )
 
 // Verdict is the state of a Request.
@@ -83,10 +86,12 @@ func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) V
 	switch {
 	case c.queuedCost == 0 && l.hasRoom(c):
 		l.admitRequest(request, now)
-	case request.Kind == KindRefusable && l.isQueueFull(c) && l.isAboveShare(c, now):
+	case request.Kind == KindRefusable && l.isQueueFull(c, now) && l.isAboveShare(c, now):
 		l.refuseRequest(request, now)
 	case request.Kind == KindRebuild:
 		l.queueRequest(request, rebuildQueue, now)
+	case request.Kind == KindDeferrable:
+		l.queueRequest(request, deferredQueue, now)
 	default:
 		l.queueRequest(request, waitingQueue, now)
 	}
@@ -108,20 +113,21 @@ func (l *Limiter) Finish(request *Request) {
 	}
 }
 
-// Wait blocks until a request is admitted. The caller then calls finish. It returns the cause of ctx, or ErrRefused for KindRefusable.
+// Wait blocks until a refusable or deferrable request is admitted. The caller then calls finish. It returns ErrRefused, or the cause of ctx.
 func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, kind Kind, cost int) (finish func(), err error) {
-	decided := make(chan Verdict, 2) // A paused request is refused first, and admitted later.
+	decided := make(chan Verdict, 1)
 	request := &Request{Customer: id, Kind: kind, Notify: func(verdict Verdict) { decided <- verdict }}
-	for verdict := l.Submit(request, cost); verdict != Admitted; {
-		if verdict == Refused && kind == KindRefusable {
-			return nil, ErrRefused
-		}
+	verdict := l.Submit(request, cost)
+	if verdict == Queued {
 		select {
 		case verdict = <-decided:
 		case <-ctx.Done():
 			l.Finish(request)
 			return nil, context.Cause(ctx)
 		}
+	}
+	if verdict == Refused {
+		return nil, ErrRefused
 	}
 	return func() { l.Finish(request) }, nil
 }
@@ -170,10 +176,15 @@ func (l *Limiter) addInFlightCost(held *charge, cost int) {
 
 // releaseCharge admits the customer's next requests, so that commits clock the admissions.
 func (l *Limiter) releaseCharge(held charge, now time.Duration) {
-	if l.window.addSample(min(now-held.admittedAt, MaxWait)); held.epoch >= l.epoch-1 {
+	l.window.addSample(min(now-held.admittedAt, MaxWait))
+	l.removeCharge(held)
+	l.admitQueued(held.owner, now, maxBatchLength)
+}
+
+func (l *Limiter) removeCharge(held charge) {
+	if held.epoch >= l.epoch-1 {
 		l.addInFlightCost(&held, -held.cost)
 	}
-	l.admitQueued(held.owner, now, maxBatchLength)
 }
 
 // expireCharges forgets the charges from before the previous epoch.

@@ -14,6 +14,9 @@ type Writer struct {
 	isWaiting bool
 	// unsaved has the admitted writes that have not been saved, in order.
 	unsaved []admittedWrite
+	// reopening is nil until the first CloseWindow. isClosed says that it is not idle.
+	reopening *Request
+	isClosed  bool
 }
 
 type admittedWrite struct {
@@ -31,6 +34,13 @@ func (w *Writer) AdmitBytes(end uint64) Verdict {
 	now := l.readTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if w.isClosed && w.reopening.verdict == Admitted { // The bytes take over its charge.
+		w.isClosed, w.reopening.verdict = false, Idle
+		if l.removeCharge(w.reopening.charge); w.Request.verdict == Idle {
+			w.Request.charge = charge{owner: l.getCustomer(w.Request.Customer), cost: ComputeWriteCost(end - w.admittedEnd)}
+			l.admitRequest(&w.Request, now)
+		}
+	}
 	verdict := l.submitRequest(&w.Request, ComputeWriteCost(end-w.admittedEnd), now)
 	if w.isWaiting = verdict != Admitted; !w.isWaiting {
 		w.admittedEnd, w.unsaved, w.Request.verdict = end, append(w.unsaved, admittedWrite{end, w.Request.charge}), Idle
@@ -53,9 +63,60 @@ func (w *Writer) RecordSaved(saved uint64) {
 	w.unsaved = slices.Delete(w.unsaved, 0, count)
 }
 
+// CloseWindow precedes an ACK, and reports whether that starts a pause, because the customer's next bytes would be refused.
+// They then wait in their sender, which merges them and retransmits nothing.
+func (w *Writer) CloseWindow() (isClosed bool) {
+	l := w.Limiter
+	if l == nil || w.isClosed {
+		return false
+	}
+	now := l.readTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := l.customersByID[w.Request.Customer]
+	if c == nil || !l.isThrottled(c, now) {
+		return false
+	}
+	if w.reopening == nil {
+		w.reopening = &Request{Customer: c.id, Kind: KindDeferrable, Notify: w.Request.Notify}
+	}
+	l.submitRequest(w.reopening, 1, now)
+	w.isClosed, c.reportedUntil = true, now+reportDuration
+	l.counters.RefusedRequests++
+	return true
+}
+
+// GetWindowVerdict is Queued after CloseWindow, and then Admitted until the next bytes or ReleaseWindow. Those bytes do not wait.
+func (w *Writer) GetWindowVerdict() Verdict {
+	if !w.isClosed {
+		return Idle
+	}
+	w.Limiter.mutex.Lock()
+	defer w.Limiter.mutex.Unlock()
+	return w.reopening.verdict
+}
+
+// ReleaseWindow withdraws a reopening, or frees the charge of one that has brought no bytes.
+func (w *Writer) ReleaseWindow() {
+	if !w.isClosed {
+		return
+	}
+	l := w.Limiter
+	now := l.readTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	wasAdmitted := w.reopening.verdict == Admitted
+	w.reopening.leaveQueue()
+	if w.isClosed, w.reopening.verdict = false, Idle; wasAdmitted {
+		l.removeCharge(w.reopening.charge)
+		l.admitQueued(w.reopening.charge.owner, now, maxBatchLength)
+	}
+}
+
 // Close finishes all writes, and withdraws the next one.
 func (w *Writer) Close() {
 	w.withdrawRequest()
+	w.ReleaseWindow()
 	w.RecordSaved(w.admittedEnd)
 }
 

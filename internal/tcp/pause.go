@@ -1,5 +1,10 @@
 package tcp
 
+import "time"
+
+// zeroWindowInterval spaces the answers to a paused sender's probes. Its first ones would otherwise cost more than its bytes.
+const zeroWindowInterval = time.Second
+
 // PeekReceivedEnd returns the offset up to which Read can return the stream, in which a FIN counts as one byte.
 func (c *Conn) PeekReceivedEnd() uint64 {
 	return uint64(c.machine.receiver.next)
@@ -10,13 +15,18 @@ func (c *Conn) CountReceivedBytes() uint64 {
 	return uint64(min(c.machine.receiver.next, c.machine.receiver.finOffset))
 }
 
-// PauseSender advertises a zero window, at once and in answer to each retransmission or probe.
+// PauseSender advertises a zero window, at once and in answer to retransmissions and probes.
 // Bytes within the earlier window are still accepted (RFC 9293, section 3.8.6).
 func (c *Conn) PauseSender() {
 	c.runStep(func(m *machine) {
 		m.receiver.isPaused = true
 		m.sendZeroWindow()
 	})
+}
+
+// CloseWindow is PauseSender that leaves the zero window to the next ACK.
+func (c *Conn) CloseWindow() {
+	c.machine.receiver.isPaused, c.machine.receiver.zeroWindowAt = true, c.stack.clock.Now()
 }
 
 // ResumeSender ends a pause. The window reopens with the next ACK or Commit.
@@ -32,6 +42,7 @@ func (c *Conn) ResumeSender() {
 
 func (m *machine) sendZeroWindow() {
 	if m.phase == phaseOpen && !m.mayCompleteHandshake() {
+		m.receiver.zeroWindowAt = m.now
 		m.sendACK(sackList{})
 	}
 }

@@ -41,3 +41,23 @@ func TestPauseOfThePeerIsNoRoundTripSample(t *testing.T) {
 		})
 	})
 }
+
+func TestClosedWindowTravelsWithTheACKAndProbesAreAnsweredEverySecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t, Config{})
+		conn, probe := s.openConn(Progress{Credit: 4096}), s.buildSegment(flagACK, 3, 0, "")
+		s.sendData(0, "abcd")
+		s.stack.runLocked(conn.conn.CloseWindow)
+		conn.Commit(4, false, 4096)
+		expectEqual(t, "window of the ACK", s.expectACK(4).window, 0)
+		s.sendSegments(probe)
+		time.Sleep(zeroWindowInterval)
+		s.sendSegments(probe, probe)
+		expectEqual(t, "window in answer to a late probe", s.expectACK(4).window, 0)
+		s.stack.runLocked(conn.conn.ResumeSender)
+		conn.Commit(4, false, 4096)
+		if s.expectACK(4).window == 0 {
+			t.Error("the next segment has a zero window, expected the window update")
+		}
+	})
+}
