@@ -98,6 +98,8 @@ type Engineer struct {
 	IsRestricted bool `json:"is_restricted,omitempty"`
 	// Groups come from the customer's identity provider. A request cannot set them.
 	Groups []string `json:"groups,omitempty"`
+	// Identity is "ci", or the issuer, a space and the subject of the person who signs in to the account. A request cannot set it.
+	Identity string `json:"identity,omitempty"`
 }
 
 // Device is one WireGuard key of an engineer. The server assigns ID and Address.
@@ -108,6 +110,8 @@ type Device struct {
 	PublicKey string     `json:"public_key"`
 	Address   netip.Addr `json:"address,omitzero"`
 	IsRevoked bool       `json:"is_revoked,omitempty"`
+	// ExpiresAt is set by the server in a device from a sign-in.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // Token is an API credential. It can open streams only if it has a device. The

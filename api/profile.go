@@ -35,6 +35,16 @@ type Profile struct {
 	FloatingEndpoint string `json:"floating_endpoint,omitempty"`
 	// Prefixes are the destinations that are routed into the VPN.
 	Prefixes []netip.Prefix `json:"prefixes,omitempty"`
+	// Login lets passvpn login replace the credentials. A login file has only this, and no Token.
+	Login *ProfileLogin `json:"login,omitempty"`
+}
+
+// ProfileLogin says where to sign in. It has no Issuer if the customer admits only CI jobs.
+type ProfileLogin struct {
+	Customer string   `json:"customer"`
+	Issuer   string   `json:"issuer,omitempty"`
+	ClientID string   `json:"client_id,omitempty"`
+	Scopes   []string `json:"scopes,omitempty"`
 }
 
 // ProfileGateway gives the addresses of one gateway.
@@ -86,7 +96,7 @@ func (p *Profile) Validate() error {
 		return fmt.Errorf("version is %d, expected %d", p.Version, ProfileVersion)
 	case len(p.Gateways) == 0:
 		return errors.New("gateways is empty")
-	case p.Token == "" || strings.ContainsFunc(p.Token, func(r rune) bool { return r <= ' ' || r > '~' }):
+	case p.Token == "" && p.Login == nil || strings.ContainsFunc(p.Token, func(r rune) bool { return r <= ' ' || r > '~' }):
 		return errors.New("token must be printable ASCII without spaces, and not empty")
 	case !x509.NewCertPool().AppendCertsFromPEM([]byte(p.CACertificate)):
 		return errors.New("ca_certificate holds no PEM certificate")

@@ -177,6 +177,7 @@ These decisions shape everything else.
 
 | Page | Decision | Main number |
 |---|---|---|
+| [OIDC](oidc.md) | A sign-in is one command of the control group, and an address is reused only within its account | 10,000 CI sign-ins, 30 at a time, leave 31 devices |
 | [Grants](grants.md) | One function, endpoints that deny by default, and a check again at the leader and on board | No check for a TCP segment |
 | [Revocation](revocation.md) | The leader checks each call's credential, and cancels a revoked device's streams | Its first version raised command delay from 0.3 to 0.77 s |
 | [Traffic after an override](traffic-after-override.md) | Pending traffic fails in doubt, as after a restore | Simulated overrides with a violation: 19 of 100, then 0 of 1,500 |

@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"cmd", "client", "cli", "connect", "filetransfer", "agent", "demo", "bench", "sim", "examples", "guest"},
 	{"deploy"},
 	{"gateway", "station", "recorder", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
-	{"edge", "shard", "history", "fileservice", "blob", "oci", "job", "update", "delta"},
+	{"edge", "shard", "history", "fileservice", "blob", "oci", "oidc", "job", "update", "delta"},
 	{"custody", "admission", "link", "hop", "segment", "segmentcache", "route", "forwarder", "control", "grant", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "overload", "tunnel", "tcp", "radio", "transport", "clock"},
 	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},

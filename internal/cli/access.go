@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +30,14 @@ func createProfile(path string, build func() (api.Profile, error)) error {
 	return deploy.WriteJSONFile(path, profile)
 }
 
+// buildPublicProfile returns the session's profile without its credentials.
+func (s *session) buildPublicProfile() api.Profile {
+	return api.Profile{
+		Version: api.ProfileVersion, Gateways: s.profile.Gateways, CACertificate: s.profile.CACertificate,
+		GatewayPublicKey: s.profile.GatewayPublicKey, FloatingEndpoint: s.profile.FloatingEndpoint, Prefixes: s.profile.Prefixes,
+	}
+}
+
 func newInviteCommand() *cobra.Command {
 	var lifetime durationValue
 	command := newClientCommand("invite NAME ENGINEER INVITATION_FILE", "Write a single-use invitation for passvpn join", func(s *session) error {
@@ -44,10 +53,9 @@ func newInviteCommand() *cobra.Command {
 			if err == nil {
 				s.printNotice("the invitation expires at %s", token.ExpiresAt.Format(time.RFC3339))
 			}
-			return api.Profile{
-				Version: api.ProfileVersion, Token: token.Secret, Gateways: s.profile.Gateways, CACertificate: s.profile.CACertificate,
-				GatewayPublicKey: s.profile.GatewayPublicKey, FloatingEndpoint: s.profile.FloatingEndpoint, Prefixes: s.profile.Prefixes,
-			}, err
+			invitation := s.buildPublicProfile()
+			invitation.Token = token.Secret
+			return invitation, err
 		})
 	})
 	command.Flags().Var(&lifetime, "lifetime", "how long the invitation is valid (default 3d)")
@@ -80,17 +88,22 @@ func newJoinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		enrolled, err := client.New(&profile)
-		if err != nil {
-			return err
-		}
-		defer enrolled.Close()
-		if err := refreshProfile(&session{ctx: command.Context(), client: enrolled, profile: &profile, profilePath: arguments[1]}); err != nil {
-			return fmt.Errorf("%s is written, but its gateway key may be outdated; run passvpn profile refresh: %w", arguments[1], err)
-		}
-		return nil
+		return refreshNewProfile(command.Context(), &profile, arguments[1])
 	}
 	return command
+}
+
+// refreshNewProfile follows the first write of a profile whose gateways are from an invitation or a login file.
+func refreshNewProfile(ctx context.Context, profile *api.Profile, path string) error {
+	connection, err := client.New(profile)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := refreshProfile(&session{ctx: ctx, client: connection, profile: profile, profilePath: path}); err != nil {
+		return fmt.Errorf("%s is written, but its gateway key may be outdated; run passvpn profile refresh: %w", path, err)
+	}
+	return nil
 }
 
 func refreshProfile(s *session) error {

@@ -35,9 +35,9 @@ func newFleetEngineerCommand() *cobra.Command {
 func newFleetDeviceCommand() *cobra.Command {
 	devices := collection[api.Device]{
 		noun: "device", name: "devices", listRecords: func(registry api.Fleet) []api.Device { return registry.Devices },
-		header: []any{"ID", "NAME", "ENGINEER", "ADDRESS", "STATE"},
+		header: []any{"ID", "NAME", "ENGINEER", "ADDRESS", "STATE", "EXPIRES"},
 		buildRow: func(device api.Device) []any {
-			return []any{device.ID, device.Name, device.Engineer, device.Address, selectText(device.IsRevoked, "revoked", "active")}
+			return []any{device.ID, device.Name, device.Engineer, device.Address, selectText(device.IsRevoked, "revoked", "active"), device.ExpiresAt}
 		},
 	}
 	return devices.newCommand(
@@ -59,7 +59,7 @@ func addDevice(s *session) (device api.Device, err error) {
 		if err != nil {
 			return profile, fmt.Errorf("device %d is registered without a token, so revoke it: %w", device.ID, err)
 		}
-		profile = *s.profile
+		profile = s.buildPublicProfile()
 		profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, key.String(), device.Address
 		return profile, nil
 	})

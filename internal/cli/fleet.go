@@ -193,5 +193,5 @@ func newFleetCustomerCommand() *cobra.Command {
 	setRule.Flags().Var(&lifetime, "lifetime", "how long a saved byte may wait")
 	setRule.Flags().BoolVar(&rule.IsLiveOnly, "live-only", false, "refuse traffic while the spacecraft is out of contact; implies --no-staging")
 	setRule.Flags().BoolVar(&rule.IsUnstaged, "no-staging", false, noStagingUsage)
-	return customers.newCommand(add, setRule, newQuotaCommand(customers), customers.newRemoveCommand("remove NAME", "Remove a customer"))
+	return customers.newCommand(add, setRule, newQuotaCommand(customers), newIdentityProviderCommand(), customers.newRemoveCommand("remove NAME", "Remove a customer"))
 }

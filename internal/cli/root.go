@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
-	addCommandGroup(root, "Engineers", newJoinCommand(), newProfileCommand(),
+	addCommandGroup(root, "Engineers", newJoinCommand(), newLoginCommand(), newProfileCommand(),
 		newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", newPushCommand(), newRunCommand(), newJobCommand(), newPullCommand(), newFileCommand(), newReceiveCommand(), newBucketCommand(), newImageRegistryCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand(), newClusterCommand())

@@ -56,6 +56,9 @@ func newClientCommand(use, summary string, run func(*session) error) *cobra.Comm
 		if s.profile, err = api.LoadProfile(profilePath); err != nil {
 			return err
 		}
+		if s.profile.Token == "" {
+			return fmt.Errorf("%s is a login file; get a profile with passvpn login %[1]s --profile FILE", profilePath)
+		}
 		if s.client, err = client.New(s.profile); err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// Past this many entries, the customer that has the most loses its oldest.
+// Past this many entries, the customer that has the most loses its oldest. Its sign-ins count separately, so that they evict none of its other entries.
 const maxAuditEntryCount = 16384
 
 // AuditEntry records one change that an account made. It is committed with the change.
@@ -19,6 +19,13 @@ type AuditEntry struct {
 	Customer        fleet.CustomerID
 	Action, Subject string
 }
+
+type auditClass struct {
+	customer fleet.CustomerID
+	isSignIn bool
+}
+
+func (e AuditEntry) getClass() auditClass { return auditClass{e.Customer, e.Action == signInAction} }
 
 // ListAuditEntries returns a customer's latest entries, oldest first. Customer 0 selects all entries.
 func (s *State) ListAuditEntries(customer fleet.CustomerID, limit int) (entries []AuditEntry) {
@@ -37,15 +44,16 @@ func (s *State) addAuditEntry(entry AuditEntry) {
 	if s.auditLog = append(s.auditLog, entry); len(s.auditLog) <= maxAuditEntryCount {
 		return
 	}
-	counts, largest := map[fleet.CustomerID]int{}, fleet.CustomerID(0)
+	counts, largest := map[auditClass]int{}, auditClass{}
 	for _, retained := range s.auditLog {
-		if counts[retained.Customer]++; counts[retained.Customer] > counts[largest] {
-			largest = retained.Customer
+		class := retained.getClass()
+		if counts[class]++; counts[class] > counts[largest] {
+			largest = class
 		}
 	}
 	excessCount := 1 + counts[largest]/8
 	s.auditLog = slices.DeleteFunc(slices.Clone(s.auditLog), func(retained AuditEntry) bool {
-		if retained.Customer != largest {
+		if retained.getClass() != largest {
 			return false
 		}
 		excessCount--
@@ -54,6 +62,10 @@ func (s *State) addAuditEntry(entry AuditEntry) {
 }
 
 func (s *State) auditRegistryChange(previous, next *fleet.Registry, change *RegistryChange, now fleet.Time) {
+	if change.SignIn != nil {
+		s.auditSignIn(previous, next, change, now)
+		return
+	}
 	auditRecords := func(verb string, registry *fleet.Registry, records *fleet.Records) {
 		describeRecords(registry, records, func(kind string, customer fleet.CustomerID, subject string) {
 			s.addAuditEntry(AuditEntry{now, change.Author, customer, verb + " " + kind, subject})
@@ -62,6 +74,9 @@ func (s *State) auditRegistryChange(previous, next *fleet.Registry, change *Regi
 	auditRecords("add", next, &change.Add)
 	auditRecords("update", previous, &change.Update)
 	auditRecords("remove", previous, &change.Remove)
+	for _, row := range change.Update.Tombstones {
+		s.addAuditEntry(AuditEntry{now, change.Author, row.Customer, "readmit engineer", row.Name})
+	}
 }
 
 func describeRecords(registry *fleet.Registry, records *fleet.Records, report func(kind string, customer fleet.CustomerID, subject string)) {
@@ -96,7 +111,7 @@ func describeRecords(registry *fleet.Registry, records *fleet.Records, report fu
 		quota := row.Quota.ApplyDefaults()
 		report("customer", row.ID, addFlag(fmt.Sprintf("%s with %d port rules and a quota of %d accounts, %d devices, %d tokens, queue_bytes %d, event_count %d, blob_bytes %d",
 			row.Name, len(row.PortRules), quota.AccountCount, quota.DeviceCount, quota.TokenCount, quota.QueueBytes, quota.EventCount, quota.BlobBytes),
-			row.Bucket.URL != "", "bucket "+row.Bucket.URL+" at "+row.Bucket.Endpoint))
+			row.Bucket.URL != "", "bucket "+row.Bucket.URL+" at "+row.Bucket.Endpoint)+describeProviders(row.IdentityProviders))
 	}
 	for _, row := range records.Engineers {
 		subject := addFlag(row.Name, row.Groups != "", fmt.Sprintf("in groups %.1000s", fmt.Sprintf("%q", row.Groups.ListNames())))

@@ -10,6 +10,7 @@ import (
 // This file bounds what one customer's changes leave in the state.
 
 // maxAccountTombstoneCount applies to each customer. Only operators cause the other tombstones.
+// One that blocks a sign-in stays. Each of those has used up an address, which checkRevocationLimit bounds.
 const maxAccountTombstoneCount = 8000
 
 // trimOldest returns rows without the first match if there are over maxCount. It does not modify rows.
@@ -28,7 +29,7 @@ func trimOldest[Row any](rows []Row, maxCount int, isMatch func(*Row) bool) []Ro
 func pruneTombstones(records *fleet.Records, added []fleet.Tombstone) {
 	for _, tombstone := range added {
 		records.Tombstones = trimOldest(records.Tombstones, maxAccountTombstoneCount, func(other *fleet.Tombstone) bool {
-			return other.Key.Engineer != 0 && other.Customer == tombstone.Customer
+			return other.Key.Engineer != 0 && other.Customer == tombstone.Customer && other.BlockedIdentity == ""
 		})
 	}
 }

@@ -17,7 +17,7 @@ func checkQuotas(next *fleet.Registry, added *fleet.Records) error {
 			func(quota fleet.Quota) uint32 { return quota.TokenCount }, func(row fleet.Token) fleet.EngineerID { return row.Engineer }),
 		checkQuota(next, "active devices", next.Devices, added.Devices,
 			func(quota fleet.Quota) uint32 { return quota.DeviceCount }, func(row fleet.Device) fleet.EngineerID {
-				if row.IsRevoked {
+				if !row.RetainsAddress() {
 					return 0
 				}
 				return row.Engineer
@@ -26,7 +26,7 @@ func checkQuotas(next *fleet.Registry, added *fleet.Records) error {
 	)
 }
 
-// A customer may add devices until it has revoked this many times its device quota. Addresses
+// A customer may add devices until it has revoked this many times its device quota. Their addresses
 // are never reused, so without a limit one customer could use up those of all.
 const revocationQuotaFactor = 2
 
@@ -41,11 +41,12 @@ func checkRevocationLimit(registry *fleet.Registry, added []fleet.Device) error 
 	return nil
 }
 
-// countRevocations charges each newly revoked device to its customer.
-func countRevocations(current *fleet.Registry, records *fleet.Records, updated []fleet.Device) {
+// countRevocations charges each address that change uses up to its customer. That of an ended session is reusable while its account exists.
+func countRevocations(current *fleet.Registry, records *fleet.Records, change *RegistryChange) {
 	counts := map[fleet.CustomerID]uint32{}
-	for _, row := range updated {
-		if customer, old := findCustomer(current, row.Engineer), current.GetDevice(row.ID); customer != nil && row.IsRevoked && old != nil && !old.IsRevoked {
+	for _, row := range change.Update.Devices {
+		isUsedUp := !row.RetainsAddress() || slices.ContainsFunc(change.Remove.Engineers, func(removed fleet.Engineer) bool { return removed.ID == row.Engineer })
+		if customer, old := findCustomer(current, row.Engineer), current.GetDevice(row.ID); customer != nil && isUsedUp && old != nil && old.RetainsAddress() {
 			counts[customer.ID]++
 		}
 	}

@@ -29,7 +29,7 @@ type RegistryChange struct {
 	Update fleet.Records
 	// Remove deletes records; only their keys are read. Removing an engineer
 	// revokes their devices and removes their tokens. Removing a spacecraft removes
-	// its payloads, and removing a station takes it from its recorder. Removing a device revokes it, so its address is never reused.
+	// its payloads, and removing a station takes it from its recorder. Removing a device revokes it, so only a SignIn can reuse its address.
 	Remove fleet.Records
 	// CancelsStreams marks the devices that the change revokes as compromised.
 	CancelsStreams bool `cbor:",omitempty"`
@@ -39,6 +39,8 @@ type RegistryChange struct {
 	PrunesTokens bool `cbor:",omitempty"`
 	// UTCOffset, if set, replaces that of the registry.
 	UTCOffset *time.Duration `cbor:",omitempty"`
+	// SignIn, if set, replaces all other fields.
+	SignIn *SignIn `cbor:",omitempty"`
 	// Recovery, if set, replaces all other fields but Author.
 	Recovery *RecoveryStep `cbor:",omitempty"`
 }
@@ -63,6 +65,12 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	if err := checkVersion("registry", cmp.Or(change.ExpectedVersion, current.Version), current.Version); err != nil {
 		return added, err
 	}
+	var replaced []fleet.Device
+	if change.SignIn != nil {
+		if change, replaced, err = expandSignIn(current, change.SignIn, now); err != nil {
+			return added, err
+		}
+	}
 	change.Add, change.Update, change.Remove = cloneRecords(change.Add), cloneRecords(change.Update), cloneRecords(change.Remove)
 	if err := cmp.Or(checkUpdates(current, change.Update), checkRemovals(s.view, change.Remove, current.ConvertToUTC(now)), completeRecords(current, &change.Add, &lastIDs)); err != nil {
 		return added, err
@@ -72,6 +80,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	}
 	cascadeChange(current, &change)
 	cascadeGrants(current, &change)
+	change.Remove.Devices = replaced
 	records, err := applyToTables(current.Records, &change)
 	if err != nil {
 		return added, err
@@ -80,7 +89,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	records.UTCOffset = *cmp.Or(change.UTCOffset, &current.UTCOffset)
 	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)
-	countRevocations(current, &records, change.Update.Devices)
+	countRevocations(current, &records, &change)
 	pruneTombstones(&records, change.Add.Tombstones)
 	if change.PrunesTokens {
 		pruneTokens(current, &records, change.Add.Tokens, now)

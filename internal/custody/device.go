@@ -17,6 +17,9 @@ func (t *transaction) claimDevice(claim *ClaimDevice) {
 		t.result.Failure, t.result.Owner = FailureFenced, owner
 		return
 	}
+	for _, device := range claim.ReplacedDevices {
+		delete(t.devices, device)
+	}
 	if owner.Gateway != claim.Gateway {
 		owner.Epoch++
 	}
@@ -32,6 +35,17 @@ func (t *transaction) claimDevice(claim *ClaimDevice) {
 
 // GetDeviceOwner returns a device's owner, or the zero value.
 func (m *Machine) GetDeviceOwner(device fleet.DeviceID) DeviceOwner { return m.devices[device] }
+
+// SelectDevices returns the devices that have an owner and match, in order.
+func (m *Machine) SelectDevices(isMatch func(fleet.DeviceID) bool) (devices []fleet.DeviceID) {
+	for device := range m.devices {
+		if isMatch(device) {
+			devices = append(devices, device)
+		}
+	}
+	slices.Sort(devices)
+	return devices
+}
 
 // ListDevices returns the devices that a gateway owns, in order.
 func (m *Machine) ListDevices(gateway string) []DeviceOwner {

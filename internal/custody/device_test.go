@@ -29,3 +29,14 @@ func TestDeviceBelongsToTheGatewayThatHeardItLast(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimDeletesTheOwnersOfReplacedDevices(t *testing.T) {
+	machine := NewMachine(1, false)
+	for device := fleet.DeviceID(1); device <= 100; device++ {
+		replaced := machine.SelectDevices(func(other fleet.DeviceID) bool { return other != 1 })
+		machine.Apply(uint64(device), &Command{Now: 1, Operation: &ClaimDevice{Device: device, Gateway: "a", ReplacedDevices: replaced}}, 0)
+	}
+	if owners := machine.ListDevices("a"); len(owners) != 2 || owners[0].Device != 1 || owners[1].Device != 100 {
+		t.Errorf("the owners are %+v, expected those of devices 1 and 100", owners)
+	}
+}

@@ -207,6 +207,8 @@ type ClaimDevice struct {
 	HeardAt fleet.Time
 	// IsFloating accompanies Endpoint, as in DeviceOwner.
 	IsFloating bool `cbor:",omitempty"`
+	// ReplacedDevices no longer exist, so their owners are deleted.
+	ReplacedDevices []fleet.DeviceID `cbor:",omitempty"`
 }
 
 func (o *ClaimDevice) applyToQueue(t *transaction) { t.claimDevice(o) }

@@ -137,7 +137,8 @@ type Customer struct {
 	// FormerShards hold the events and streams of the customer's removed payloads.
 	FormerShards []GroupID `json:"former_shards,omitempty"`
 	// RevokedDeviceCount counts the addresses that the customer's revoked devices have used up.
-	RevokedDeviceCount uint32 `json:"revoked_device_count,omitempty"`
+	RevokedDeviceCount uint32             `json:"revoked_device_count,omitempty"`
+	IdentityProviders  []IdentityProvider `json:"identity_providers,omitempty"`
 }
 
 // Quota limits one customer. A zero count means the default.
@@ -200,6 +201,8 @@ type Engineer struct {
 	Groups       GroupSet `json:"groups,omitempty"`
 	// NarrowedVersion is that of the latest registry that has restricted the account, or taken a grant from it. Only package control sets it.
 	NarrowedVersion uint64 `json:"narrowed_version,omitempty"`
+	// Identity is CIIdentity, or the issuer, a space and the subject of the person whose sign-in created the account.
+	Identity string `json:"identity,omitempty"`
 }
 
 // Device is one WireGuard key of an engineer, with its VPN address.
@@ -211,7 +214,8 @@ type Device struct {
 	Address   netip.Addr `json:"address"`
 	IsRevoked bool       `json:"is_revoked,omitempty"`
 	// IsCompromised marks a revoked device whose unfinished streams must not be delivered.
-	IsCompromised bool `json:"is_compromised,omitempty"`
+	IsCompromised bool    `json:"is_compromised,omitempty"`
+	Session       Session `json:"session,omitzero"`
 }
 
 // Token is an API credential. Hash is the SHA-256 of its secret, in hex.

@@ -23,6 +23,8 @@ type Tombstone struct {
 	RemovedAt Time `json:"removed_at,omitempty"`
 	// IsRestricted is that of the account.
 	IsRestricted bool `json:"is_restricted,omitempty"`
+	// BlockedIdentity is the Identity of a person's account. That person cannot sign in until it is cleared.
+	BlockedIdentity string `json:"blocked_identity,omitempty"`
 }
 
 // GetTombstone returns the zero Tombstone for an unknown key.
@@ -63,7 +65,11 @@ func (r *Records) BuildTombstones(now Time) (tombstones []Tombstone) {
 		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Customer: row.ID}, Name: row.Name})
 	}
 	for _, row := range r.Engineers {
-		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Engineer: row.ID}, Name: row.Name, Customer: row.Customer, IsRestricted: row.IsRestricted})
+		tombstone := Tombstone{Key: TombstoneKey{Engineer: row.ID}, Name: row.Name, Customer: row.Customer, IsRestricted: row.IsRestricted}
+		if row.Identity != CIIdentity {
+			tombstone.BlockedIdentity = row.Identity
+		}
+		tombstones = append(tombstones, tombstone)
 	}
 	return tombstones
 }

@@ -141,6 +141,8 @@ func (d *placementDriver) runStep(ctx context.Context) {
 		d.repairClockSources(ctx, state)
 		return
 	}
+	d.retireExpiredSessions(ctx)
+	state.View = d.Control.GetView()
 	state.Members, state.MayBalancePasses = d.collectMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
 	state.StationRoundTrips = d.getRoundTrips(ctx)
 	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // collectMembers waits for failed gateways.

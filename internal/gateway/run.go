@@ -27,6 +27,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
+	"github.com/kovarra-orbital/passvpn/internal/oidc"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -222,7 +223,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Limiter: c.Limiter, Shards: c.Shards, Blobs: blobs, Jobs: jobs, Files: files, Control: c.Control, Monitor: c, Clock: fleet.ClockFunc(c.Clock.ReadSettledTime), Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
-		AuthorityCertificate: runtime.Identity.AuthorityCertificate,
+		AuthorityCertificate: runtime.Identity.AuthorityCertificate, Verifier: oidc.NewVerifier(config.BucketNetworks, runtime.Logger),
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
 			edgeCounters, err := customerEdge.GetCounters(ctx)
 			if err != nil {

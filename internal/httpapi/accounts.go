@@ -16,13 +16,13 @@ const tokenIDLength = 16
 const defaultInvitationLifetime = 72 * time.Hour
 
 func (r *request) convertEngineer(engineer fleet.Engineer) api.Engineer {
-	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role), IsRestricted: engineer.IsRestricted, Groups: engineer.Groups.ListNames()}
+	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role), IsRestricted: engineer.IsRestricted, Groups: engineer.Groups.ListNames(), Identity: engineer.Identity}
 }
 
 func (r *request) convertDevice(device fleet.Device) api.Device {
 	return api.Device{
 		ID: uint32(device.ID), Name: device.Name, Engineer: r.getEngineerName(device.Engineer),
-		PublicKey: device.PublicKey.String(), Address: device.Address, IsRevoked: device.IsRevoked,
+		PublicKey: device.PublicKey.String(), Address: device.Address, IsRevoked: device.IsRevoked, ExpiresAt: r.convertTime(device.Session.Expiry),
 	}
 }
 
@@ -57,8 +57,8 @@ func (r *request) addEngineer() (any, error) {
 		return nil, err
 	}
 	engineer := fleet.Engineer{Name: body.Name, Customer: r.account.Customer, Role: cmp.Or(fleet.AccessRole(body.Role), fleet.AccessEngineer), IsRestricted: body.IsRestricted}
-	if len(body.Groups) > 0 {
-		return nil, newError(api.CodeInvalidRequest, "groups is set, but only the customer's identity provider assigns groups")
+	if len(body.Groups) > 0 || body.Identity != "" {
+		return nil, newError(api.CodeInvalidRequest, "groups or identity is set, but only the customer's identity provider assigns them")
 	}
 	if engineer.Role == fleet.AccessOperator && !r.isOperator() {
 		return nil, newError(api.CodeForbidden, "only an operator can add an operator")

@@ -124,6 +124,11 @@ var endpoints = []endpoint{
 	{"DELETE", "/v1/fleet/tokens/{id}", accessAdministrator, "", makeRepeatable((*request).revokeToken)},
 	{"POST", "/v1/fleet/customers/{name}/quota", accessOperator, "", (*request).setQuota},
 	{"POST", "/v1/enrollments", accessPublic, "", (*request).enrollDevice},
+	{"GET", "/v1/fleet/customers/{name}/oidc", accessAdministrator, "", requireQuorum((*request).listIdentityProviders)},
+	{"POST", "/v1/fleet/customers/{name}/oidc", accessAdministrator, "", (*request).setIdentityProvider},
+	{"DELETE", "/v1/fleet/customers/{name}/oidc", accessAdministrator, "ci_account", makeRepeatable((*request).removeIdentityProvider)},
+	{"DELETE", "/v1/fleet/customers/{name}/oidc/blocks/{account}", accessAdministrator, "", makeRepeatable((*request).readmitAccount)},
+	{"POST", "/v1/sessions", accessPublic, "", (*request).createSession},
 	{"GET", "/v1/audit", accessAdministrator, "limit", requireQuorum((*request).listAuditEntries)},
 
 	{"GET", "/v1/fleet/gateways", accessGranted, "", requireQuorum((*request).listGateways)},

@@ -71,6 +71,7 @@ var codesByCause = []struct {
 	{control.ErrNotFound, api.CodeNotFound},
 	{control.ErrConflict, api.CodeConflict},
 	{control.ErrVersionMismatch, api.CodeConflict},
+	{control.ErrSignInRefused, api.CodeForbidden},
 	{control.ErrForceRequired, api.CodeForceRequired},
 	{context.Canceled, api.CodeUnavailable},
 	{context.DeadlineExceeded, api.CodeUnavailable},

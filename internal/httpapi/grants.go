@@ -47,6 +47,11 @@ func (r *request) resolveGrantSubject(body api.Grant) (row fleet.Grant, _ error)
 		visible := slices.DeleteFunc(slices.Clone(r.registry.Customers), func(customer fleet.Customer) bool {
 			return !r.canSeeCustomer(customer.ID) || row.Customer != 0 && customer.ID != row.Customer
 		})
+		if len(visible) > 1 { // Only a provider for people assigns groups.
+			visible = slices.DeleteFunc(visible, func(customer fleet.Customer) bool {
+				return !slices.ContainsFunc(customer.IdentityProviders, func(row fleet.IdentityProvider) bool { return row.CIAccount == "" })
+			})
+		}
 		if len(visible) != 1 {
 			return row, newError(api.CodeInvalidRequest, "customer is empty, expected the one that has %s (--customer)", body.Account)
 		}

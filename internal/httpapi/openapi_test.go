@@ -63,7 +63,7 @@ func TestOpenAPIMatchesEndpoints(t *testing.T) {
 
 func TestOpenAPIMatchesTypes(t *testing.T) {
 	declared, described := map[string][]string{}, map[string][]string{}
-	for _, name := range []string{"blobs", "cluster", "errors", "files", "fleet", "grants", "monitoring", "path", "plan", "pulls", "recorders", "rollouts", "runs", "status", "streams", "updates"} {
+	for _, name := range []string{"blobs", "cluster", "errors", "files", "fleet", "grants", "identity", "monitoring", "path", "plan", "pulls", "recorders", "rollouts", "runs", "status", "streams", "updates"} {
 		file, err := parser.ParseFile(token.NewFileSet(), "../../api/"+name+".go", nil, 0)
 		if err != nil {
 			t.Fatal(err)

@@ -145,6 +145,17 @@ func (r *request) setTLE() (any, error) {
 	return convertSpacecraft(spacecraft), err
 }
 
+// checkEnrollable fails while the registry cannot judge a request that has no token.
+func (r *request) checkEnrollable(now fleet.Time) error {
+	if now == 0 || !r.Control.IsCurrent() {
+		return r.newNotCurrentError()
+	}
+	if r.registry.Recovery.IsSuspended() {
+		return newError(api.CodeUnavailable, "access is suspended (%s)", r.registry.Recovery.Suspension)
+	}
+	return nil
+}
+
 var errAlreadyEnrolled = errors.New("the device is already enrolled")
 
 // enrollDevice is authenticated by the invitation in its body, which it consumes.
@@ -160,11 +171,9 @@ func (r *request) enrollDevice() (any, error) {
 	buildChange := func(change *control.RegistryChange) error {
 		device, token, now := r.registry.GetDeviceByKey(key), r.registry.GetToken(body.TokenHash), r.Clock.Now()
 		r.token, r.account = findCredential(r.registry, api.HashToken(body.Invitation), now)
-		switch {
-		case now == 0 || !r.Control.IsCurrent():
-			return r.newNotCurrentError()
-		case r.registry.Recovery.IsSuspended():
-			return newError(api.CodeUnavailable, "access is suspended (%s)", r.registry.Recovery.Suspension)
+		switch err := r.checkEnrollable(now); {
+		case err != nil:
+			return err
 		case device != nil && token != nil && token.Device == device.ID:
 			return errAlreadyEnrolled
 		case r.token == nil || !r.token.IsInvitation || r.token.Hash == body.TokenHash:

@@ -24,6 +24,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/job"
+	"github.com/kovarra-orbital/passvpn/internal/oidc"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -93,6 +94,8 @@ type Config struct {
 	Control Control
 	Monitor Monitor
 	Clock   fleet.Clock
+	// Verifier checks the tokens of customers' identity providers.
+	Verifier *oidc.Verifier
 	// Limiter, if set, admits new streams and their bytes.
 	Limiter *overload.Limiter
 	// RequiresRecoveryKey is false only in a local cluster, whose operator owns the machine. A gateway without quorum may not know that a token is revoked.

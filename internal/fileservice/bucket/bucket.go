@@ -17,7 +17,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -77,11 +76,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 	isTLS := endpoint.Scheme == "https"
 	dialer := net.Dialer{Timeout: dialTimeout}
 	if checkAddress != nil {
-		// The check follows name resolution, so a DNS record cannot change between the two.
-		dialer.Control = func(_, address string, _ syscall.RawConn) error {
-			resolved, err := netip.ParseAddrPort(address)
-			return cmp.Or(err, checkAddress(resolved.Addr(), isTLS))
-		}
+		dialer.Control = BuildDialControl(checkAddress, isTLS)
 	}
 	transport := &http.Transport{MaxIdleConnsPerHost: maxConnectionCount, MaxConnsPerHost: maxConnectionCount, IdleConnTimeout: idleTimeout / 2, DisableCompression: true}
 	transport.MaxResponseHeaderBytes = maxResponseBytes

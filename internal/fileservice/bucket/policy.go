@@ -1,10 +1,12 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 )
 
 // reservedNetworks are unicast ranges that are not public, or that embed another address. netip classifies the rest.
@@ -42,4 +44,12 @@ func (p AddressPolicy) CheckAddress(address netip.Addr, isTLS bool) error {
 		return errors.New("the endpoint must be HTTPS at a public address, or in the gateways' bucket_networks")
 	}
 	return nil
+}
+
+// BuildDialControl returns a net.Dialer.Control. Its check follows name resolution, so a DNS record cannot change between the two.
+func BuildDialControl(checkAddress func(address netip.Addr, isTLS bool) error, isTLS bool) func(network, address string, _ syscall.RawConn) error {
+	return func(_, address string, _ syscall.RawConn) error {
+		resolved, err := netip.ParseAddrPort(address)
+		return cmp.Or(err, checkAddress(resolved.Addr(), isTLS))
+	}
 }

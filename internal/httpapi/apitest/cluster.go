@@ -34,6 +34,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
 	"github.com/kovarra-orbital/passvpn/internal/job"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
+	"github.com/kovarra-orbital/passvpn/internal/oidc"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -120,6 +121,7 @@ func Start(t testing.TB) *Cluster {
 		gateway := &Gateway{Server: &httptest.Server{Listener: listener}}
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster, Limiter: cluster.Limiter,
+			Verifier:             oidc.NewVerifier([]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, slog.Default()),
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
 			Blobs: blobs, Jobs: job.Start(ctx, job.Config{Shards: cluster.Ground, Limiter: cluster.Limiter, Blobs: blobs, Encoder: bodies, GetRegistry: cluster.Registry.Load, Clock: cluster, Logger: slog.Default()}),
 			Files: fileservice.Start(ctx, fileservice.Config{

@@ -42,7 +42,7 @@ func newRemoteError(err error) *remoteError {
 	if err == nil {
 		return nil
 	}
-	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch, control.ErrForceRequired} {
+	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch, control.ErrForceRequired, control.ErrSignInRefused} {
 		if errors.Is(err, cause) {
 			return &remoteError{cause.Error(), err.Error()}
 		}

@@ -60,10 +60,17 @@ func (v RegistryView) FindDeviceCustomer(device fleet.DeviceID) (customer fleet.
 	return customer
 }
 
-// IsRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation.
-func (v RegistryView) IsRevoked(deviceAddress netip.AddrPort) bool {
+// IsDatagramRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation. An ended session's datagrams are still sent.
+func (v RegistryView) IsDatagramRevoked(deviceAddress netip.AddrPort) bool {
 	device := v.GetRegistry().GetDeviceByAddress(deviceAddress.Addr())
-	return device != nil && device.IsRevoked
+	return device != nil && !device.RetainsAddress()
+}
+
+// isRevoked is false for a device that is later than this registry, even if it has the address of an ended session.
+func (v RegistryView) isRevoked(id fleet.DeviceID) bool {
+	registry := v.GetRegistry()
+	device := registry.GetDevice(id)
+	return device != nil && device.IsRevoked || registry.IsDeviceReplaced(id)
 }
 
 func (v RegistryView) IsCompromised(id fleet.DeviceID) bool {
@@ -76,9 +83,9 @@ func (v RegistryView) HasOtherOwner(payloadAddress netip.Addr, customer fleet.Cu
 	return payload != nil && payload.Customer != customer
 }
 
-// IsStreamRevoked is isRevoked for a stream with key.
-func (v RegistryView) IsStreamRevoked(deviceAddress netip.AddrPort, device fleet.DeviceID, key string) bool {
-	return v.IsRevoked(deviceAddress) && (!strings.HasPrefix(key, shard.ResumptionKeyPrefix) || v.IsCompromised(device))
+// IsStreamRevoked repeats on the leader the check of the device's gateway, for a stream with key.
+func (v RegistryView) IsStreamRevoked(device fleet.DeviceID, key string) bool {
+	return v.isRevoked(device) && (!strings.HasPrefix(key, shard.ResumptionKeyPrefix) || v.IsCompromised(device))
 }
 
 func (v RegistryView) HasCompromisedDevice(stream *custody.Stream) bool {
@@ -88,8 +95,7 @@ func (v RegistryView) HasCompromisedDevice(stream *custody.Stream) bool {
 // IsWriterRevoked reads a writer of 0 as the stream's own device.
 func (v RegistryView) IsWriterRevoked(stream *custody.Stream, writer fleet.DeviceID) bool {
 	if writer == 0 {
-		return v.IsStreamRevoked(stream.Spec.DeviceAddress, stream.Device, stream.Key)
+		return v.IsStreamRevoked(stream.Device, stream.Key)
 	}
-	device := v.GetRegistry().GetDevice(writer)
-	return device != nil && device.IsRevoked
+	return v.isRevoked(writer)
 }

@@ -202,7 +202,7 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 	}
 	// The spacecraft has acknowledged the stream's bytes, so its customer gets an outcome.
 	result.IsDeviceForbidden, result.IsPayloadForbidden = true, !registry.IsPayloadOfCustomer(spec.PayloadAddress.Addr(), spec.Customer)
-	if device := registry.GetDeviceByAddress(spec.DeviceAddress.Addr()); device != nil {
+	if device := registry.GetDeviceByAddress(spec.DeviceAddress.Addr()); device != nil && !device.Session.IsOutboundOnly {
 		if engineer := registry.GetEngineer(device.Engineer); engineer != nil && engineer.Customer == spec.Customer {
 			result.Engineer, result.Device = engineer.ID, device.ID
 		}
@@ -212,7 +212,7 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 
 func (g *groundSide) authorizeFromSpace(deviceAddress, payloadAddress netip.Addr) (fleet.Flow, bool) {
 	flow, isAllowed := g.host.config.GetRegistry().AuthorizeFlow(deviceAddress, payloadAddress)
-	if !isAllowed || flow.Payload.Spacecraft != g.spacecraft.ID {
+	if !isAllowed || flow.Device.Session.IsOutboundOnly || flow.Payload.Spacecraft != g.spacecraft.ID {
 		g.host.Counters.ForbiddenFromSpace.Add(1)
 		return fleet.Flow{}, false
 	}
