@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,6 +10,7 @@ import (
 // readCPUTime returns the user and system time of all threads of the process.
 func readCPUTime() time.Duration {
 	var value unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
+	// An ordinary system call would wake the runtime's monitor thread. This one fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&value)), 0)
 	return time.Duration(value.Nano())
 }

@@ -17,8 +17,10 @@ const (
 	// flushInterval, and saves it for up to flushBurstTime. Without credit, commands join until there is some.
 	flushInterval  = 5 * time.Millisecond
 	flushBurstTime = 100 * time.Millisecond
-	// The first writes of a tick wait for those of the other gateways: for their path's delay, and tickJoinDelay.
+	// The first writes of a tick wait for tickJoinDelay. For those of other gateways, they also wait
+	// for the path's delay, and for the peerTickTime in which a loaded gateway sends its calls and this one handles them.
 	tickJoinDelay = 2 * time.Millisecond
+	peerTickTime  = 8 * time.Millisecond
 )
 
 // Flusher proposes the batches of a node's logs together, so that they share messages and an fsync.
@@ -26,7 +28,7 @@ const (
 type Flusher struct {
 	// Counter is required for Options.IsCounted.
 	Counter *replication.Counter
-	// GetPathDelay, if not nil, returns the one-way delay from the farthest gateway.
+	// GetPathDelay, if not nil, returns the one-way delay from the farthest gateway, which is 0 without one.
 	GetPathDelay func() time.Duration
 
 	loop                   loop.Loop
@@ -75,10 +77,10 @@ func (f *Flusher) scheduleFlush(log *Log, payloadBytes int, urgency Urgency) {
 
 // getJoinDelay returns how long after a multiple of the tick its flush is due. The writes of a very distant gateway get a flush of their own.
 func (f *Flusher) getJoinDelay() time.Duration {
-	if f.GetPathDelay == nil {
+	if f.GetPathDelay == nil || f.GetPathDelay() == 0 {
 		return tickJoinDelay
 	}
-	return min(f.GetPathDelay(), f.tick/2) + tickJoinDelay
+	return min(f.GetPathDelay(), f.tick/2) + peerTickTime + tickJoinDelay
 }
 
 // schedulePromptFlush aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.
