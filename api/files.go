@@ -42,7 +42,7 @@ func (s JobState) IsFinal() bool {
 // Job is a request to the file agents of one or more payloads.
 type Job struct {
 	ID string `json:"job_id,omitempty"`
-	// Operation is push, push_image, push_directory, delete, list or run.
+	// Operation is push, push_image, push_directory, delete, list, run or update.
 	Operation string    `json:"operation"`
 	Customer  string    `json:"customer,omitempty"`
 	Engineer  string    `json:"engineer,omitempty"`

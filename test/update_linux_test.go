@@ -317,3 +317,15 @@ func TestUpdateCrossesDataDiskThatCustomersHaveFilled(t *testing.T) {
 	build := f.writeWrapper("# " + base64.StdEncoding.EncodeToString(generateContent(1<<20)))
 	f.requireUpdateState(f.startUpdate("sat-001", "--executable", build), api.JobInstalled, "")
 }
+
+func TestDeploymentUpdatesWithConnectionOpen(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 600)
+	loads := []*echoLoad{d.startEchoLoad(0)}
+	d.requireProgress("before the update", loads)
+	d.manifest.OperatorProfile = d.getProfilePath("operator")
+	job := d.startUpdate("sat-001", "--executable", d.writeWrapper(""), "--config", "--wait")
+	d.requireProgress("after the update", loads)
+	requireText(t, d.runAsOperator(0, "status").stdout.String(), job.SHA256[:12]+"): sat-001")
+	requireText(t, string(readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("sat-001")), "passvpn-spacecraft.service"))), "ExecStart=/usr/local/bin/passvpn-spacecraft --config")
+}

@@ -167,9 +167,10 @@ func (m *machine) sendAttempt(s *sender) protocol.Receipt {
 	request := s.request
 	s.request.Offset, s.sentBytes = request.BodyBytes, s.sentBytes+request.BodyBytes-request.Offset
 	receipt := m.receiver.AnswerRequest(m.t.Context(), bytes.NewReader(append(protocol.EncodeMessage(request), s.body[request.Offset:]...)))
-	if receipt.Status == 0 {
+	switch receipt.Status {
+	case 0:
 		m.startProcess(CauseSwitch)
-	} else if receipt.Status == protocol.StatusIncomplete {
+	case protocol.StatusIncomplete:
 		s.request.Offset = receipt.Offset
 	}
 	return receipt

@@ -1,0 +1,62 @@
+# Spacecraft updates
+
+## Problem
+
+Fixes kept ending with "upgrade the spacecraft", and there was no way to do so in orbit. Adding a payload needed a file on board too.
+An update must not strand a spacecraft or its data, although a new release converts that data to a format which the old one cannot read.
+
+In each table, only the last option was built. The others were rejected by argument.
+
+## How the bytes travel
+
+| Option | Objection |
+|---|---|
+| New messages of the link | A second mechanism for custody, staging, resumption and outcomes |
+| A real customer and payload for the operator | It would take a share of every queue, appear in every list, and need a change of each existing registry and configuration |
+| The file agent inside the spacecraft, with `--then` | Its command runs at most once and must answer, but the switch ends the process that would answer. It also works on `os.Root`, which has no model of power loss |
+| **A built-in payload of a reserved customer** | Every place that lists a spacecraft's customers misses it |
+
+That objection was real. The first test on a full data disk hung for its whole timeout: the reserve for streams with a reader is computed for each listed customer. With that fixed, the update was installed,
+and the test hung again, because the receipt had no credit. Nothing else in custody changed but the queue limit, and `job` changed by under 20 lines.
+
+A first plan had a receipt for "stored" and a second request for "switch". The job already asks again after a lost receipt, and marks the target in doubt meanwhile, which is exactly true during a trial. So the switch simply drops the connection.
+
+## Who watches the new version
+
+| Option | Objection |
+|---|---|
+| systemd's watchdog and restart counters | A local cluster has no systemd, and a flight computer may not |
+| A permanent supervisor process | The node's process ID would no longer be the one that carries traffic, so SIGSTOP, memory figures and fault tests would miss it |
+| The new version times itself out | A hung one does not. `alarm` survives `execve`, but the Go runtime catches and ignores the signal |
+| **The installed executable is the parent only during the trial, and all other steps are `execve`** | It can never be updated, so its state file and command line are fixed |
+
+The step is a flag, not an environment variable: a release without updates then fails with a usage error, instead of starting normally and writing data during its "trial". For a like reason a trial must print a word, since `/bin/true` also exits with 0.
+
+`execve` from another thread than the main one loses the parent death signal. That showed as a spacecraft which outlived a test that had timed out.
+
+## What a trial proves
+
+Running the whole link on an overlay would prove more, but the trial would acknowledge bytes that it then forgets, and the ground would release streams to it.
+So it applies the log in memory and only handshakes, and the ground treats that handshake as no boot. A trial fails on a log that seems damaged: a normal start would cut the log there, and a build that misreads the format would pass and then lose data.
+For the same reason `data_dir` cannot change, since any build reads an empty directory.
+
+A build whose hop or disk writes are broken passes. Therefore the update is final, and a stage counts as a success, only once the job's next request has crossed the real link.
+Until then three starts or 24 hours return the previous slot, if that can still read the data. A build that both converts the data and then fails is not covered; a canary limits it to one spacecraft.
+
+## The key
+
+A new key would have had to be installed by hand on every spacecraft. The link authority's key is already on no node, and its public half is on board, so it signs, under another prefix.
+The manifest names the spacecraft's link key, because a restore can reuse an ID. It has no expiry, because the spacecraft takes its time from the gateways, against which the signature is meant to protect.
+A rolled-back update is not tried again under its signature, although `job retry` would be convenient: a gateway could otherwise repeat it until it passed.
+
+## Results
+
+The figures are in [Performance](../docs/performance.md#updates). The pause of 1.0 s is a stop, two starts and two handshakes; a rollback, with one of each, takes 0.62 s. The ground ignores hints for 0.5 s after the last segment, which is probably the largest part, and was left alone.
+The configuration is sent whole, twice, in 2 kB, so it has no delta. The built-in payload adds about 0.3 MB to an idle spacecraft's 5.5 MB of anonymous memory.
+
+A test cuts the power before each change of the disk, with six seeds. It fails if the directory is not synced, or if the last 64 KiB of a body are trusted after a restart.
+
+## Not done
+
+- The modem adapter and the payloads' agents are not updated this way.
+- A second version uploads its whole 7 MB to the gateways, as a push does.
