@@ -229,6 +229,17 @@ func (c *Connection) SetThrottled(lane Lane, isThrottled bool) {
 	r.isAckDue, r.isThrottled = r.isAckDue || r.isThrottled != isThrottled, isThrottled
 }
 
+// DeferSeals is that of session.Session, for the frames that c appends.
+func (c *Connection) DeferSeals(deferred *session.DeferredSeals) { c.sealer.DeferSeals(deferred) }
+
+// OpenAhead is that of session.Session, for frames that ReceiveFrame will get. It returns nil until the peer has answered.
+func (c *Connection) OpenAhead(frames [][]byte) (task func()) {
+	if c.opener == nil {
+		return nil
+	}
+	return c.opener.OpenAhead(frames)
+}
+
 // ReceiveFrame processes a frame of session.KindData, and takes ownership of it even if it fails.
 func (c *Connection) ReceiveFrame(now time.Duration, frame []byte) error {
 	plaintext, number, err := c.opener.Open(frame)

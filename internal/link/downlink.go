@@ -20,9 +20,8 @@ import (
 const (
 	// minResendDelay bounds how often a range is sent because its lifetime is at risk.
 	minResendDelay = time.Minute
-	// From minSealAheadRate on, batches of sealAheadTime of airtime are sealed beside the loop.
-	minSealAheadRate = 2e9
-	sealAheadTime    = 2 * time.Millisecond
+	// From airtime.MinParallelRate on, batches of sealAheadTime of airtime are sealed beside the loop.
+	sealAheadTime = 2 * time.Millisecond
 )
 
 // downlink is the spacecraft's state of data segments. It outlives sessions and passes.
@@ -193,7 +192,7 @@ func (s *Space) encodeDataSegment(now time.Duration, c *cursor) {
 
 // countSealAheadBytes returns the size of a batch, or 0 at a rate that the loop seals itself.
 func (d *downlink) countSealAheadBytes() int {
-	if d.rate < minSealAheadRate {
+	if d.rate < airtime.MinParallelRate {
 		return 0
 	}
 	return d.rate.CountBytes(sealAheadTime)

@@ -50,6 +50,9 @@ type SpaceConfig struct {
 
 // Space is a spacecraft's end of its link, for one boot. It transmits on carrier lock, and needs no plan.
 type Space struct {
+	// DeferredSeals, unless nil, takes the encryption of the frames that AppendFrame appends for stations.
+	DeferredSeals *session.DeferredSeals
+
 	config SpaceConfig
 	// secret lets the ground seal permits that only this boot can open.
 	secret  fleet.Key
@@ -395,6 +398,7 @@ func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 			if (listener.Connection == s.output) != isOutput || listener.state.IsUplinkOnly {
 				continue
 			}
+			listener.DeferSeals(s.DeferredSeals)
 			if extended := listener.AppendFrame(now, buffer); len(extended) > len(buffer) {
 				return extended
 			}

@@ -20,8 +20,6 @@ const (
 	// The memory for a pass holds holdTime of the radio's rate: what waits for the backhaul, and what awaits its commit.
 	holdTime     = 4 * time.Second
 	minHoldBytes = 8 << 20
-	// The spacecraft's credit stops while more than recorderWaitTime of the radio's rate waits for that of the recorder.
-	recorderWaitTime = 100 * time.Millisecond
 	// If the path to a client's gateway stops that credit, all segments go to the leader for this long.
 	leaderOnlyTime = time.Minute
 	// maxCustomerCount bounds what a spacecraft can make a pass remember.
@@ -162,7 +160,7 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && backlog.HasClientCredit {
 		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
-	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(recorderWaitTime), maxMessageBytes)
+	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(readyTime), maxMessageBytes)
 }
 
 // hasHoldRoom keeps segments in the hop while the holder is behind. A late repair can complete more of them at once than the holder may keep.

@@ -13,6 +13,9 @@ const Never = time.Duration(1<<63 - 1)
 // Rate is in bit/s. It is 0 without a carrier.
 type Rate uint64
 
+// MinParallelRate is the rate from which one core no longer suffices for an end of a link, so that it encrypts on several.
+const MinParallelRate = 2_000_000_000
+
 // CountBytes returns how much is sent in duration.
 func (r Rate) CountBytes(duration time.Duration) int {
 	return int(min(float64(r)/8*duration.Seconds(), 1<<30))

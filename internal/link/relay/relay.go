@@ -194,6 +194,14 @@ func (r *Relay) findNextListener() (next segmentcache.Window) {
 	return next
 }
 
+// OpenAhead is that of hop.Connection. It may return nil.
+func (r *Relay) OpenAhead(frames [][]byte) (task func()) {
+	if r.dialer == nil {
+		return nil
+	}
+	return r.dialer.OpenAhead(frames)
+}
+
 // ReceiveFrame takes ownership of a frame of the hop. It returns false for any other frame, which belongs to the leader.
 func (r *Relay) ReceiveFrame(now time.Duration, frame []byte) (isConsumed bool) {
 	err := session.ErrUnauthentic

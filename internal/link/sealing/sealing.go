@@ -1,5 +1,5 @@
 // Package sealing encrypts a batch of data segments on another core, while the caller's loop cuts the previous batch into frames.
-// The caller waits for the result, so the order of events is the same as without it. See journal/fast-downlink.md.
+// The caller waits for the result, so the order of events is the same as without it. See journal/gigabit-passes.md.
 package sealing
 
 import (

@@ -54,12 +54,17 @@ func deriveKey(secret [32]byte, context []byte) [32]byte {
 	return [32]byte(mac.Sum(nil))
 }
 
+func (k *epochKeys) findCipher(number uint64) (cached epochCipher, isCached bool) {
+	cached = k.cache[number/framesPerEpoch%2]
+	return cached, cached.aead != nil && cached.epoch == number/framesPerEpoch
+}
+
 // getCipher returns the cipher of frame number. It leaves the cache unchanged, so a forged frame evicts nothing.
 func (k *epochKeys) getCipher(number uint64) epochCipher {
-	epoch := number / framesPerEpoch
-	if cached := k.cache[epoch%2]; cached.aead != nil && cached.epoch == epoch {
+	if cached, isCached := k.findCipher(number); isCached {
 		return cached
 	}
+	epoch := number / framesPerEpoch
 	key := deriveKey(k.secret, binary.BigEndian.AppendUint64(nil, epoch))
 	block, _ := aes.NewCipher(key[:]) // The key and the tag have valid sizes.
 	aead, _ := cipher.NewGCMWithTagSize(block, k.tagBytes)

@@ -82,6 +82,9 @@ type Session struct {
 	window *replay.Filter
 	// isCleartext says that the tag covers a frame that is not encrypted, and isUnverified that Open ignores the tag.
 	isCleartext, isUnverified bool
+	// deferred is as in DeferSeals, and opened has the results of OpenAhead that Open has yet to return.
+	deferred *DeferredSeals
+	opened   []openedFrame
 }
 
 func newSession(index uint8, sending, receiving *noise.CipherState) *Session {
@@ -152,6 +155,8 @@ func (s *Session) sealFrame(buffer, plaintext []byte, hasShortHeader bool) ([]by
 	cipher := s.sealer.getCipher(number)
 	if s.sealer.cacheCipher(cipher); s.isCleartext {
 		buffer, plaintext = append(buffer, plaintext...), nil
+	} else if s.deferred != nil {
+		return s.deferred.addFrame(buffer, start, cipher, number, plaintext), number
 	}
 	return cipher.Encrypt(buffer, number, buffer[start:], plaintext), number
 }
@@ -166,28 +171,39 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 	if !s.IsAddressed(frame) {
 		return nil, 0, ErrUnauthentic
 	}
-	// The header has the low 32 or 15 bits of the number; the rest is that of the nearest candidate.
+	var opened openedFrame
+	if len(s.opened) > 0 && &s.opened[0].frame[0] == &frame[0] {
+		opened, s.opened = s.opened[0], s.opened[1:]
+	} else {
+		opened.number, opened.headerBytes = s.expandNumber(frame)
+		opened.cipher = s.opener.getCipher(opened.number)
+		opened.plaintext, opened.err = s.decryptFrame(opened.cipher, opened.number, frame, opened.headerBytes)
+	}
+	if opened.err != nil {
+		return nil, 0, ErrUnauthentic
+	}
+	s.opener.cacheCipher(opened.cipher)
+	if s.window != nil && !s.window.ValidateCounter(opened.number, math.MaxUint64) {
+		return nil, 0, ErrReplayed
+	}
+	s.highestReceived = max(s.highestReceived, opened.number)
+	return opened.plaintext, opened.number, nil
+}
+
+// expandNumber returns the candidate nearest to highestReceived, because a header has only the low 32 or 15 bits of the number.
+func (s *Session) expandNumber(frame []byte) (number uint64, headerBytes int) {
 	headerBytes, distance := longHeaderBytes, int32(binary.BigEndian.Uint32(frame[1:])-uint32(s.highestReceived))
 	if frame[0] >= shortHeaderFlag {
 		headerBytes, distance = shortHeaderBytes, int32(int16((binary.BigEndian.Uint16(frame)-uint16(s.highestReceived))<<1)>>1)
 	}
-	number := s.highestReceived + uint64(distance)
+	number = s.highestReceived + uint64(distance)
 	if s.window == nil && frame[0] >= shortHeaderFlag { // A permit's segments arrive in any order, so their short header has the whole number.
 		number %= shortHeaderFlag << 8
 	}
-	cipher := s.opener.getCipher(number)
-	plaintext, err := s.decryptFrame(cipher, number, frame, headerBytes)
-	if err != nil {
-		return nil, 0, ErrUnauthentic
-	}
-	s.opener.cacheCipher(cipher)
-	if s.window != nil && !s.window.ValidateCounter(number, math.MaxUint64) {
-		return nil, 0, ErrReplayed
-	}
-	s.highestReceived = max(s.highestReceived, number)
-	return plaintext, number, nil
+	return number, headerBytes
 }
 
+// decryptFrame changes nothing in s.
 func (s *Session) decryptFrame(cipher epochCipher, number uint64, frame []byte, headerBytes int) ([]byte, error) {
 	if !s.isCleartext {
 		return cipher.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])

@@ -103,3 +103,14 @@ func TestSilentRecorderDelaysNoCommandAndIsBypassed(t *testing.T) {
 	_, downlink := f.measureGoodput(25, 35)
 	f.assertRange("downlink utilization without the recorder", downlink/downlinkBPS, 0.9, 1.1)
 }
+
+func TestRepairsOfADistantFastPassDoNotStopItsCredit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 12, uplinkBPS, 1.6e9, 60, defaultLoss})
+	core := f.addRecorder()
+	f.runUntil(5)
+	f.cutOffSite()
+	f.addBacklog(f.spaceStore, 3, 1e9)
+	f.runUntil(14)
+	f.assertRange("recorded share", float64(core.Store.Counters.ReceivedBytes)/(2*1.6e9/8), 0.8, 1)
+}

@@ -2,7 +2,6 @@ package linkdriver
 
 import (
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
@@ -65,7 +64,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 	s.pacer = pacer.New(config.Loop, &s.endpoint)
 	s.endpoint = spaceEndpoint{modem: config.Modem, Space: link.NewSpace(link.SpaceConfig{
 		Config:      link.Config{Keys: config.Keys, Store: store, Counters: &s.Counters, OnWork: s.pacer.ScheduleRun},
-		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey, Disk: config.Disk, StartTask: startTask,
+		HopCounters: &s.HopCounters, SetTime: config.Clock.SetTime, SaveKey: s.saveKey, Disk: config.Disk, StartTask: loop.StartTask,
 		GetTimeBounds: func() (earliest, latest fleet.Time) {
 			return config.Clock.GetEarliestTime(), config.Clock.GetLatestTime()
 		},
@@ -106,22 +105,24 @@ func (s *Space) GetTwoWayTime() time.Duration {
 	return s.endpoint.GetTwoWayTime(s.config.Loop.Now())
 }
 
-func startTask(task func()) (wait func()) {
-	var worker sync.WaitGroup
-	worker.Go(task)
-	return worker.Wait
-}
-
 // spaceEndpoint implements pacer.Endpoint.
 type spaceEndpoint struct {
 	*link.Space
 	modem *radio.SpacecraftModem
+	// At a high rate, one batch is sealed beside the loop while the next is built. spareSeals belongs to it until sendSealed, which is otherwise nil.
+	spareSeals *session.DeferredSeals
+	sendSealed func()
 }
 
 func (e *spaceEndpoint) Advance(now time.Duration) (airtime.Rate, time.Duration) {
 	var rates airtime.Rates
 	if state := e.modem.GetLink(); state.IsLocked {
 		rates = airtime.Rates{Send: airtime.Rate(state.DownlinkBPS), Receive: airtime.Rate(state.UplinkBPS)}
+	}
+	if e.flushFrames(); rates.Send < airtime.MinParallelRate {
+		e.DeferredSeals, e.spareSeals = nil, nil
+	} else if e.DeferredSeals == nil {
+		e.DeferredSeals, e.spareSeals = new(session.DeferredSeals), new(session.DeferredSeals)
 	}
 	return rates.Send, e.Space.Advance(now, rates)
 }
@@ -132,4 +133,25 @@ func (e *spaceEndpoint) AppendFrame(now time.Duration, buffer []byte, _ int) []b
 
 func (e *spaceEndpoint) GetBacklog() int { return e.modem.GetBacklog() }
 
-func (e *spaceEndpoint) SendFrames(batch radio.Batch) { e.modem.SendFrames(batch) }
+// SendFrames relies on the pacer's call of Advance after its last batch.
+func (e *spaceEndpoint) SendFrames(batch radio.Batch) {
+	if e.DeferredSeals == nil {
+		e.modem.SendFrames(batch)
+		return
+	}
+	seals := e.DeferredSeals
+	wait := loop.StartTask(func() { batch = seals.SealFrames(batch) })
+	e.flushFrames()
+	e.DeferredSeals, e.spareSeals = e.spareSeals, seals
+	e.sendSealed = func() {
+		wait()
+		e.modem.SendFrames(batch)
+	}
+}
+
+func (e *spaceEndpoint) flushFrames() {
+	if e.sendSealed != nil {
+		e.sendSealed()
+		e.sendSealed = nil
+	}
+}

@@ -7,6 +7,9 @@ const (
 	maxBacklogTime = 300 * time.Millisecond
 	// interactiveBacklogTime replaces minBacklogTime while the link carries keystrokes.
 	interactiveBacklogTime = 42 * time.Millisecond
+	// From minFastRate on, the threads that write a batch after the pacer can be late too, which it does not observe.
+	minFastRate     = 1e9
+	fastBacklogTime = 150 * time.Millisecond
 	// The depth grows by this much for each batchTime, so that the round trip never jumps into a timeout.
 	depthGrowthStep = 4 * time.Millisecond
 	// An overloaded node sends fewer batches, and a late one takes up to this many steps.
@@ -20,7 +23,7 @@ const (
 // by as much, so it is deep only after such delays were seen.
 type queueDepth struct {
 	current, needed, updatedAt time.Duration
-	isInteractive              bool
+	isInteractive, isFast      bool
 }
 
 // observeDelay records that a batch was late.
@@ -35,6 +38,8 @@ func (d *queueDepth) advanceDepth(now time.Duration) time.Duration {
 	minDepth := minBacklogTime
 	if d.isInteractive {
 		minDepth = interactiveBacklogTime
+	} else if d.isFast {
+		minDepth = fastBacklogTime
 	}
 	d.current = max(min(d.current+growth, d.needed), minDepth)
 	return d.current

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
@@ -94,7 +95,7 @@ func (p *Pacer) fillQueue(now time.Duration) bool {
 		p.depth.observeDelay(now - p.refillAt)
 		p.refillAt = 0
 	}
-	p.depth.isInteractive = p.endpoint.IsInteractive(now)
+	p.depth.isInteractive, p.depth.isFast = p.endpoint.IsInteractive(now), p.rate >= minFastRate
 	targetBytes, backlog := max(p.rate.CountBytes(p.depth.advanceDepth(now)), 1), p.endpoint.GetBacklog()
 	targetBytes = min(targetBytes, radio.ComputeQueueLimit(uint64(p.rate))*7/8)
 	if now > p.lastSentAt+p.rate.ComputeTime(backlog)+backlogTimeout {
@@ -121,9 +122,14 @@ func (p *Pacer) sendMessage(now time.Duration, backlog, targetBytes int) (_ int,
 		batch = batch.BuildFrame(func(buffer []byte) []byte { return p.endpoint.AppendFrame(now, buffer, backlog) })
 		backlog, isDrained = backlog+max(len(batch)-lengthBefore-radio.LengthBytes, 0), len(batch) == lengthBefore
 	}
-	if p.scratch = batch; len(batch) > 0 {
+	if len(batch) >= maxMessageBytes { // New memory costs less than a copy into it.
+		p.scratch = make(radio.Batch, 0, maxMessageBytes+2*fleet.MaxFrameBytes)
+	} else {
+		p.scratch, batch = batch, slices.Clone(batch)
+	}
+	if len(batch) > 0 {
 		p.lastSentAt = now
-		p.endpoint.SendFrames(slices.Clone(batch))
+		p.endpoint.SendFrames(batch)
 	}
 	return backlog, isDrained
 }
