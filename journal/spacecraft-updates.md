@@ -17,7 +17,7 @@ In each table, only the last option was built. The others were rejected by argum
 | **A built-in payload of a reserved customer** | Every place that lists a spacecraft's customers misses it |
 
 That objection was real. The first test on a full data disk hung for its whole timeout: the reserve for streams with a reader is computed for each listed customer. With that fixed, the update was installed,
-and the test hung again, because the receipt had no credit. Nothing else in custody changed but the queue limit, and `job` changed by under 20 lines.
+and the test hung again, because the receipt had no credit. Besides those, the shards needed only its queue limit and its list of shards, and `job` changed by under 20 lines.
 
 A first plan had a receipt for "stored" and a second request for "switch". The job already asks again after a lost receipt, and marks the target in doubt meanwhile, which is exactly true during a trial. So the switch simply drops the connection.
 

@@ -41,6 +41,12 @@ func (f *fixture) startUpdate(targets string, flags ...string) api.Job {
 	return f.runOperatorJob(0, append([]string{"fleet", "spacecraft", "update", targets}, flags...)...)
 }
 
+// startScriptUpdate names a useless base, which saves the upload of the installed executable.
+func (f *fixture) startScriptUpdate(targets, path string, flags ...string) api.Job {
+	f.t.Helper()
+	return f.startUpdate(targets, append(flags, "--executable", path, "--base", f.writeWrapper(""))...)
+}
+
 func (f *fixture) requireUpdateState(job api.Job, expected api.JobState, expectedMessage string) api.JobTarget {
 	f.t.Helper()
 	waitUntil(f.ctx, f.t, "the update has ended", func() bool {
@@ -152,7 +158,7 @@ func TestBadUpdatesLeaveSpacecraftReachableWithItsData(t *testing.T) {
 		{writeFile(t, t.TempDir(), "text", []byte("no program")), "1m", api.JobRolledBack, "exec format error"},
 		{writeFile(t, t.TempDir(), "foreign", foreignHeader), "1m", api.JobFailed, "EM_RISCV"},
 	} {
-		f.requireUpdateState(f.startUpdate("sat-001", "--executable", test.path, "--timeout", test.timeout), test.state, test.message)
+		f.requireUpdateState(f.startScriptUpdate("sat-001", test.path, "--timeout", test.timeout), test.state, test.message)
 	}
 
 	configPath := filepath.Join(filepath.Dir(f.manifest.OperatorProfile), "config", "sat-001", "config.json")
@@ -242,7 +248,7 @@ func TestUpdateNeedsFreshSignatureForItsSpacecraft(t *testing.T) {
 func TestRestartsDuringUpdateReturnToPreviousSlot(t *testing.T) {
 	f, requireSavedData := startClusterWithSavedData(t)
 	marker := filepath.Join(t.TempDir(), "trial")
-	job := f.startUpdate("sat-001", "--executable", f.writeWrapper(fmt.Sprintf("echo $$ > '%[1]s.new'; mv '%[1]s.new' '%[1]s'; exec sleep 1000", marker)))
+	job := f.startScriptUpdate("sat-001", f.writeWrapper(fmt.Sprintf("echo $$ > '%[1]s.new'; mv '%[1]s.new' '%[1]s'; exec sleep 1000", marker)))
 	waitUntil(f.ctx, t, "the trial runs", func() bool {
 		_, err := os.Stat(marker)
 		return err == nil
@@ -256,7 +262,7 @@ func TestRestartsDuringUpdateReturnToPreviousSlot(t *testing.T) {
 	f.requireUpdateState(job, api.JobRolledBack, "restarted before the ground confirmed")
 
 	// This build passes its trial, and then cannot run. The loop stands for the service manager.
-	job = f.startUpdate("sat-001", "--executable", f.writeWrapper(`case "$*" in *"--update-step run"*) exit 1;; esac`))
+	job = f.startScriptUpdate("sat-001", f.writeWrapper(`case "$*" in *"--update-step run"*) exit 1;; esac`))
 	waitUntil(f.ctx, t, "the update has ended", func() bool {
 		if f.CheckNode("sat-001") != nil {
 			_ = f.RestartNode("sat-001") // It fails if the process exits at once.
@@ -276,14 +282,14 @@ func TestBadUpdateHaltsItsStagesAndFullQueueBlocksNone(t *testing.T) {
 	f.sendStream("sat-002:7", generateContent(queueBytes*9/10))
 	f.runCLI(f.manifest.EngineerProfile, 3, generateContent(queueBytes/4), "send", "sat-002:7")
 	good := f.writeWrapper("# " + base64.StdEncoding.EncodeToString(generateContent(2*queueBytes)))
-	job := f.startUpdate("sat-002,sat-*", "--executable", good, "--stages", "1,100%")
+	job := f.startScriptUpdate("sat-002,sat-*", good, "--stages", "1,100%")
 	requireJobStates(t, job, "running: waiting queued")
 	second := buildContact("gs-02", time.Now(), time.Hour, fastBPS)
 	second.Spacecraft = "sat-002"
 	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, fastBPS), second)
 	requireJobStates(t, f.runOperatorJob(0, "job", "show", job.ID, "--wait"), "completed: installed installed")
 
-	job = f.runOperatorJob(1, "fleet", "spacecraft", "update", "sat-*", "--executable", f.writeWrapper("exit 1"), "--stages", "1,100%", "--wait")
+	job = f.runOperatorJob(1, "job", "show", f.startScriptUpdate("sat-*", f.writeWrapper("exit 1"), "--stages", "1,100%").ID, "--wait")
 	requireJobStates(t, job, "halted: rolled_back halted")
 	requireJobStates(t, f.runOperatorJob(1, "job", "retry", job.ID, "--max-failures", "2", "--wait"), "completed: rolled_back rolled_back")
 }
@@ -315,7 +321,7 @@ func TestUpdateCrossesDataDiskThatCustomersHaveFilled(t *testing.T) {
 	f.setFreeBytes(60<<20, "sat-001") // The log's reserve is 64 MiB.
 	f.openPass()
 	build := f.writeWrapper("# " + base64.StdEncoding.EncodeToString(generateContent(1<<20)))
-	f.requireUpdateState(f.startUpdate("sat-001", "--executable", build), api.JobInstalled, "")
+	f.requireUpdateState(f.startScriptUpdate("sat-001", build), api.JobInstalled, "")
 }
 
 func TestDeploymentUpdatesWithConnectionOpen(t *testing.T) {
