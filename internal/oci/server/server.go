@@ -32,7 +32,11 @@ import (
 // maxReferrerBytes limits the annotations in one list of referrers, which is built in memory.
 const maxReferrerBytes = 4 * manifest.MaxBytes
 
-const manifestReadTimeout = 2 * time.Minute
+const (
+	manifestReadTimeout = 2 * time.Minute
+	// A shorter manifest takes less memory than an upload does, and is never refused for that of other requests.
+	unreservedBytes = 64 << 10
+)
 
 // Caller is the authenticated account of a request.
 type Caller struct {
@@ -41,7 +45,7 @@ type Caller struct {
 	// CheckGrant denies an access with an error. IsGranted does so without reporting a denial.
 	CheckGrant func(...grant.Access) error
 	IsGranted  func(grant.Access) bool
-	// ReserveBody precedes the reading of a manifest into memory.
+	// ReserveBody precedes the reading of a long manifest into memory.
 	ReserveBody func() (release func(), err error)
 }
 
@@ -84,11 +88,15 @@ func (b *backend) readManifest(writer http.ResponseWriter) (release func(), err 
 	if b.incoming.ContentLength > manifest.MaxBytes {
 		return nil, tooLargeErr
 	}
-	if release, err = b.ReserveBody(); err != nil {
-		return nil, err
-	}
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(manifestReadTimeout)) // A stalled client would keep the reservation.
-	content, err := io.ReadAll(http.MaxBytesReader(writer, b.incoming.Body, manifest.MaxBytes))
+	body, release := http.MaxBytesReader(writer, b.incoming.Body, manifest.MaxBytes), func() {}
+	content, err := io.ReadAll(io.LimitReader(body, unreservedBytes))
+	if len(content) == unreservedBytes {
+		if release, err = b.ReserveBody(); err != nil {
+			return nil, err
+		}
+		content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), body))
+	}
 	mediaType, _, _ := mime.ParseMediaType(b.incoming.Header.Get("Content-Type"))
 	if err == nil {
 		_, err = manifest.Parse(content, mediaType)

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +34,11 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return startSerialFixture(t)
+}
+
+// startSerialFixture is for long manifests, for which all gateways of one process share a budget.
+func startSerialFixture(t *testing.T) *fixture {
 	cluster := apitest.Start(t)
 	return &fixture{cluster, ocitest.Client{T: t, Client: cluster.Gateways[0].Client(), URL: cluster.Gateways[0].URL, Password: apitest.Engineer}}
 }
@@ -72,7 +78,7 @@ func TestConformanceSuitePasses(t *testing.T) {
 	if err != nil {
 		skiptest.SkipOutsideCI(t, "run make tools: %v", err)
 	}
-	f := startFixture(t)
+	f := startSerialFixture(t)
 	plain := httptest.NewServer(f.Gateways[0].Config.Handler) // The fixture's certificate lacks the gateway's address.
 	defer plain.Close()
 	suite := exec.CommandContext(t.Context(), program)
@@ -195,7 +201,7 @@ func TestUploadContinuesOnAnotherGateway(t *testing.T) {
 }
 
 func TestInvalidManifestsGetTheSpecifiedErrors(t *testing.T) {
-	f, image := startFixture(t), newImage(1)
+	f, image := startSerialFixture(t), newImage(1)
 	f.PushNode("detector", "7", image)
 	oversized := append(bytes.Repeat([]byte(" "), manifest.MaxBytes), image.Content...)
 	for _, invalid := range []struct {
@@ -216,6 +222,20 @@ func TestInvalidManifestsGetTheSpecifiedErrors(t *testing.T) {
 	}
 	f.RequireStatus(f.SendRequest("POST", "/v2/"+strings.Repeat("a", 256)+"/blobs/uploads/", nil), http.StatusBadRequest, "NAME_INVALID")
 	f.RequireNode("detector", "7", image)
+}
+
+func TestStalledLongManifestDoesNotRefuseAShortOne(t *testing.T) {
+	f := startSerialFixture(t)
+	body, bodyWriter := io.Pipe()
+	request := httptest.NewRequest("PUT", "/v2/detector/manifests/1", body)
+	request.SetBasicAuth("test", f.Password)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer bodyWriter.Close()
+	group.Go(func() { f.Gateways[0].Config.Handler.ServeHTTP(httptest.NewRecorder(), request) })
+	_, err := bodyWriter.Write(make([]byte, 1<<20))
+	f.requireSuccess(err)
+	f.PushNode("detector", "2", newImage(1))
 }
 
 func TestFullQuotaDeniesAnUploadUntilATagIsDeleted(t *testing.T) {
