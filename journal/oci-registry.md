@@ -45,7 +45,7 @@ So a [recipe](../docs/internals/registry.md#recipes) has the block headers, and 
 Recipes for zlib were not expected. They make the first push 7 % longer than its layers (18.5 against 17.3 MB), but the changed line takes 118 kB instead of 3.4 MB, and Debian's updates 2.9 instead of 13.8 MB. They were kept.
 The recipes of crane and skopeo, built on amd64, also restored their layers on arm64 and arm under QEMU.
 
-zstd layers have no recipe. Five releases of the same library gave three different results for one input, and none was skopeo's.
+zstd layers have no recipe. Six releases of the same library gave three different results for one input, and none was skopeo's.
 
 ## Layers that are on board
 
