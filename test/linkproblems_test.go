@@ -18,6 +18,7 @@ func TestEveryGatewayShowsARefusedFence(t *testing.T) {
 	for range 8 { // Each restart raises the term, which must exceed any that the empty cluster reaches.
 		d.stopNodes(syscall.SIGKILL, deployedGateways...)
 		d.startNodes("gateway", deployedGateways...)
+		d.waitForReplicas("gateway-1")
 		d.requireEcho()
 	}
 	d.stopNodes(syscall.SIGKILL, append([]string{"gs-01"}, deployedGateways...)...)

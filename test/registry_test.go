@@ -132,7 +132,7 @@ func TestImagePushedInAGapArrivesThroughGatewayKills(t *testing.T) {
 	location := registry.SendRequest("POST", "/v2/detector/blobs/uploads/", nil).Header.Get("Location")
 	registry.RequireStatus(registry.SendRequest("PATCH", location, bytes.NewReader(layer.Content[:100_000])), http.StatusAccepted, "")
 	body, bodyWriter := io.Pipe()
-	request, err := http.NewRequestWithContext(f.ctx, "PATCH", registry.URL+location, body)
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPatch, registry.URL+location, body)
 	requireSuccess(t, err)
 	request.SetBasicAuth(info.Username, info.Password)
 	go func() { _, _ = registry.Do(request) }() // It gets no response.
