@@ -257,3 +257,8 @@ The emulation and the virtual network took about 3 of each gateway's 8 cores.
 | 8 P5 violations for datagrams on separate machines | None in the two full runs on 24 gateways. The cause was not found |
 | A drain uplink at 1 to 2 MB/s | [Not reproduced](fast-downlink.md) with a starved gateway, station or spacecraft |
 | 19 undelivered streams without CPU | `TestInterfacesKeepPromises` ran seven times on two cores beside 8 to 24 busy loops. Five passed. In two, commands failed for lack of a leader, and one of those had not ended when its log was read. Neither reported an undelivered stream |
+
+## Ten fleets after write ticks
+
+**Question.** One fleet takes under two cores on one machine. What binds a gateway of 8 cores that carries two fleets, with their 2 Gbit/s each way and 49,000 devices?
+One machine of 32 cores cannot offer that load, because the runner takes 7.8 cores for each fleet. The first run is 120 s of ten fleets on six gateways, one of them killed for 30 s.
