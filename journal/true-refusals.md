@@ -30,8 +30,9 @@ for the repeat's reply, which the simulator caught; the sender's mark now keeps 
 
 Linux repeats at 5 and 7 s, or at 7 s in older versions, so the RST came after 5.26 s, against 5.0. A SYN that first arrives late in its backoff waits for its next repeat.
 
-**A pause.** The edge reported a zero window for overload like a refused SYN. An event for each stream would have been 32,000 in the `overload` scenario, against 240.
-Pauses now have a stored reason of their own, which the API shows as `is_pause`. Four a second name their stream for each sender and port, so an engineer with a few connections sees all of them.
+**A pause.** The edge reported a zero window for overload like a refused SYN. An event for each stream would have been 32,000 in one `overload` run, against 240.
+Pauses now have a stored reason of their own, which the API shows as `is_pause`. Four of an engineer's in each commit name their stream.
+The first bound, four for each sender and port, was none in the full scenario: its 2,700 such pairs gave 344,000 events. It now has about 40,000.
 The benchmark's checker no longer lets pauses stand in for the events of refused SYNs.
 
 **A receiver.** A payload's stream with a short lifetime got `refused` with `contact_volume`. The recorder and the expiry were coincidences: the stream was connected in a gap,

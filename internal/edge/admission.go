@@ -33,8 +33,23 @@ func (p *peer) admitSYN(request *tcp.Request) {
 		case p.isEnded:
 			request.Ignore() // The device's next owner answers a repeat.
 		default:
-			p.edge.counters[refusedConnections]++
-			p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: request.Flow.Peer, PayloadAddress: request.Flow.Local, Reason: shard.ReasonOverloaded})
+			if p.edge.refusedSYNs = append(p.edge.refusedSYNs, request); len(p.edge.refusedSYNs) == 1 {
+				p.edge.runAfter(p.timing.RefusalBatchDelay, p.edge.refuseSYNs)
+			}
+		}
+	})
+}
+
+// refuseSYNs sends the RSTs once a crash can no longer lose their events.
+func (e *Edge) refuseSYNs() {
+	requests := e.refusedSYNs
+	e.refusedSYNs = nil
+	for _, request := range requests {
+		e.counters[refusedConnections]++
+		e.service.ReportRefusal(shard.Refusal{DeviceAddress: request.Flow.Peer, PayloadAddress: request.Flow.Local, Reason: shard.ReasonOverloaded})
+	}
+	e.service.SaveRefusals(func() {
+		for _, request := range requests {
 			request.RefuseOnce()
 		}
 	})

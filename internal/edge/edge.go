@@ -31,6 +31,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // Config is what every edge needs.
@@ -63,6 +64,8 @@ type Edge struct {
 	queuedStreams   []*stream
 	nextStreamIndex int
 	runSteps        func()
+	// refusedSYNs wait for refuseSYNs.
+	refusedSYNs []*tcp.Request
 
 	counters                      [counterCount]uint64
 	readAheadBytes, pendingFrames int

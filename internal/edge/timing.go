@@ -23,6 +23,8 @@ type Timing struct {
 	RepeatedSYNValidity time.Duration
 	// ReopeningTimeout is how long a window that overload had closed holds a charge for the bytes that it may bring.
 	ReopeningTimeout time.Duration
+	// The SYNs that overload refuses within RefusalBatchDelay share one write of their events.
+	RefusalBatchDelay time.Duration
 	// FlowReuseTimeout is how long a committed SYN waits for the end of its flow's earlier connection.
 	FlowReuseTimeout time.Duration
 	// HandshakeTimeout ends an accepted connection whose peer has never answered. It exceeds the 63 s for which Linux repeats a SYN-ACK.
@@ -120,7 +122,7 @@ func NewTiming() *Timing {
 	const ms, s, minute = time.Millisecond, time.Second, time.Minute
 	return &Timing{
 		RetryInterval: 100 * ms, MaxSlotDuration: 200 * ms, FloodInterval: 50 * ms,
-		ClaimTimeout: 2 * s, RepeatedSYNValidity: 750 * ms, ReopeningTimeout: 200 * ms, FlowReuseTimeout: 30 * s, HandshakeTimeout: 90 * s, ConfirmationOrderTimeout: 3 * s,
+		ClaimTimeout: 2 * s, RepeatedSYNValidity: 750 * ms, ReopeningTimeout: 200 * ms, RefusalBatchDelay: 100 * ms, FlowReuseTimeout: 30 * s, HandshakeTimeout: 90 * s, ConfirmationOrderTimeout: 3 * s,
 
 		MaxHalfOpenDuration: 5 * s, MinAcceptTimeout: 10 * ms, MaxAcceptTimeout: 100 * ms, MaxCommittedDuration: 300 * ms,
 		MinRepeatDelay: ms, MaxRepeatDelay: 100 * ms, MaxPollDuration: 20 * s, MinRedialDelay: 200 * ms, MaxRedialDelay: s, RedialSpacing: ms,

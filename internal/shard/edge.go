@@ -24,6 +24,8 @@ type EdgeService interface {
 	SendDatagram(datagram Datagram, done func(error))
 	// ReportRefusal adds the event of traffic that the edge has refused by itself.
 	ReportRefusal(refusal Refusal)
+	// SaveRefusals calls done once the reported refusals would survive a crash, or the disk has stalled.
+	SaveRefusals(done func())
 	// ReportDiscardedLinkPacket takes a NoticeDatagram's packet that was discarded before reassembly.
 	// It adds an event only for a datagram's last fragment, because the sender can queue the datagram again until it has sent that.
 	ReportDiscardedLinkPacket(packet []byte, reason string)

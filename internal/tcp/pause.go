@@ -2,8 +2,9 @@ package tcp
 
 import "time"
 
-// zeroWindowInterval spaces the answers to a paused sender's probes. Its first ones would otherwise cost more than its bytes.
-const zeroWindowInterval = time.Second
+// The answers to a paused sender's retransmissions and probes back off between these intervals.
+// A gateway that answered each of them could fall behind its socket for good.
+const minZeroWindowInterval, maxZeroWindowInterval = time.Second, 8 * time.Second
 
 // PeekReceivedEnd returns the offset up to which Read can return the stream, in which a FIN counts as one byte.
 func (c *Conn) PeekReceivedEnd() uint64 {
@@ -19,14 +20,15 @@ func (c *Conn) CountReceivedBytes() uint64 {
 // Bytes within the earlier window are still accepted (RFC 9293, section 3.8.6).
 func (c *Conn) PauseSender() {
 	c.runStep(func(m *machine) {
-		m.receiver.isPaused = true
+		m.receiver.isPaused, m.receiver.zeroWindowInterval = true, 0
 		m.sendZeroWindow()
 	})
 }
 
 // CloseWindow is PauseSender that leaves the zero window to the next ACK.
 func (c *Conn) CloseWindow() {
-	c.machine.receiver.isPaused, c.machine.receiver.zeroWindowAt = true, c.stack.clock.Now()
+	r := &c.machine.receiver
+	r.isPaused, r.zeroWindowAt, r.zeroWindowInterval = true, c.stack.clock.Now(), minZeroWindowInterval
 }
 
 // ResumeSender ends a pause. The window reopens with the next ACK or Commit.
@@ -38,6 +40,13 @@ func (c *Conn) ResumeSender() {
 			m.receiver.heldACKs[index].timestampEcho = 0
 		}
 	})
+}
+
+func (m *machine) repeatZeroWindow() {
+	if r := &m.receiver; m.now-r.zeroWindowAt >= r.zeroWindowInterval {
+		r.zeroWindowInterval = min(max(4*r.zeroWindowInterval, minZeroWindowInterval), maxZeroWindowInterval)
+		m.sendZeroWindow()
+	}
 }
 
 func (m *machine) sendZeroWindow() {

@@ -42,7 +42,7 @@ func TestPauseOfThePeerIsNoRoundTripSample(t *testing.T) {
 	})
 }
 
-func TestClosedWindowTravelsWithTheACKAndProbesAreAnsweredEverySecond(t *testing.T) {
+func TestClosedWindowTravelsWithTheACKAndAnswersToProbesBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScript(t, Config{})
 		conn, probe := s.openConn(Progress{Credit: 4096}), s.buildSegment(flagACK, 3, 0, "")
@@ -51,7 +51,7 @@ func TestClosedWindowTravelsWithTheACKAndProbesAreAnsweredEverySecond(t *testing
 		conn.Commit(4, false, 4096)
 		expectEqual(t, "window of the ACK", s.expectACK(4).window, 0)
 		s.sendSegments(probe)
-		time.Sleep(zeroWindowInterval)
+		time.Sleep(minZeroWindowInterval)
 		s.sendSegments(probe, probe)
 		expectEqual(t, "window in answer to a late probe", s.expectACK(4).window, 0)
 		s.stack.runLocked(conn.conn.ResumeSender)

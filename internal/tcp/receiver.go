@@ -44,9 +44,9 @@ type receiver struct {
 	heldACKs []heldACK
 	// isACKDue says that next has advanced since the last heldACK.
 	isACKDue bool
-	// isPaused closes the window, which was last said at zeroWindowAt.
-	isPaused     bool
-	zeroWindowAt time.Duration
+	// isPaused closes the window, which was last said at zeroWindowAt, and is not repeated within zeroWindowInterval.
+	isPaused                         bool
+	zeroWindowAt, zeroWindowInterval time.Duration
 	// recentTimestamp is TS.Recent (RFC 7323), and timestampEcho its value at the latest released ACK.
 	recentTimestamp, timestampEcho uint32
 }
@@ -117,9 +117,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	}
 	end := offset + int64(len(inbound.payload))
 	if isNewFIN := inbound.hasFlag(flagFIN) && r.finOffset == noFIN; r.isPaused && offset < r.next && end <= r.next && !isNewFIN {
-		if isProbe := offset < r.acked && len(inbound.payload) <= 1; !isProbe || m.now-r.zeroWindowAt >= zeroWindowInterval {
-			m.sendZeroWindow() // The answer to a retransmission or a probe must not wait for the commit.
-		}
+		m.repeatZeroWindow() // The answer to a retransmission or a probe must not wait for the commit.
 		return
 	}
 	if len(inbound.payload) == 0 && !inbound.hasFlag(flagFIN) {

@@ -71,6 +71,11 @@ func (s *edgeService) OpenStream(request shard.OpenRequest, done func(shard.Edge
 	host.config.Loop.Post(func() { host.StartOpen(request, s.forwardHandle(done)) })
 }
 
+func (s *edgeService) SaveRefusals(done func()) {
+	host := s.LocalEvents.host
+	host.config.Loop.Post(func() { host.runAfterSavingEvents(func() { s.postResult(done) }) })
+}
+
 func (s *edgeService) Attach(id fleet.StreamID, ownerEpoch uint64, done func(shard.EdgeAttachment, error)) {
 	host := s.GetSpacecraftHost(id.Spacecraft)
 	host.config.Loop.Post(func() { host.StartAttach(id, ownerEpoch, s.forwardHandle(done)) })

@@ -47,9 +47,10 @@ type localEvents struct {
 	pauseCounts map[fleet.EngineerID]int
 	commitAt    time.Duration
 	// committing has the one command in flight for each spacecraft, so that sequences reach the log in order.
-	committing        map[fleet.SpacecraftID][]custody.LocalEvent
-	timer             loop.Timer
-	isDirty, isSaving bool
+	committing map[fleet.SpacecraftID][]custody.LocalEvent
+	timer      loop.Timer
+	// isDirty says that the file lacks an event, and isSaveDue that a write must follow the one in progress.
+	isDirty, isSaveDue, isSaving bool
 	// saveWaiters are called after the next write that starts.
 	saveWaiters []func()
 	fragments   reportedFragments
@@ -73,13 +74,18 @@ func (l *localEvents) RefuseLocally(spacecraft fleet.SpacecraftID, event custody
 
 // RefuseWithoutQuorum is RefuseLocally that calls done, on the host's loop, once the event would survive a crash.
 func (h *Host) RefuseWithoutQuorum(spacecraft fleet.SpacecraftID, event custody.Event, done func(*shard.RefusalError)) {
+	refusal := h.LocalEvents.RefuseLocally(spacecraft, event, shard.ReasonNoQuorum)
+	h.runAfterSavingEvents(func() { done(refusal) })
+}
+
+// runAfterSavingEvents calls done, on the host's loop, once the events so far would survive a crash, or after RefusalSaveTimeout.
+func (h *Host) runAfterSavingEvents(done func()) {
 	l := h.LocalEvents
-	refusal := l.RefuseLocally(spacecraft, event, shard.ReasonNoQuorum)
 	if l.host.config.RefusalFile.FS == nil {
-		done(refusal)
+		done()
 		return
 	}
-	finish := sync.OnceFunc(func() { done(refusal) })
+	finish := sync.OnceFunc(done)
 	timeout := h.config.Loop.NewTimer(finish)
 	timeout.Reset(RefusalSaveTimeout)
 	l.mutex.Lock()
@@ -100,6 +106,10 @@ func (l *localEvents) reportUnknownOutcome(spacecraft fleet.SpacecraftID, event 
 	return shard.ErrOutcomeUnknown
 }
 
+func isOfOverload(event *custody.Event) bool {
+	return event.Reason == shard.ReasonOverloaded || event.Reason == shard.ReasonOverloadPause
+}
+
 func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody.Event) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -108,8 +118,7 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	if isFull {
 		event.RemovePort()
 	}
-	// A pause loses nothing, so unless the timer is idle, its event is saved only at that.
-	if event.Reason != shard.ReasonOverloadPause || len(l.Events) == 0 {
+	if !isOfOverload(&event) || len(l.Events) == 0 { // Otherwise the timer saves it.
 		l.scheduleSave()
 	}
 	if l.isDirty = true; event.Reason == shard.ReasonOverloadPause {
@@ -168,7 +177,7 @@ func (l *localEvents) commitLocalEvents() {
 			loop.ArmTimer(l.timer, LocalEventCommitInterval)
 			return false
 		}
-		if event.Reason == shard.ReasonOverloaded || event.Reason == shard.ReasonOverloadPause {
+		if isOfOverload(&event.Event) {
 			l.commitAt = min(max(l.commitAt, now)+overloadEventDelay, now+maxOverloadCommitDelay)
 		}
 		batches[spacecraft] = append(batches[spacecraft], event)
@@ -195,7 +204,7 @@ func (l *localEvents) finishCommit(spacecraft fleet.SpacecraftID) {
 
 // scheduleSave runs with the mutex held.
 func (l *localEvents) scheduleSave() {
-	if l.isDirty = true; !l.isSaving {
+	if l.isSaveDue = true; !l.isSaving {
 		l.isSaving = true
 		l.host.config.Loop.Post(l.saveLocalEvents)
 	}
@@ -206,7 +215,7 @@ func (l *localEvents) saveLocalEvents() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	loop.ArmTimer(l.timer, LocalEventCommitInterval)
-	if l.isDirty, l.isSaving = false, l.host.config.RefusalFile.FS != nil; !l.isSaving {
+	if l.isDirty, l.isSaveDue, l.isSaving = false, false, l.host.config.RefusalFile.FS != nil; !l.isSaving {
 		return
 	}
 	var events []custody.LocalEvent
@@ -226,7 +235,7 @@ func (l *localEvents) saveLocalEvents() {
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if l.isSaving = false; l.isDirty {
+		if l.isSaving = false; l.isSaveDue {
 			l.scheduleSave()
 		}
 	})

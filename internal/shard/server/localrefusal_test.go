@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 func TestP3SYNIsRefusedWithoutQuorumOnlyWhileItsClientWaits(t *testing.T) {
@@ -57,5 +59,44 @@ func TestP3PausesHaveTrueAndBoundedEventsApartFromRefusedSYNs(t *testing.T) {
 	}
 	if len(events) > 10 || namedCount == 0 || counts[shard.ReasonOverloadPause] != streamCount || counts[shard.ReasonOverloaded] != streamCount {
 		t.Errorf("%d events, of which %d name a stream, have the counts %v, expected a few that count %d of each", len(events), namedCount, counts, streamCount)
+	}
+}
+
+func TestP3OverloadRefusalIsOnDiskBeforeItIsAnswered(t *testing.T) {
+	disk := vfs.NewMemory()
+	l := startLocalLeader(0, disk)
+	l.group.isDeposed = true
+	service, savedCount := l.NewEdgeService(l.NewLoop()), uint64(0)
+	for range 2 { // Only the first starts a write by itself.
+		_ = l.LocalEvents.RefuseLocally(1, custody.Event{Kind: custody.EventRefused}, shard.ReasonOverloaded)
+		l.RunFor(100 * time.Millisecond)
+	}
+	service.SaveRefusals(func() {
+		events, _ := client.ReadRefusals(l.config.RefusalFile)
+		for _, event := range events {
+			savedCount += event.Count
+		}
+	})
+	if l.RunFor(100 * time.Millisecond); savedCount != 2 {
+		t.Errorf("the file counts %d refusals, expected 2", savedCount)
+	}
+}
+
+func TestOverloadEventsAreCommittedLessOftenWhileThereAreMany(t *testing.T) {
+	const portCount, duration = 1000, 20 * time.Second
+	f := startStreamLimitFixture(t, "")
+	for end := f.Now() + duration; f.Now() < end; f.RunFor(time.Second / 2) {
+		for port := range uint16(portCount) {
+			payload := netip.AddrPortFrom(buildTestAddress(128, 1).Addr(), port)
+			f.hosts["edge"].ReportRefusal(shard.Refusal{DeviceAddress: buildTestAddress(144, 1), PayloadAddress: payload, Reason: shard.ReasonOverloaded})
+		}
+	}
+	f.RunFor(10 * time.Second)
+	events, count := f.hosts["leader"].replicas[1].machine.GetRecentHistory().Events, uint64(0)
+	for _, event := range events {
+		count += event.Count
+	}
+	if len(events) > 5*portCount || count != 40*portCount {
+		t.Errorf("%d events count %d refusals, expected at most %d that count %d", len(events), count, 5*portCount, 40*portCount)
 	}
 }
