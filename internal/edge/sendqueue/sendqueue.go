@@ -3,7 +3,9 @@
 package sendqueue
 
 import (
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +16,11 @@ const (
 	// The loop sends for one part in inlineShare of its time, and saves unused time for up to maxCreditAge.
 	inlineShare  = 8
 	maxCreditAge = 40 * time.Millisecond
-	// A packet costs as much to send as packetCost further bytes, if it needs a system call of its own.
-	packetCost = 1 << 10
+	// The cost of a queue is its bytes, and packetCost for each packet.
+	packetCost = 256
 	// A queue is sent at the end of the loop's turn, or at flushCost. At maxCost, the loop waits for it.
 	flushCost = 128 << 10
-	maxCost   = 2 << 20
+	maxCost   = 1 << 20
 )
 
 // Sender passes packets to a function, in order for each destination. Its methods run on the loop.
@@ -40,6 +42,7 @@ type queue struct {
 	// sendMutex is held while sending is taken and sent, and is locked before mutex.
 	sendMutex sync.Mutex
 	sending   packetList
+	sorted    [][]byte
 
 	mutex   sync.Mutex
 	pending packetList
@@ -49,6 +52,8 @@ type queue struct {
 type packetList struct {
 	data    []byte
 	packets [][]byte
+	// keys has, for each packet, its destination in the high half, and its index in the low one.
+	keys []uint64
 }
 
 func (l *packetList) getCost() int { return len(l.data) + packetCost*len(l.packets) }
@@ -71,17 +76,23 @@ func New(target loop.Loop, workerCount int, send func(packets [][]byte)) *Sender
 }
 
 func (s *Sender) getQueue(destination netip.Addr) *queue {
-	return s.queues[int(destination.As16()[15])%len(s.queues)]
+	return s.queues[toInteger(destination)%uint32(len(s.queues))]
 }
 
-// Send copies packets, which are all for destination.
+func toInteger(address netip.Addr) uint32 {
+	bytes := address.As4()
+	return binary.BigEndian.Uint32(bytes[:])
+}
+
+// Send copies packets, which are all for one IPv4 destination.
 func (s *Sender) Send(destination netip.Addr, packets [][]byte) {
-	q := s.getQueue(destination)
+	q, prefix := s.getQueue(destination), uint64(toInteger(destination))<<32
 	q.mutex.Lock()
 	list := &q.pending
 	for _, packet := range packets {
 		start := len(list.data)
 		list.data = append(list.data, packet...)
+		list.keys = append(list.keys, prefix|uint64(len(list.packets)))
 		list.packets = append(list.packets, list.data[start:len(list.data):len(list.data)])
 	}
 	cost := list.getCost()
@@ -142,9 +153,14 @@ func (q *queue) drainPackets() {
 // sendPending requires sendMutex.
 func (q *queue) sendPending() {
 	q.mutex.Lock()
-	q.sending, q.pending = q.pending, packetList{q.sending.data[:0], q.sending.packets[:0]}
+	q.sending, q.pending = q.pending, packetList{q.sending.data[:0], q.sending.packets[:0], q.sending.keys[:0]}
 	q.mutex.Unlock()
-	if len(q.sending.packets) > 0 {
-		q.send(q.sending.packets)
+	slices.Sort(q.sending.keys) // The ACKs of a device's connections then share a system call.
+	for _, key := range q.sending.keys {
+		q.sorted = append(q.sorted, q.sending.packets[uint32(key)])
 	}
+	if len(q.sorted) > 0 {
+		q.send(q.sorted)
+	}
+	q.sorted = q.sorted[:0]
 }
