@@ -57,7 +57,11 @@ func (p *parallelismPolicy) addSample(sample loadSample) {
 		}
 		p.count, p.total = p.maxCount, loadSample{}
 	case p.total.elapsed >= p.window:
-		p.count, p.total = p.computeCount(p.total.getCores()), loadSample{}
+		// A change stops all goroutines, so a load at a boundary must not cause one in each window.
+		if count := p.computeCount(p.total.getCores()); count != p.count-1 || count == 1 {
+			p.count = count
+		}
+		p.total = loadSample{}
 	}
 }
 

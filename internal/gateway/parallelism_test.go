@@ -29,6 +29,7 @@ func TestParallelismFollowsLoad(t *testing.T) {
 		{name: "high load", duration: minLoadWindow, cores: 4, expectedCount: 8},
 		{name: "no load", duration: minLoadWindow, expectedCount: 3},
 		{name: "rising load", duration: minLoadWindow, cores: 1.4, expectedCount: 5},
+		{name: "slightly lower load", duration: minLoadWindow, cores: 1.1, expectedCount: 5},
 		{name: "a burst", duration: loadSampleInterval, cores: 4.1, expectedCount: 8},
 		{name: "low load", duration: minLoadWindow, cores: 0.5, expectedCount: 3},
 		{name: "processors taken by another process", duration: loadSampleInterval, cores: 0.3, lateness: busyLateness, expectedCount: 8},

@@ -48,7 +48,7 @@ func (p *readPacer) recordRead(now time.Duration, datagrams []ipv4.Message, isFu
 		return 0
 	}
 	if p.byteCount = 0; p.isPacing {
-		return now + readInterval
+		return now.Truncate(readInterval) + readInterval // All sockets of the process so share a wakeup.
 	}
 	return 0
 }
