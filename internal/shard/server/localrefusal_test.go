@@ -83,20 +83,22 @@ func TestP3OverloadRefusalIsOnDiskBeforeItIsAnswered(t *testing.T) {
 }
 
 func TestOverloadEventsAreCommittedLessOftenWhileThereAreMany(t *testing.T) {
-	const portCount, duration = 1000, 20 * time.Second
+	const portCount, roundCount = 1000, 40
 	f := startStreamLimitFixture(t, "")
-	for end := f.Now() + duration; f.Now() < end; f.RunFor(time.Second / 2) {
-		for port := range uint16(portCount) {
+	var lastSequence, count uint64
+	for round := range 2 * roundCount {
+		for port := uint16(0); port < portCount && round < roundCount; port++ {
 			payload := netip.AddrPortFrom(buildTestAddress(128, 1).Addr(), port)
 			f.hosts["edge"].ReportRefusal(shard.Refusal{DeviceAddress: buildTestAddress(144, 1), PayloadAddress: payload, Reason: shard.ReasonOverloaded})
 		}
+		f.RunFor(time.Second / 2)
+		for _, event := range f.hosts["leader"].replicas[1].machine.GetRecentHistory().Events {
+			if event.Sequence > lastSequence {
+				lastSequence, count = event.Sequence, count+event.Count
+			}
+		}
 	}
-	f.RunFor(10 * time.Second)
-	events, count := f.hosts["leader"].replicas[1].machine.GetRecentHistory().Events, uint64(0)
-	for _, event := range events {
-		count += event.Count
-	}
-	if len(events) > 5*portCount || count != 40*portCount {
-		t.Errorf("%d events count %d refusals, expected at most %d that count %d", len(events), count, 5*portCount, 40*portCount)
+	if lastSequence > 5*portCount || count != roundCount*portCount {
+		t.Errorf("%d events count %d refusals, expected at most %d that count %d", lastSequence, count, 5*portCount, roundCount*portCount)
 	}
 }
