@@ -83,8 +83,8 @@ type customer struct {
 	// inFlightCosts is indexed by the parity of a charge's epoch.
 	inFlightCosts [2]int
 	recentCost    float64
-	// reportedUntil is reportDuration after the latest refusal.
-	reportedUntil time.Duration
+	// throttledUntil is throttleDuration after the latest refusal, or 0.
+	throttledUntil time.Duration
 }
 
 const (
@@ -126,6 +126,10 @@ func (l *Limiter) getCustomer(id fleet.CustomerID) *customer {
 }
 
 func (c *customer) getInFlightCost() int { return c.inFlightCosts[0] + c.inFlightCosts[1] }
+
+func (c *customer) isReported(now time.Duration) bool {
+	return c.throttledUntil != 0 && now < c.throttledUntil-throttleDuration+reportDuration
+}
 
 func (c *customer) getNextRequest() *Request {
 	for index := range c.queues {
@@ -187,7 +191,7 @@ func (l *Limiter) isQueueFull(c *customer, now time.Duration) bool {
 
 // isThrottled reports whether the next bytes of c are likely to be refused.
 func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
-	return c.queuedCost > 0 && now < c.reportedUntil-reportDuration+throttleDuration && l.isAboveShare(c, now)
+	return c.queuedCost > 0 && now < c.throttledUntil && l.isAboveShare(c, now)
 }
 
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
@@ -219,9 +223,9 @@ func (l *Limiter) Tick(load Load) {
 			l.backloggedCount++
 		}
 		if c.queues[pausedQueue].Len() > 0 {
-			c.reportedUntil = now + reportDuration
+			c.throttledUntil = now + throttleDuration
 		}
-		isIdle := c.recentCost < 1 && c.queuedCost == 0 && c.getInFlightCost() == 0 && now >= c.reportedUntil
+		isIdle := c.recentCost < 1 && c.queuedCost == 0 && c.getInFlightCost() == 0 && !c.isReported(now)
 		if isIdle {
 			delete(l.customersByID, c.id)
 		}
@@ -263,7 +267,7 @@ func (l *Limiter) GetStatus() Status {
 		WindowCost: int(l.window.cost), InFlightCost: l.inFlightCost, QueuedCost: l.countQueuedCost(),
 	}
 	for _, c := range l.customers {
-		if now < c.reportedUntil {
+		if c.isReported(now) {
 			status.RefusedCustomers = append(status.RefusedCustomers, c.id)
 		}
 	}
@@ -271,5 +275,13 @@ func (l *Limiter) GetStatus() Status {
 	return status
 }
 
-// IsRefusing reports whether Status has RefusedCustomers.
-func (l *Limiter) IsRefusing() bool { return l != nil && len(l.GetStatus().RefusedCustomers) > 0 }
+// IsRefusing reports whether a customer's windows may be closed.
+func (l *Limiter) IsRefusing() bool {
+	if l == nil {
+		return false
+	}
+	now := l.readTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.customers, func(c *customer) bool { return now < c.throttledUntil || c.queues[deferredQueue].Len() > 0 })
+}

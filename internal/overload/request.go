@@ -156,7 +156,7 @@ func (l *Limiter) refuseRequest(request *Request, now time.Duration) {
 	if request.leaveQueue(); request.Kind == KindPausable {
 		request.enterQueue(pausedQueue)
 	}
-	request.verdict, request.charge.owner.reportedUntil = Refused, now+reportDuration
+	request.verdict, request.charge.owner.throttledUntil = Refused, now+throttleDuration
 	l.counters.RefusedRequests++
 }
 

@@ -81,7 +81,7 @@ func (w *Writer) CloseWindow() (isClosed bool) {
 		w.reopening = &Request{Customer: c.id, Kind: KindDeferrable, Notify: w.Request.Notify}
 	}
 	l.submitRequest(w.reopening, 1, now)
-	w.isClosed, c.reportedUntil = true, now+reportDuration
+	w.isClosed, c.throttledUntil = true, now+throttleDuration
 	l.counters.RefusedRequests++
 	return true
 }
