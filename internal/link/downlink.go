@@ -40,6 +40,8 @@ type downlink struct {
 	// siteTag is the recorder that the station names. Until bypassUntil, a station that has a gateway is the holder instead.
 	siteTag     uint32
 	bypassUntil time.Duration
+	// firstLossAt is when a verdict first said that this output's holder lacks a range, or airtime.Never.
+	firstLossAt time.Duration
 	table       *held.Table
 	// paused has the streams that the ground has paused.
 	paused map[uint64]bool

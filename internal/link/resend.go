@@ -122,7 +122,21 @@ func (s *Space) settleSegments(now time.Duration) {
 		if connection == s.output || now < first.sentAt+pathSkew {
 			return
 		}
-		s.resendHeld(first.Range, first.sentAt+sweepInterval)
+		s.resendUnsettled(first)
+	}
+}
+
+// resendUnsettled follows the end of a segment's hop. A recorder has most of the last round trip's segments, which can take seconds of a slower pass.
+// So if a leader can check them, they are claimed like those of a broadcast: any holder may have them, or none.
+func (s *Space) resendUnsettled(sent *unsettledSegment) {
+	table := s.downlink.table
+	for _, entry := range table.RemoveRange(sent.Range, sent.sentAt+sweepInterval) {
+		if entry.RecorderTag == 0 || entry.IsUrgent || !s.channel.path.rates.IsTwoWay() {
+			s.resendRange(entry.Range)
+		} else {
+			entry.Holder = held.Holder{IsBroadcast: true}
+			table.AddEntry(entry)
+		}
 	}
 }
 
@@ -151,8 +165,11 @@ func (s *Space) receiveVerdict(now time.Duration, verdict *held.Verdict) {
 		d.bypassUntil = max(d.bypassUntil, now+silentBypassTime)
 	}
 	for _, lost := range d.table.ApplyVerdict(now, verdict) {
-		if lost.Holder == d.holder && d.siteTag != 0 && (lost.IsRepeat || d.table.IsOverdue(now, &lost)) {
-			d.bypassUntil = now + failedBypassTime
+		if lost.Holder == d.holder && d.siteTag != 0 {
+			if lost.IsRepeat && lost.SentAt >= d.firstLossAt || d.table.IsOverdue(now, &lost) {
+				d.bypassUntil = now + failedBypassTime
+			}
+			d.firstLossAt = min(d.firstLossAt, now)
 		}
 		s.config.Counters.LostSegments++
 		s.resendRange(lost.Range)

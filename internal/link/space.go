@@ -368,7 +368,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		d.rate = s.rates.Send
 	}
 	if output != nil && output != s.output {
-		s.output, s.pathID = output, s.pathID+1
+		s.output, s.pathID, d.firstLossAt = output, s.pathID+1, airtime.Never
 		d.repeats, d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = nil, false, 0, 0, 0, 0
 	}
 	if next.id = s.pathID; s.channel.session != nil {

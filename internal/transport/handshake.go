@@ -76,10 +76,11 @@ func (c *connection) runHandshake(socket *net.TCPConn) error {
 	}
 	if c.usesUDP {
 		err = errors.Join(socket.SetKeepAliveConfig(natKeepAliveConfig), setUserTimeout(c.rawSocket, 0))
-	} else if !c.isLocal() {
-		if err := selectBBR(c.rawSocket); err != nil && c.class == ClassBulk {
-			c.network.config.Logger.Warn("connection uses TCP without BBR, so packet loss slows it: open the UDP port, or load tcp_bbr", "peer", c.peer.Name, "error", err)
-		}
+	} else if c.isLocal() {
+		// Where BBR is the host's default, its pacing would limit a short, clean path. Any other algorithm is as good as Reno, so an error is harmless.
+		_ = selectCongestionControl(c.rawSocket, "reno")
+	} else if err := selectCongestionControl(c.rawSocket, "bbr"); err != nil && c.class == ClassBulk {
+		c.network.config.Logger.Warn("connection uses TCP without BBR, so packet loss slows it: open the UDP port, or load tcp_bbr", "peer", c.peer.Name, "error", err)
 	}
 	return errors.Join(err, socket.SetDeadline(time.Time{}))
 }

@@ -34,9 +34,9 @@ func sharePort(_, _ string, socket syscall.RawConn) error {
 	return setOption(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 }
 
-func selectBBR(socket syscall.RawConn) error {
+func selectCongestionControl(socket syscall.RawConn, name string) error {
 	return controlSocket(socket, func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	})
 }
 

@@ -16,6 +16,6 @@ func limitSegmentSize(_, _ string, _ syscall.RawConn) error { return errNotLinux
 
 func sharePort(_, _ string, _ syscall.RawConn) error { return errNotLinux }
 
-func selectBBR(syscall.RawConn) error { return errNotLinux }
+func selectCongestionControl(syscall.RawConn, string) error { return errNotLinux }
 
 func readTCPStatistics(syscall.RawConn) (tcpStatistics, error) { return tcpStatistics{}, errNotLinux }

@@ -2,10 +2,13 @@ package linkdriver
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/recorder"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/station"
@@ -104,13 +107,20 @@ func TestSilentRecorderDelaysNoCommandAndIsBypassed(t *testing.T) {
 	f.assertRange("downlink utilization without the recorder", downlink/downlinkBPS, 0.9, 1.1)
 }
 
-func TestRepairsOfADistantFastPassDoNotStopItsCredit(t *testing.T) {
+func TestSlowPassDoesNotRepeatWhatAFastOneRecordedJustBeforeLOS(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 12, uplinkBPS, 1.6e9, 60, defaultLoss})
-	core := f.addRecorder()
+	const slowBPS = 8e6
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 11.5, uplinkBPS, 200e6, 60, 0}, pass{"gs-1", 15, 25, uplinkBPS, slowBPS, 10, 0})
+	f.backhauls[recorderName] = transport.Conditions{RateBytesPerSecond: 1.5e6}
+	f.addRecorder()
 	f.runUntil(5)
-	f.cutOffSite()
-	f.addBacklog(f.spaceStore, 3, 1e9)
-	f.runUntil(14)
-	f.assertRange("recorded share", float64(core.Store.Counters.ReceivedBytes)/(2*1.6e9/8), 0.8, 1)
+	for range 50 {
+		f.spaceStore.UpdateStream(f.openStream(f.spaceStore, 1, fleet.PriorityBulk, 1e6), func(stream *linktest.Stream) { stream.IsForInbox, stream.Report.End = true, custody.EndFIN })
+	}
+	f.runUntil(60)
+	var carriedBytes int
+	for _, record := range f.records[slices.IndexFunc(f.records, func(record channel.Record) bool { return record.Downlink.TransmittedBytes > 1e6 }):] {
+		carriedBytes += record.Downlink.TransmittedBytes - record.Downlink.LostBytes
+	}
+	f.assertRange("unique share of the carried bytes", float64(f.groundStore.ReceivedBytes)/float64(carriedBytes), 0.979, 1)
 }
