@@ -3,11 +3,13 @@ package httpapi
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"cuelabs.dev/go/oci/ociregistry"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/oci"
@@ -26,6 +28,9 @@ func (r *request) resolveImage(text string) (oci.Image, int64, error) {
 	if err := cmp.Or(r.requireCustomer(), r.checkGrant(grant.PullImage(name.Repository))); err != nil {
 		return oci.Image{}, 0, err
 	}
+	if err := r.checkTagChoice(name); err != nil {
+		return oci.Image{}, 0, err
+	}
 	image, byteCount, err := oci.ResolveImage(r.ctx, r.Blobs, r.account.Customer, name)
 	if errors.Is(err, ociregistry.ErrManifestUnknown) {
 		err = newError(api.CodeNotFound, "the registry has no image %s; `passvpn registry info` shows where to push it", name)
@@ -33,6 +38,19 @@ func (r *request) resolveImage(text string) (oci.Image, int64, error) {
 		err = newError(api.CodeInvalidRequest, "%s: %v", name, err)
 	}
 	return image, byteCount, err
+}
+
+// checkTagChoice lets only a writer of the repository pair a tag with a digest that the tag does not name, because the payload then serves that image under the tag.
+func (r *request) checkTagChoice(name manifest.Reference) error {
+	write := grant.PushImage(name.Repository)
+	if name.Tag == "" || name.Digest.IsZero() || r.isGranted(write) {
+		return nil
+	}
+	tagged, err := oci.Repository{Store: r.Blobs, Customer: r.account.Customer, Name: name.Repository}.FindManifest(r.ctx, name.Tag, fleet.Digest{})
+	if err != nil && !errors.Is(err, ociregistry.ErrManifestUnknown) || tagged.Digest == name.Digest {
+		return err
+	}
+	return fmt.Errorf("tag %s does not name that digest; omit one of them: %w", name.Tag, r.checkGrant(write))
 }
 
 func (r *request) getImage() (any, error) {

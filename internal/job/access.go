@@ -44,6 +44,16 @@ func (t *Transfer) ListAccesses(registry *fleet.Registry) []grant.Access {
 	return accesses
 }
 
+// mayUseAsBase reports whether t may be a delta from the version at remotePath. Its length tells the sender how much of that version it has guessed.
+func (s *Service) mayUseAsBase(t *Transfer, remotePath string) bool {
+	registry := s.GetRegistry()
+	if registry == nil || !grant.IsRestricted(registry, t.Engineer) {
+		return registry != nil
+	}
+	payload := registry.GetPayloadByAddress(t.PayloadAddress)
+	return grant.Check(registry, t.Engineer, grant.Read(payload, remotePath)) == nil || grant.Check(registry, t.Engineer, grant.Write(payload, remotePath)) == nil
+}
+
 // findDenial returns nil also while the registry may be out of date, or lacks changes that are being replayed.
 func (s *Service) findDenial(t *Transfer) error {
 	registry := s.GetRegistry()

@@ -89,7 +89,7 @@ func (s *Service) addOtherImages(ctx context.Context, t *Transfer, bases []ranke
 	records, err := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: scope, KeyPrefix: t.PayloadAddress.String() + "/", LatestCount: searchedVersionCount})
 	var images []encoder.Content
 	for _, record := range records {
-		if version, err := decodeVersion(record); err == nil && version.Content.Layers != "" {
+		if version, err := decodeVersion(record); err == nil && version.Content.Layers != "" && s.mayUseAsBase(t, getVersionPath(record.Key)) {
 			images = append(images, version.Content)
 		}
 	}

@@ -38,6 +38,12 @@ func (t *Transfer) getVersionKey(remotePath string) string {
 	return t.PayloadAddress.String() + "/" + remotePath + "//"
 }
 
+// getVersionPath reverses getVersionKey.
+func getVersionPath(key string) string {
+	_, remotePath, _ := strings.Cut(strings.TrimSuffix(key, "//"), "/")
+	return remotePath
+}
+
 func decodeVersion(record custody.Record) (version installedVersion, err error) {
 	if record.Version != 0 {
 		_, err = wire.DecodeStored(record.Value, &version)
@@ -96,7 +102,8 @@ func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, err
 		return []rankedBase{{Base: encoder.Base{Content: recent[index].Content}, rank: rankQueued}}, nil
 	}
 	if index := slices.IndexFunc(recent, func(other *Transfer) bool {
-		return other.State.IsInstalled() && other.Request.Path != t.Request.Path && other.Content.Bytes/maxOtherPathRatio <= t.Content.Bytes
+		return other.State.IsInstalled() && other.Request.Path != t.Request.Path && other.Content.Bytes/maxOtherPathRatio <= t.Content.Bytes &&
+			s.mayUseAsBase(t, other.Request.Path)
 	}); index >= 0 {
 		bases = append(bases, rankedBase{Base: encoder.Base{Content: recent[index].Content}, rank: rankConfirmed})
 	}

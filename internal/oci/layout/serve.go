@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -105,16 +106,34 @@ func (b *backend) openBlob(layout Installed, blob ocispec.Descriptor) ociregistr
 	return distribution.Content{ReadSeeker: file, Described: ocispec.Descriptor{MediaType: blob.MediaType, Digest: blob.Digest, Size: info.Size()}}
 }
 
+// readManifest returns nil if the layout lacks the manifest, or has other content under its digest. Whoever may write the
+// layout's path can replace that file, and a client that pulls a tag has no digest to verify. It does verify what a manifest lists.
+func (b *backend) readManifest(layout Installed, described ocispec.Descriptor) []byte {
+	encoded, err := readJSONFile(b.root, path.Join(layout.Directory, GetBlobName(described)))
+	if err != nil || manifest.FormatDigest(sha256.Sum256(encoded)) != described.Digest {
+		return nil
+	}
+	return encoded
+}
+
+// openManifest returns nil if readManifest does.
+func (b *backend) openManifest(layout Installed, described ocispec.Descriptor) ociregistry.BlobReader {
+	encoded := b.readManifest(layout, described)
+	if encoded == nil {
+		return nil
+	}
+	return distribution.Content{ReadSeeker: bytes.NewReader(encoded), Described: ocispec.Descriptor{MediaType: described.MediaType, Digest: described.Digest, Size: int64(len(encoded))}}
+}
+
 // findManifest searches below parent for the descriptor, which has the media type.
 func (b *backend) findManifest(layout Installed, parent ocispec.Descriptor, digest ociregistry.Digest, isVisited map[ociregistry.Digest]bool) ociregistry.BlobReader {
 	if parent.Digest == digest && manifest.IsManifest(parent.MediaType) {
-		return b.openBlob(layout, parent)
+		return b.openManifest(layout, parent)
 	} else if isVisited[parent.Digest] || !manifest.IsIndex(parent.MediaType) {
 		return nil
 	}
 	isVisited[parent.Digest] = true
-	encoded, _ := readJSONFile(b.root, path.Join(layout.Directory, GetBlobName(parent))) // Parse rejects an index that is absent.
-	index, err := manifest.Parse(encoded, parent.MediaType)
+	index, err := manifest.Parse(b.readManifest(layout, parent), parent.MediaType) // Parse rejects nil.
 	if err != nil {
 		return nil
 	}
@@ -152,7 +171,7 @@ func (b *backend) GetTag(_ context.Context, repository, tag string) (ociregistry
 		if layout.name.Tag != tag {
 			return nil
 		}
-		return b.openBlob(layout, layout.root)
+		return b.openManifest(layout, layout.root)
 	})
 }
 
@@ -199,8 +218,7 @@ func (b *backend) Tags(_ context.Context, repository, after string) iter.Seq2[st
 func (b *backend) Referrers(_ context.Context, repository string, subject ociregistry.Digest, artifactType string) iter.Seq2[ociregistry.Descriptor, error] {
 	var referrers []ocispec.Descriptor
 	for _, layout := range b.listLayouts(repository) {
-		encoded, _ := readJSONFile(b.root, path.Join(layout.Directory, GetBlobName(layout.root))) // Parse rejects a manifest that is absent.
-		if parsed, err := manifest.Parse(encoded, layout.root.MediaType); err == nil && parsed.Subject != nil && parsed.Subject.Digest == subject {
+		if parsed, err := manifest.Parse(b.readManifest(layout, layout.root), layout.root.MediaType); err == nil && parsed.Subject != nil && parsed.Subject.Digest == subject {
 			if referrer := parsed.DescribeReferrer(layout.root); artifactType == "" || referrer.ArtifactType == artifactType {
 				referrers = append(referrers, referrer)
 			}

@@ -20,7 +20,7 @@ func (s queryService) ReportDenial(denial *grant.DenialError, deviceAddress neti
 func (h *Host) denyTraffic(err error, deviceAddress netip.AddrPort, isDatagram bool) error {
 	if denial, isDenied := errors.AsType[*grant.DenialError](err); isDenied {
 		h.LocalEvents.addDenial(denial, custody.Event{DeviceAddress: deviceAddress, IsDatagram: isDatagram})
-		return fmt.Errorf("%w: %w", shard.ErrForbidden, err)
+		return fmt.Errorf("%w%.0w", err, shard.ErrForbidden) // Its text would blame the payload for a denied port or path.
 	}
 	return err
 }
