@@ -172,7 +172,11 @@ func (g *group) isLogMissing() bool {
 func (g *group) tickRecovery() {
 	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost() &&
 		g.recovery.uncomparedLeader == raft.None
-	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && !g.host.isLeaving && slices.Contains(g.listPlacedIDs(), g.host.id) && len(g.listIgnoredPeers()) == 0 {
+	intervalTicks := heartbeatTicks
+	if g.download != nil && !g.host.isLeaving { // The answers share the path with the snapshot, which takes longer than this.
+		intervalTicks = pullRetryTicks
+	}
+	if g.host.tickCount%intervalTicks != 0 || isRecovered && !g.host.isLeaving && slices.Contains(g.listPlacedIDs(), g.host.id) && len(g.listIgnoredPeers()) == 0 {
 		return
 	}
 	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs(), g.storage.Members.Learners, []uint64{g.recovery.uncomparedLeader}, g.listIgnoredPeers())...)

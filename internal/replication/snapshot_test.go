@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -35,8 +36,8 @@ func (c *testCluster) limitInboundRate(node *testNode, bytesPerSecond float64) (
 }
 
 // startClusterWithBacklog returns a stopped node that needs a snapshot of every group.
-func startClusterWithBacklog(t *testing.T) (*testCluster, *testNode) {
-	c := newCluster(t, 1, 3, 3, backlogGroupCount)
+func startClusterWithBacklog(t *testing.T, seed uint64) (*testCluster, *testNode) {
+	c := newCluster(t, seed, 3, 3, backlogGroupCount)
 	c.segmentBytes = 4 << 20
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
@@ -62,23 +63,25 @@ func TestRebuildOfManyGroupsWastesLittleOfASlowPath(t *testing.T) {
 			node.isIsolated = false
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c, rebuilt := startClusterWithBacklog(t)
-			sentBytes := c.limitInboundRate(rebuilt, bytesPerSecond)
-			c.startNodes(rebuilt)
-			addFault(c, rebuilt)
-			c.waitUntil("the rebuild", 2*time.Second*backlogBytes/bytesPerSecond, func() bool { return c.hasAppliedAll(c.histories) })
-			if limitBytes := backlogBytes * 5 / 4; *sentBytes > limitBytes {
-				c.failTest("%d bytes were sent, expected at most %d", *sentBytes, limitBytes)
-			}
-			rebuilt.loop.MaxBackgroundDelay = 0
-			c.requireConvergence()
-		})
+		for seed := uint64(1); seed <= 2; seed++ {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				c, rebuilt := startClusterWithBacklog(t, seed)
+				sentBytes := c.limitInboundRate(rebuilt, bytesPerSecond)
+				c.startNodes(rebuilt)
+				addFault(c, rebuilt)
+				c.waitUntil("the rebuild", 2*time.Second*backlogBytes/bytesPerSecond, func() bool { return c.hasAppliedAll(c.histories) })
+				if limitBytes := backlogBytes * 5 / 4; *sentBytes > limitBytes {
+					c.failTest("%d bytes were sent, expected at most %d", *sentBytes, limitBytes)
+				}
+				rebuilt.loop.MaxBackgroundDelay = 0
+				c.requireConvergence()
+			})
+		}
 	}
 }
 
 func TestImagesForAReturningNodeAreEncodedFewAtATime(t *testing.T) {
-	c, rebuilt := startClusterWithBacklog(t)
+	c, rebuilt := startClusterWithBacklog(t, 1)
 	leader, encodingCount, maxCount := c.nodes[0], 0, 0
 	leader.host.config.Loop = countingLoop{leader.loop, func(delta int) {
 		encodingCount += delta
