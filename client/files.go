@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -32,8 +33,13 @@ func (c *Client) GetJob(ctx context.Context, id string) (api.Job, error) {
 }
 
 // CreateJob starts a push of a blob. Targets that are still saving in the result are admitted later.
+// A rejection that follows an attempt without a result has api.CodeOutcomeUnknown.
 func (c *Client) CreateJob(ctx context.Context, request api.CreateJobRequest) (api.Job, error) {
-	return callJSON[api.Job](ctx, c, http.MethodPost, "/v1/jobs", request)
+	job, isInDoubt, err := retryJSONCall[api.Job](ctx, c, http.MethodPost, "/v1/jobs", request)
+	if isInDoubt && err != nil && isFinalResult(err) && !request.IsDryRun {
+		err = fmt.Errorf("%w: %w", &api.Error{Code: api.CodeOutcomeUnknown, Message: "outcome unknown: an earlier attempt may have created the job, and its repeat failed"}, err)
+	}
+	return job, err
 }
 
 // RetryJob is CreateJob for the targets that have ended without their effect.
