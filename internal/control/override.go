@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -30,7 +31,9 @@ func (s *State) recordOverride(command Command) {
 	}
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()
-	s.acceptLostMarks(now)
+	overriddenAt := cmp.Or(now, s.view.Registry.ConvertFromUTC(fleet.ComputeOverrideTime(epoch))) // The survivors may be too few to set the cluster's clock.
+	recovery.OverriddenAt = max(recovery.OverriddenAt, overriddenAt)
+	s.acceptLostMarks(overriddenAt)
 	switch {
 	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}):
 		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0

@@ -135,7 +135,7 @@ func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 	}
 	*recovery = fleet.Recovery{
 		LogKey: recovery.LogKey, ReviewedVersions: recovery.ReviewedVersions, ReviewedChanges: recovery.ReviewedChanges,
-		RestoredAt: recovery.RestoredAt, RestoredKeyCounts: recovery.RestoredKeyCounts,
+		RestoredAt: recovery.RestoredAt, OverriddenAt: recovery.OverriddenAt, RestoredKeyCounts: recovery.RestoredKeyCounts,
 	}
 	s.logChange(nil, now)
 	s.addAuditEntry(AuditEntry{Time: now, Author: author, Action: "finish restore", Subject: subject})

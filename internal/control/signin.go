@@ -42,11 +42,11 @@ type SignIn struct {
 	TokenHash string
 }
 
-// CheckSignIn lets a gateway refuse a sign-in without a commit. It also refuses a token whose exchange a restore may have lost,
+// CheckSignIn lets a gateway refuse a sign-in without a commit. It also refuses a token whose exchange a restore or an override may have lost,
 // which the state machine cannot, because it replays such sign-ins.
 func CheckSignIn(registry *fleet.Registry, signIn *SignIn, now fleet.Time) error {
-	if signIn.IssuedAt < registry.Recovery.RestoredAt {
-		return refuseSignIn("the token was issued before the cluster's restore; get a new one")
+	if signIn.IssuedAt < max(registry.Recovery.RestoredAt, registry.Recovery.OverriddenAt) {
+		return refuseSignIn("the token was issued before the cluster's restore or recovery override; get a new one")
 	}
 	_, _, err := expandSignIn(registry, signIn, now)
 	return err

@@ -161,3 +161,25 @@ func TestRestoreReplaysSignInsAndBlocks(t *testing.T) {
 		t.Errorf("a token from before the restore gets the error %v, expected a refusal", err)
 	}
 }
+
+func TestOverrideRefusesATokenWhoseExchangeItMayHaveLost(t *testing.T) {
+	survivor := newLoggingState(t)
+	addProviders(t, survivor)
+	exchanged := buildSignIn("ci", "job", 1, testNow.Add(-time.Minute))
+	requireSignIn(t, restoreSnapshot(t, survivor), exchanged)
+	for _, clusterTime := range []fleet.Time{testNow, 0} {
+		state := restoreSnapshot(t, survivor)
+		applyCommand(t, state, Command{Time: clusterTime, OverrideEpoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 0)})
+		reportGateways(t, state, 0)
+		reportLog(t, state, "gs-1", survivor.GetView())
+		reportLog(t, state, "gs-2", survivor.GetView())
+		requireSuspension(t, state, "")
+		later := testNow.Add(time.Minute)
+		if err := CheckSignIn(state.view.Registry, exchanged, later); !errors.Is(err, ErrSignInRefused) {
+			t.Errorf("the second exchange gets the error %v, expected a refusal", err)
+		}
+		if err := CheckSignIn(state.view.Registry, buildSignIn("ci", "job", 2, later), later); err != nil {
+			t.Errorf("a token from after the override gets the error %v", err)
+		}
+	}
+}

@@ -43,6 +43,14 @@ func ComputeOverrideEpoch(now time.Time, generation uint64) uint64 {
 	return max(uint64(max(now.Sub(generationOrigin), 0)/(time.Minute/epochsPerGeneration)), ComputeFirstEpoch(generation))
 }
 
+// ComputeOverrideTime returns the latest time for which ComputeOverrideEpoch gives epoch, or 0 unless IsClockEpoch.
+func ComputeOverrideTime(epoch uint64) Time {
+	if !IsClockEpoch(epoch) {
+		return 0
+	}
+	return FromTime(generationOrigin.Add(time.Duration(epoch+1) * (time.Minute / epochsPerGeneration)))
+}
+
 // IsClockEpoch reports whether epoch is from ComputeOverrideEpoch. Earlier releases counted their overrides.
 func IsClockEpoch(epoch uint64) bool { return epoch >= linkEpochsPerGeneration }
 

@@ -71,6 +71,8 @@ type Recovery struct {
 	ReviewedChanges []ChangeID `json:"reviewed_changes,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
+	// OverriddenAt is the time of the latest recovery override of the control group, or 0.
+	OverriddenAt Time `json:"overridden_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
 	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
 	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override.
