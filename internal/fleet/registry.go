@@ -208,15 +208,15 @@ func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) 
 // the addresses are an unrevoked device and a payload of the same customer, or
 // InboxAddress and a payload, or UpdateSourceAddress and a built-in payload.
 func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
-	if flow, isAllowed := r.AuthorizeSavedFlow(deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
+	if flow, isAllowed := r.AuthorizeSavedFlow(0, deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
 		return flow, true
 	}
 	return Flow{}, false
 }
 
-// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device.
-func (r *Registry) AuthorizeSavedFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
-	device, payload := r.GetDeviceByAddress(deviceAddress), r.GetPayloadByAddress(payloadAddress)
+// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device. id is as in FindSender.
+func (r *Registry) AuthorizeSavedFlow(id DeviceID, deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
+	device, payload := r.FindSender(id, deviceAddress), r.GetPayloadByAddress(payloadAddress)
 	if payload != nil && payload.Customer == OperatorCustomer {
 		return Flow{Device: &Device{Address: UpdateSourceAddress}, Payload: payload, Customer: &operatorCustomer}, deviceAddress == UpdateSourceAddress
 	}

@@ -36,7 +36,7 @@ func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, messag
 	if err != nil {
 		return nil, err
 	}
-	sender := job.Sender{Engineer: r.account.ID, DeviceAddress: open.DeviceAddress.Addr()}
+	sender := job.Sender{Engineer: r.account.ID, Device: r.token.Device, DeviceAddress: open.DeviceAddress.Addr()}
 	transfer := job.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message)
 	transfer.StreamOptions = job.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
 	return transfer, nil
@@ -184,7 +184,7 @@ func (r *request) buildRetrySender(transfers []*job.Transfer) (job.Sender, error
 	if err := r.requireCustomer(); err != nil || device == nil {
 		return job.Sender{}, cmp.Or(err, r.newDevicelessError())
 	}
-	return job.Sender{Engineer: r.account.ID, DeviceAddress: device.Address}, nil
+	return job.Sender{Engineer: r.account.ID, Device: device.ID, DeviceAddress: device.Address}, nil
 }
 
 func (r *request) retryJob() (any, error) {

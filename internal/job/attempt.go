@@ -83,7 +83,7 @@ func (t *Transfer) getAddresses() (device, payload netip.AddrPort) {
 
 func (s *Service) openStream(ctx context.Context, t *Transfer) (_ fleet.StreamID, err error) {
 	open := shard.OpenRequest{
-		Key: fmt.Sprintf("%s%s%d", custody.JobKeyPrefix, t.getKey(), t.Attempt), Label: t.JobID, Priority: t.Priority, IsUnstaged: t.IsUnstaged,
+		Key: fmt.Sprintf("%s%s%d", custody.JobKeyPrefix, t.getKey(), t.Attempt), Label: t.JobID, Priority: t.Priority, IsUnstaged: t.IsUnstaged, Device: t.Device,
 		Lifetime:     max(t.Deadline.Sub(s.Clock.Now()), 1), // 0 would select the default.
 		IsUnattended: !t.IsAttended || !t.IsFirstAttempt,
 		IsKeyNew:     true, // The transfer's record, which is not in the history, names every stream that has carried a byte.
@@ -91,7 +91,7 @@ func (s *Service) openStream(ctx context.Context, t *Transfer) (_ fleet.StreamID
 	if open.DeviceAddress, open.PayloadAddress = t.getAddresses(); t.IsFirstAttempt {
 		open.After, err = s.resolveDependency(ctx, t)
 	} else if t.Attempt > 0 {
-		open.Key = shard.ResumptionKeyPrefix + open.Key
+		open.Key = custody.ResumptionKeyPrefix + open.Key
 	}
 	if err != nil {
 		return fleet.StreamID{}, err

@@ -29,7 +29,7 @@ import (
 
 const testPayloadCount = 20
 
-var testSender = Sender{Engineer: 1, DeviceAddress: netip.MustParseAddr("10.144.0.1")}
+var testSender = Sender{Engineer: 1, Device: 1, DeviceAddress: netip.MustParseAddr("10.144.0.1")}
 
 // gapFixture has real shards out of contact, and a service whose leader takes no step by itself.
 type gapFixture struct {

@@ -39,6 +39,8 @@ const unsyncedBytes = 1 << 20
 type Sender struct {
 	Engineer      fleet.EngineerID
 	DeviceAddress netip.Addr
+	// Device is that of shard.OpenRequest.
+	Device fleet.DeviceID `cbor:",omitempty"`
 }
 
 // StreamOptions are those of shard.OpenRequest.

@@ -125,6 +125,8 @@ type OpenRequest struct {
 	Credential rpc.Credential
 
 	DeviceAddress, PayloadAddress netip.AddrPort
+	// Device, unless 0, is the sender of a job's stream. It may have been retired since, and DeviceAddress may have a later holder.
+	Device fleet.DeviceID
 	// Key makes the call idempotent for one engineer and spacecraft: a repeat
 	// attaches to the first stream. If empty, a unique one is generated.
 	Key string
@@ -340,7 +342,3 @@ func AcknowledgeReply(ctx context.Context, attachment Attachment, offset uint64)
 	status, _ := attachment.GetStatus()
 	return attachment.SaveDelivered(ctx, offset, status.ReadEnd == custody.EndFIN && offset == status.Readable)
 }
-
-// ResumptionKeyPrefix starts the key of a stream with which the gateways send again what a device has saved.
-// Such a stream is allowed after the device's retirement. No key of a client or of the edge has this prefix.
-const ResumptionKeyPrefix = custody.ResumptionKeyPrefix

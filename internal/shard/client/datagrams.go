@@ -59,7 +59,7 @@ func (c *datagramClient) QueueDatagram(datagram shard.Datagram, deadline fleet.T
 	if len(packet) == 0 || len(packet) > math.MaxUint16 {
 		return shard.ErrDatagramSize
 	}
-	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, "", fleet.DefaultDatagramLifetime)
+	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, 0, "", fleet.DefaultDatagramLifetime)
 	if err == nil {
 		err = c.host.denyTraffic(shard.CheckDatagram(c.host.GetRegistry(), call.Open.Engineer, packet, false), datagram.DeviceAddress, true)
 	}

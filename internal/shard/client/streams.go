@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"strings"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -26,9 +25,9 @@ func buildOptions(customer fleet.CustomerID) rpc.Options {
 }
 
 // resolveTraffic authorizes new traffic and applies the port rule of its destination.
-func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, key string, defaultLifetime time.Duration) (protocol.OpenCall, error) {
+func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, device fleet.DeviceID, key string, defaultLifetime time.Duration) (protocol.OpenCall, error) {
 	registry := h.GetRegistry()
-	flow, port, isAllowed := h.authorizeStream(registry, deviceAddress, payloadAddress, key)
+	flow, port, isAllowed := h.authorizeStream(registry, deviceAddress, payloadAddress, device, key)
 	// If the host differs, the payload was registered after the caller had chosen this one.
 	if !isAllowed || h.GetSpacecraftHost(flow.Payload.Spacecraft) != h {
 		return protocol.OpenCall{}, shard.ErrForbidden
@@ -53,7 +52,7 @@ func (h *Host) StartOpen(request shard.OpenRequest, done func(*Handle, error)) {
 
 // StartOpenContext withdraws the stream instead of confirming it, if ctx has ended by then.
 func (h *Host) StartOpenContext(ctx context.Context, request shard.OpenRequest, done func(*Handle, error)) {
-	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Key, fleet.DefaultStreamLifetime)
+	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Device, request.Key, fleet.DefaultStreamLifetime)
 	// Package job checks the request that a job's stream carries.
 	if registry, engineer := h.GetRegistry(), call.Open.Engineer; err == nil && grant.IsRestricted(registry, engineer) && !custody.IsJobKey(request.Key) {
 		err = h.denyTraffic(grant.Check(registry, engineer, shard.ListStreamAccesses(registry, &call.Open.Spec, false, request.ReadPaths)...), request.DeviceAddress, false)
@@ -179,10 +178,11 @@ func (s streamService) CancelStream(ctx context.Context, id fleet.StreamID) (cus
 }
 
 // authorizeStream is authorizeTraffic for a stream with key, or for a datagram if key is empty.
-func (h *Host) authorizeStream(registry *fleet.Registry, deviceAddress, payloadAddress netip.AddrPort, key string) (fleet.Flow, uint16, bool) {
-	if !strings.HasPrefix(key, shard.ResumptionKeyPrefix) {
+// A job was saved with its record, so its streams are allowed after the retirement of its device.
+func (h *Host) authorizeStream(registry *fleet.Registry, deviceAddress, payloadAddress netip.AddrPort, device fleet.DeviceID, key string) (fleet.Flow, uint16, bool) {
+	if !custody.IsJobKey(key) {
 		return h.authorizeTraffic(registry, deviceAddress, payloadAddress)
 	}
-	flow, isAllowed := registry.AuthorizeSavedFlow(deviceAddress.Addr(), payloadAddress.Addr())
+	flow, isAllowed := registry.AuthorizeSavedFlow(device, deviceAddress.Addr(), payloadAddress.Addr())
 	return flow, payloadAddress.Port(), isAllowed
 }

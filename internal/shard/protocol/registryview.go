@@ -3,11 +3,9 @@ package protocol
 import (
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // RegistryView answers questions from the current registry. It is safe for concurrent use.
@@ -61,8 +59,8 @@ func (v RegistryView) FindDeviceCustomer(device fleet.DeviceID) (customer fleet.
 }
 
 // IsDatagramRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation. An ended session's datagrams are still sent.
-func (v RegistryView) IsDatagramRevoked(deviceAddress netip.AddrPort) bool {
-	device := v.GetRegistry().GetDeviceByAddress(deviceAddress.Addr())
+func (v RegistryView) IsDatagramRevoked(datagram *custody.Datagram) bool {
+	device := v.GetRegistry().FindSender(datagram.Device, datagram.DeviceAddress.Addr())
 	return device != nil && !device.RetainsAddress()
 }
 
@@ -85,11 +83,12 @@ func (v RegistryView) HasOtherOwner(payloadAddress netip.Addr, customer fleet.Cu
 
 // IsStreamRevoked repeats on the leader the check of the device's gateway, for a stream with key.
 func (v RegistryView) IsStreamRevoked(device fleet.DeviceID, key string) bool {
-	return v.isRevoked(device) && (!strings.HasPrefix(key, shard.ResumptionKeyPrefix) || v.IsCompromised(device))
+	return v.isRevoked(device) && (!custody.IsJobKey(key) || v.IsCompromised(device))
 }
 
 func (v RegistryView) HasCompromisedDevice(stream *custody.Stream) bool {
-	return v.IsCompromised(stream.Device) || slices.ContainsFunc(stream.OtherDevices, v.IsCompromised)
+	sender := v.GetRegistry().FindSender(stream.Device, stream.Spec.DeviceAddress.Addr())
+	return stream.Device != 0 && sender != nil && sender.IsCompromised || slices.ContainsFunc(stream.OtherDevices, v.IsCompromised)
 }
 
 // IsWriterRevoked reads a writer of 0 as the stream's own device.

@@ -131,7 +131,7 @@ func (r *replica) observeDatagramResult(command *custody.Command, result *custod
 // findDiscardReason returns "" if a datagram may be transmitted.
 func (d *datagramStore) findDiscardReason(datagram *custody.TakenDatagram) string {
 	switch {
-	case d.host.IsDatagramRevoked(datagram.DeviceAddress):
+	case d.host.IsDatagramRevoked(&datagram.Datagram):
 		return reasonDeviceRevoked
 	case !d.host.config.GetRegistry().IsPayloadOfCustomer(datagram.PayloadAddress.Addr(), datagram.Customer):
 		return reasonForbidden

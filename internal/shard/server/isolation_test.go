@@ -42,3 +42,29 @@ func TestCompromisedDevicesTrafficIsCancelledWithEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedDevicesTrafficIsCancelledOnlyWithItsAccount(t *testing.T) {
+	for name, isAccountRemoved := range map[string]bool{"later holder revoked": false, "account removed": true} {
+		t.Run(name, func(t *testing.T) {
+			f, records := startFixture(t, shardtest.NewRecords()), shardtest.NewRecords()
+			if isAccountRemoved {
+				f.writeAll(require(f.Ground.OpenStream(f.ctx, demoRequest)), []byte("command"))
+				records.Engineers = records.Engineers[1:]
+			}
+			saveDatagram(f.Ground, demoRequest, 1)
+			holder := records.Devices[0]
+			holder.ID, holder.IsRevoked, holder.IsCompromised, holder.Session.Expiry = 3, true, true, 1
+			records.Devices = append(records.Devices[1:], holder)
+			if f.SetRecords(records); isAccountRemoved {
+				if event := f.waitForEvent(custody.EventCancelled); event.Reason != "device_revoked" {
+					t.Errorf("the event is %+v, expected the reason device_revoked", event)
+				}
+				return
+			}
+			f.SetContact(true)
+			if packet := f.waitForNotice().Packet; packet[len(packet)-1] != 1 {
+				t.Errorf("the datagram on board is %v, expected the one with marker 1", packet)
+			}
+		})
+	}
+}
