@@ -125,3 +125,11 @@ func TestForecastHasADependentInTheUplinkOnlyPassOfItsDependency(t *testing.T) {
 		t.Errorf("forecasts are %v, expected stream 2 by %s", forecasts, oneWay.End)
 	}
 }
+
+func TestDependentStreamsShareTheVolumeOfAPass(t *testing.T) {
+	backlog := []shard.BacklogStream{buildBacklogStream(1, 1, 10, 500, 0), buildBacklogStream(2, 11, 6010, 500, 1), buildBacklogStream(3, 6011, 12010, 500, 1)}
+	forecasts := forecastBacklog(buildPlan(t, buildContact("gs-1", 200)), "sat-1", backlog, getPassTime(0))
+	if forecasts[2].forecast != forecastOnTime || forecasts[3].forecast != forecastLate {
+		t.Errorf("forecasts are %v, expected that the pass carries only streams 1 and 2", forecasts)
+	}
+}

@@ -124,3 +124,14 @@ func TestSlowPassDoesNotRepeatWhatAFastOneRecordedJustBeforeLOS(t *testing.T) {
 	}
 	f.assertRange("unique share of the carried bytes", float64(f.groundStore.ReceivedBytes)/float64(carriedBytes), 0.979, 1)
 }
+
+func TestRepairsOfADistantFastPassDoNotStopItsCredit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 12, uplinkBPS, 1.6e9, 60, defaultLoss})
+	core := f.addRecorder()
+	f.runUntil(5)
+	f.cutOffSite()
+	f.addBacklog(f.spaceStore, 3, 1e9)
+	f.runUntil(14)
+	f.assertRange("recorded share", float64(core.Store.Counters.ReceivedBytes)/(2*1.6e9/8), 0.8, 1)
+}
