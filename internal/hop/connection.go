@@ -134,6 +134,7 @@ func (c *Connection) SetRates(rates airtime.Rates) {
 	c.sendWindowBlocks = max(c.sendWindowBlocks, computeWindow(rates.Send, rates.Receive))
 	for lane := range c.receivers {
 		c.receivers[lane].isReturnSlow = computeAckInterval(rates.Send) > slowAckInterval
+		c.receivers[lane].isInterleaved = rates.Receive >= minInterleavingRate
 	}
 }
 

@@ -22,6 +22,12 @@ const (
 	gapPerDeviation = 800 * time.Millisecond
 	// That gap is an average over about ackAverageCount.
 	ackAverageCount = 8
+	// From minInterleavingRate on, hundreds of spans precede LOS too closely for a repair, and one of them would meet a long fade.
+	// Unrequested parity then covers maxSpanBlocks at a time, whose groups share each fade.
+	minInterleavingRate = 200_000_000
+	// It covers all that is unacknowledged, so it need begin only this long before LOS. At a lower rate it begins endingTime before.
+	interleavedEndingTime = 450 * time.Millisecond
+	endingTime            = 750 * time.Millisecond
 )
 
 // lossEstimator describes how many blocks a group lacks at its first request.
@@ -58,7 +64,11 @@ func (c *Connection) isReturnSlow() bool {
 
 // isWithinLastRounds reports whether fewer than roundCount acknowledgements are expected before LOS.
 func (c *Connection) isWithinLastRounds(roundCount float64) bool {
-	return c.remainingTime.Seconds() <= roundCount*c.ackGap.Seconds()
+	minTime := endingTime
+	if c.rates.Send >= minInterleavingRate {
+		minTime = interleavedEndingTime
+	}
+	return c.remainingTime <= minTime || c.remainingTime.Seconds() <= roundCount*c.ackGap.Seconds()
 }
 
 // countRepairRows answers a request for parity.
@@ -88,7 +98,13 @@ func (c *Connection) protectNextSpan(now time.Duration, s *sender) {
 		return
 	}
 	if isBlocked := c.isReturnSlow() && (s.getEnd() >= s.limit || c.IsPeerSilent(now)); !isBlocked && !c.isWithinLastRounds(1+lossRoundCount*s.loss.mean/groupBlocks) {
-		s.protectedEnd = 0
+		if c.rates.Send < minInterleavingRate {
+			s.protectedEnd = 0
+		}
+		return
+	}
+	if c.rates.Send >= minInterleavingRate {
+		s.protectInterleavedSpan()
 		return
 	}
 	for s.protectedEnd = max(s.protectedEnd, s.base+spanBlocks-1) / spanBlocks * spanBlocks; s.protectedEnd+spanBlocks <= s.getEnd() && len(s.repairs) == 0; s.protectedEnd += spanBlocks {
@@ -98,5 +114,14 @@ func (c *Connection) protectNextSpan(now time.Duration, s *sender) {
 		}
 		rowCount := min(s.loss.countRows(int(first.deficit), finalDeviationCount), maxParityRows) - int(first.parityRows)
 		first.isFinal = rowCount > 0 && s.queueParity(next, rowCount)
+	}
+}
+
+// protectInterleavedSpan takes the losses as independent. It relies on the receiver, which at such a rate frees only whole spans of that size.
+func (s *sender) protectInterleavedSpan() {
+	next := span{max(s.protectedEnd, s.base+maxSpanBlocks-1) / maxSpanBlocks * maxSpanBlocks, maxSpanBlocks}
+	if independent := (lossEstimator{mean: s.loss.mean}); next.getEnd() <= s.getEnd() {
+		s.queueParity(next, independent.countRows(0, finalDeviationCount))
+		s.protectedEnd = next.getEnd()
 	}
 }

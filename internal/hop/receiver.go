@@ -38,6 +38,8 @@ type receiver struct {
 	isAckDue      bool
 	// isReturnSlow says that a further round of requests would take seconds.
 	isReturnSlow bool
+	// isInterleaved says that the rate is at least minInterleavingRate.
+	isInterleaved bool
 	// deferredEnd is contiguousEnd at the last call of deferAck.
 	deferredEnd uint64
 	// isThrottled withholds credit, so that what the next hop cannot carry stays with the sender.
@@ -146,7 +148,11 @@ func (r *receiver) deferAck() bool {
 // buildAck requests parity for each whole span of spanBlocks, unless that is 0, and names the other missing blocks.
 func (r *receiver) buildAck(spanBlocks int, windowBlocks uint64) acknowledgement {
 	spanSize := uint64(max(spanBlocks, 1))
-	r.freeBlocks(r.contiguousEnd / spanSize * spanSize)
+	base := r.contiguousEnd / spanSize * spanSize
+	if spanBlocks > 0 && r.isInterleaved {
+		base = min(base, r.contiguousEnd/maxSpanBlocks*maxSpanBlocks)
+	}
+	r.freeBlocks(base)
 	ack := acknowledgement{base: r.base, end: r.getEnd(), limit: r.getEnd(), spanBlocks: spanBlocks}
 	if !r.isThrottled {
 		ack.limit = max(ack.limit, r.contiguousEnd+windowBlocks)

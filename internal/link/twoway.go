@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/route"
 )
 
 // GetTwoWayTime returns the planned remainder of the contact in which the ground answers, or 0 if there is none.
@@ -23,12 +24,12 @@ func (s *Space) getPlannedTime(from *station) time.Duration {
 // getRemainingTime returns the time until a station's LOS. The station's notice covers an edit of the plan, but can be seconds late on a slow uplink.
 func (s *Space) getRemainingTime(from *station) time.Duration {
 	const maxClockError = time.Second
-	switch {
-	case from.state.IsEnding:
-		return 0
-	case !s.hasTime || s.getPlannedTime(from) < -maxClockError:
-		return airtime.Never
-	default:
-		return s.getPlannedTime(from)
+	planned := airtime.Never
+	if s.hasTime && s.getPlannedTime(from) >= -maxClockError {
+		planned = s.getPlannedTime(from)
 	}
+	if from.state.IsEnding && planned > route.DrainTime {
+		return 0
+	}
+	return planned
 }

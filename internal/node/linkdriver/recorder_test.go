@@ -135,3 +135,15 @@ func TestRepairsOfADistantFastPassDoNotStopItsCredit(t *testing.T) {
 	f.runUntil(14)
 	f.assertRange("recorded share", float64(core.Store.Counters.ReceivedBytes)/(2*1.6e9/8), 0.8, 1)
 }
+
+func TestGigabitPassLosesLittleAirtimeAtItsEnds(t *testing.T) {
+	t.Parallel()
+	const rateBPS, seconds = 1e9, 1.5
+	f := newFixture(t, 0, earlierPass, pass{"gs-1", 10, 10 + seconds, uplinkBPS, rateBPS, 45, defaultLoss})
+	core := f.addRecorder()
+	f.runUntil(5)
+	f.cutOffSite()
+	f.addBacklog(f.spaceStore, 3, 1e9)
+	f.runUntil(13)
+	f.assertRange("lost seconds", seconds-float64(core.Store.Counters.ReceivedBytes)/(rateBPS/8*(1-defaultLoss)*0.986), 0, 0.22)
+}

@@ -2,6 +2,7 @@ package linkdriver
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
@@ -109,20 +110,29 @@ func (s *Space) GetTwoWayTime() time.Duration {
 type spaceEndpoint struct {
 	*link.Space
 	modem *radio.SpacecraftModem
-	// At a high rate, one batch is sealed beside the loop while the next is built. spareSeals belongs to it until sendSealed, which is otherwise nil.
-	spareSeals *session.DeferredSeals
-	sendSealed func()
+	// At a high rate, batches are sealed beside the loop while the next ones are built. sealing has them in order.
+	sealing    []sealingBatch
+	spareSeals []*session.DeferredSeals
 }
+
+type sealingBatch struct {
+	batch *radio.Batch
+	seals *session.DeferredSeals
+	wait  func()
+}
+
+// maxSealingCount batches cover the time that another thread takes to wake.
+const maxSealingCount = 4
 
 func (e *spaceEndpoint) Advance(now time.Duration) (airtime.Rate, time.Duration) {
 	var rates airtime.Rates
 	if state := e.modem.GetLink(); state.IsLocked {
 		rates = airtime.Rates{Send: airtime.Rate(state.DownlinkBPS), Receive: airtime.Rate(state.UplinkBPS)}
 	}
-	if e.flushFrames(); rates.Send < airtime.MinParallelRate {
+	if e.sendSealed(0); rates.Send < airtime.MinParallelRate {
 		e.DeferredSeals, e.spareSeals = nil, nil
 	} else if e.DeferredSeals == nil {
-		e.DeferredSeals, e.spareSeals = new(session.DeferredSeals), new(session.DeferredSeals)
+		e.DeferredSeals = new(session.DeferredSeals)
 	}
 	return rates.Send, e.Space.Advance(now, rates)
 }
@@ -140,18 +150,20 @@ func (e *spaceEndpoint) SendFrames(batch radio.Batch) {
 		return
 	}
 	seals := e.DeferredSeals
-	wait := loop.StartTask(func() { batch = seals.SealFrames(batch) })
-	e.flushFrames()
-	e.DeferredSeals, e.spareSeals = e.spareSeals, seals
-	e.sendSealed = func() {
-		wait()
-		e.modem.SendFrames(batch)
+	e.sealing = append(e.sealing, sealingBatch{&batch, seals, loop.StartTask(func() { batch = seals.SealFrames(batch) })})
+	if e.sendSealed(maxSealingCount); len(e.spareSeals) == 0 {
+		e.spareSeals = append(e.spareSeals, new(session.DeferredSeals))
 	}
+	last := len(e.spareSeals) - 1
+	e.DeferredSeals, e.spareSeals = e.spareSeals[last], e.spareSeals[:last]
 }
 
-func (e *spaceEndpoint) flushFrames() {
-	if e.sendSealed != nil {
-		e.sendSealed()
-		e.sendSealed = nil
+// sendSealed waits for all batches but the last keptCount.
+func (e *spaceEndpoint) sendSealed(keptCount int) {
+	for ; len(e.sealing) > keptCount; e.sealing = slices.Delete(e.sealing, 0, 1) {
+		first := e.sealing[0]
+		first.wait()
+		e.modem.SendFrames(*first.batch)
+		e.spareSeals = append(e.spareSeals, first.seals)
 	}
 }

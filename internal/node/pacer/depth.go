@@ -9,7 +9,7 @@ const (
 	interactiveBacklogTime = 42 * time.Millisecond
 	// From minFastRate on, the threads that write a batch after the pacer can be late too, which it does not observe.
 	minFastRate     = 1e9
-	fastBacklogTime = 150 * time.Millisecond
+	fastBacklogTime = 120 * time.Millisecond
 	// The depth grows by this much for each batchTime, so that the round trip never jumps into a timeout.
 	depthGrowthStep = 4 * time.Millisecond
 	// An overloaded node sends fewer batches, and a late one takes up to this many steps.

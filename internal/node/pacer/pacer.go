@@ -23,6 +23,8 @@ const (
 	maxMessageBytes = 252 << 10
 	// One turn of the loop builds at most this many, so that a late refill delays no acknowledgement or disk read.
 	maxMessageCount = 32
+	// The next turn follows after turnGap.
+	turnGap = 10 * time.Microsecond
 )
 
 // Endpoint is a source of frames with its modem.
@@ -48,8 +50,9 @@ type Pacer struct {
 	lastSentAt time.Duration
 	depth      queueDepth
 	// scratch is reused for each message.
-	scratch   radio.Batch
-	isStopped bool
+	scratch radio.Batch
+	// isBehind says that the last turn reached maxMessageCount.
+	isBehind, isStopped bool
 }
 
 // New returns a pacer that waits for ScheduleRun.
@@ -75,7 +78,7 @@ func (p *Pacer) Stop() {
 func (p *Pacer) runEndpoint() {
 	now := p.loop.Now()
 	rate, deadline := p.endpoint.Advance(now)
-	if rate != p.rate {
+	if p.isBehind = false; rate != p.rate {
 		p.rate, p.refillAt = rate, 0
 	}
 	if rate > 0 && now >= p.refillAt && p.fillQueue(now) {
@@ -84,12 +87,14 @@ func (p *Pacer) runEndpoint() {
 	if rate > 0 {
 		deadline = min(deadline, cmp.Or(p.refillAt, p.endpoint.GetSendDeadline()))
 	}
-	if deadline != airtime.Never {
+	if p.isBehind {
+		p.timer.Reset(turnGap)
+	} else if deadline != airtime.Never {
 		p.timer.Reset(max(deadline-now, time.Millisecond))
 	}
 }
 
-// fillQueue reports whether it sent a frame. It sets refillAt unless the endpoint has no more frames.
+// fillQueue reports whether it sent a frame. It sets refillAt or isBehind, unless the endpoint has no more frames.
 func (p *Pacer) fillQueue(now time.Duration) bool {
 	if p.refillAt != 0 {
 		p.depth.observeDelay(now - p.refillAt)
@@ -109,7 +114,7 @@ func (p *Pacer) fillQueue(now time.Duration) bool {
 		// All links of a node refill at multiples of batchTime, and so share one wakeup.
 		p.refillAt = (now + batchTime + p.rate.ComputeTime(backlog-targetBytes)).Truncate(batchTime)
 	} else if !isDrained {
-		p.refillAt = now + time.Millisecond
+		p.isBehind = true
 	}
 	return backlog > initialBacklog
 }
