@@ -13,7 +13,7 @@ an address was never reused, a revoked device kept its row, and a customer could
 | **The gateway verifies the token, and the state machine expands one `SignIn`** | Chosen. "Exchanged once", the account's lookup and the address are atomic, and a restore replays them. The gateway first runs the same expansion on its own view, so a refused token commits nothing |
 
 The token's digest is in the device's row, so there is no table of used tokens. The row cannot be replaced before the token expires. The digest covers only the payload, because anyone can derive a second ECDSA signature.
-A restore without the whole change log may have lost an exchange, so tokens from before a restore are refused. That check was first in the state machine, where it would have refused the replay of every logged sign-in.
+A restore without the whole change log may have lost an exchange, so tokens from before a restore are refused, and likewise after an override. A lone survivor has no cluster clock, so that time then comes from the epoch. That check was first in the state machine, where it would have refused the replay of every logged sign-in.
 
 ## Whom a public issuer admits
 
@@ -32,7 +32,11 @@ Jobs name their sender by address, and a payload names its peer by address, for 
 | Keep the device's ID, and change its key | The new holder would get the old one's TCP streams, which the edge finds by ID |
 | **A new ID at an ended address of the same account** | Chosen. A waiting job resolves to the same account. Streams stay with the old ID. A person gets what was sent to their own earlier session. A CI device gets nothing that a payload starts |
 
-The costs: a CI device gets no UDP or ping reply. A replaced device can no longer be revoked, so its streams and jobs are cancelled by name or with the account. Revoking a later holder of the address also fails an earlier holder's waiting jobs and datagrams.
+The costs: a CI device gets no UDP or ping reply. A replaced device can no longer be revoked, so its streams and jobs are cancelled by name or with the account.
+
+A second reader found three wrong outcomes, all from authorizing saved traffic by its address. A rollout's later stage failed once the sender's session had ended, as a CI job's does after an hour.
+Revoking a later holder of the address failed an earlier holder's jobs and datagrams. Removing an unrestricted account left the streams of its replaced devices.
+A job now records its device's ID, `Registry.FindSender` resolves that ID, and every stream of a job is allowed after a retirement, not only a resumption.
 
 Three things assumed that addresses and rows are permanent:
 

@@ -64,7 +64,7 @@ An append that would wait at its leader, for earlier bytes or for the history, w
 - **Huge pages,** requested for the heap with `madvise`, gave 5 % at 10,000 a second (two runs each, within the noise), and 10 to 20 % at 50,000, with half the p99.
   Go has no call for it. The experiment allocated and freed 4 GiB to mark the addresses, which a host without overcommit refuses. Setting the kernel's mode to `always` should do the same.
 - **Deferring every commit index** that covers only small payloads, busy or not, changed the random draws of `TestRebuildOfManyGroupsWastesLittleOfASlowPath`, which then failed.
-  With a slow disk, that rebuild sends 123 to 128 % of its backlog in twelve other seeds, with or without the change, and the limit is 125 %. The waste was not traced.
+  With a slow disk, that rebuild sends 123 to 128 % of its backlog in twelve other seeds, with or without the change, and the limit is 125 %. The waste was [the answers to its queries](bugs/storage-7.md).
 - **Pooling requests** was not tried. A local call shares its request with the leader, and a repeat can be queued behind the reply.
 - I expected the per-entry cost to be the whole problem. Once it was gone, merges were a quarter of the cost below the edge: entries of 15 KiB had made each read of 100 bytes dearer.
 
