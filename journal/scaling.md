@@ -262,3 +262,18 @@ The emulation and the virtual network took about 3 of each gateway's 8 cores.
 
 **Question.** One fleet takes under two cores on one machine. What binds a gateway of 8 cores that carries two fleets, with their 2 Gbit/s each way and 49,000 devices?
 One machine of 32 cores cannot offer that load, because the runner takes 7.8 cores for each fleet. The first run is 120 s of ten fleets on six gateways, one of them killed for 30 s.
+
+Each row is one run on virtual machines of 8 cores, stopped before its drain had ended, so no promise was checked. The network's emulation and the machines' own tunnels took about 2.2 cores beside each gateway.
+A fleet offers about 108 MB/s of downlink. The uplinks stayed full in every run.
+
+| Fleets, gateways | Change | Downlink from second 50, MB/s | A gateway's cores | Delay of its WireGuard input, s |
+|---|---|---|---|---|
+| 10, 6 | None (53a3d6f1) | 135; 37 with one dead | 3.8 | Not read |
+| 5, 3 | None | 78 to 112 | 3.9 | Not read |
+| 5, 3 | Download budgets 10 to 20 times as large | 92 to 102 | 4.1 | 43 |
+| 4, 4 | None (f914d761) | 295 to 335 | 3.4 | 0 |
+| 4, 4 | The larger budgets | 207 to 259 | 3.8 | 32 on one, 0 on another |
+
+**The first guess, the fixed budgets for downloads, was wrong.** Larger ones only let bytes wait 10 s for a client's ACK instead of 0.5 s.
+The readers of the WireGuard sockets were behind: all input passes through the edge's one loop, which is busy all of the time at 0.55 cores of CPU when threads wait for cores.
+Lost ACKs then make direct downloads time out, their leaders store them, and the pause for late clients stops the rest.
