@@ -74,6 +74,20 @@ func (f *fixture) writeWrapper(script string) string {
 	return writeFile(f.t, f.t.TempDir(), "build", fmt.Appendf(nil, "#!/bin/sh\n%s\nexec '%s' \"$@\"\n", script, getExecutable(f.t)))
 }
 
+// getOnlyChild returns a process ID.
+func getOnlyChild(t *testing.T, processID int) string {
+	t.Helper()
+	paths, _ := filepath.Glob(fmt.Sprint("/proc/", processID, "/task/*/children"))
+	var children []string
+	for _, path := range paths {
+		children = append(children, strings.Fields(string(readFile(t, path)))...)
+	}
+	if len(children) != 1 {
+		t.Fatalf("process %d has the children %v, expected one", processID, children)
+	}
+	return children[0]
+}
+
 // startClusterWithSavedData saves a stream on board, which the payload cannot take until the returned function checks its delivery.
 func startClusterWithSavedData(t *testing.T) (f *fixture, requireSavedData func()) {
 	var payload *tunnel.Host
@@ -130,7 +144,7 @@ func TestUpdateToAnotherBuildKeepsWaitingTraffic(t *testing.T) {
 	requireSecondBuild := func(processID int) {
 		t.Helper()
 		requireText(t, f.runCLI(f.manifest.EngineerProfile, 0, []byte("hello"), "send", "camera:7", "--wait").stdout.String(), "hello")
-		requireEqualBytes(t, "the executable of the node's pid", readFile(t, fmt.Sprint("/proc/", processID, "/exe")), readFile(t, second))
+		requireEqualBytes(t, "the executable of the node's child", readFile(t, "/proc/"+getOnlyChild(t, processID)+"/exe"), readFile(t, second))
 		requireText(t, f.runCLI(f.manifest.OperatorProfile, 0, nil, "status").stdout.String(), job.SHA256[:12]+"): sat-001")
 	}
 	requireSecondBuild(before.PID)
@@ -260,18 +274,27 @@ func TestRestartsDuringUpdateReturnToPreviousSlot(t *testing.T) {
 	})
 	f.applyToNodes(f.RestartNode, "sat-001")
 	f.requireUpdateState(job, api.JobRolledBack, "restarted before the ground confirmed")
-
-	// This build passes its trial, and then cannot run. The loop stands for the service manager.
-	job = f.startScriptUpdate("sat-001", f.writeWrapper(`case "$*" in *"--update-step run"*) exit 1;; esac`))
-	waitUntil(f.ctx, t, "the update has ended", func() bool {
-		if f.CheckNode("sat-001") != nil {
-			_ = f.RestartNode("sat-001") // It fails if the process exits at once.
-		}
-		latest, err := f.operator.GetJob(f.ctx, job.ID)
-		return err == nil && latest.Targets[0].State.IsFinal()
-	})
-	f.requireUpdateState(job, api.JobRolledBack, "ended 3 times")
 	requireSavedData()
+}
+
+func TestBuildThatFailsAfterItsTrialLeavesSpacecraftReachable(t *testing.T) {
+	f, requireSavedData := startClusterWithSavedData(t)
+	writeFailingBuild := func(command string) string {
+		return f.writeWrapper(`case "$*" in *"--update-step run"*) ` + command + ";; esac")
+	}
+	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("exit 1")), api.JobRolledBack, "confirmed the update, but it ended with exit status 1")
+	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("exec sleep 1000"), "--timeout", "5s"), api.JobRolledBack, "hung for 5s")
+
+	marker := filepath.Join(t.TempDir(), "fail")
+	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("test -e '"+marker+"' && exit 2")), api.JobInstalled, "")
+	requireSuccess(t, os.WriteFile(marker, nil, 0o600))
+	f.applyToNodes(f.KillNode, "sat-001")
+	f.applyToNodes(f.RestartNode, "sat-001")
+	waitUntil(f.ctx, t, "status names the fallback", func() bool {
+		return strings.Contains(f.getSpacecraftVersion(), "fallback: it ended with exit status 2")
+	})
+	requireSavedData()
+	f.requireUpdateState(f.startScriptUpdate("sat-001", f.writeWrapper("")), api.JobInstalled, "")
 }
 
 func TestBadUpdateHaltsItsStagesAndFullQueueBlocksNone(t *testing.T) {

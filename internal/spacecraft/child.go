@@ -1,8 +1,10 @@
 package spacecraft
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,11 +13,17 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/update"
 )
 
 const (
 	// successOutput is the stdout of a trial or check that has passed. Any program can exit with 0.
 	successOutput = "passed\n"
+	// A slot that carries traffic writes one of these to its stdout in each update.HeartbeatInterval.
+	heartbeatAlive, heartbeatContact byte = '.', '+'
+	// stopTimeout exceeds the time that a slot takes to stop.
+	stopTimeout = handshakeTimeout + shutdownTimeout + 5*time.Second
 	// A child's message is taken from this much of the end of its stderr.
 	maxOutputBytes = 64 << 10
 )
@@ -39,28 +47,75 @@ func (b *tailBuffer) findMessage() (message string) {
 	return message
 }
 
-// runChild runs a trial or a check. Its timeout is on the monotonic clock, so it needs no time from the ground.
-func runChild(ctx context.Context, arguments []string, timeout time.Duration) error {
+var errExitZero = errors.New("ended with exit status 0")
+
+// runReadOnlyStep runs a trial or a check. Its timeout is on the monotonic clock, so it needs no time from the ground.
+func runReadOnlyStep(ctx context.Context, arguments []string, slot update.Slot, timeout time.Duration) error {
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var stdout, stderr tailBuffer
-	child := exec.CommandContext(limited, arguments[0], arguments[1:]...)
-	child.Stdout, child.Stderr, child.WaitDelay = &stdout, io.MultiWriter(&stderr, ignoringWriter{os.Stderr}), time.Second
-	runtime.LockOSThread() // The kernel kills the child when this thread ends.
-	defer runtime.UnlockOSThread()
-	err := runInProcessGroup(child)
-	switch {
-	case err == nil && string(stdout.data) == successOutput:
+	var stdout tailBuffer
+	switch err := runChild(limited, limited, arguments, update.Launch{Slot: slot}, &stdout); {
+	case errors.Is(err, errExitZero) && string(stdout.data) == successOutput:
 		return nil
-	case child.Process == nil:
-		return fmt.Errorf("the new slot did not start: %w", cmp.Or(errors.Unwrap(err), err))
 	case ctx.Err() != nil:
 		return errors.New("the spacecraft was stopped before the ground confirmed the update")
 	case limited.Err() != nil:
 		return fmt.Errorf("the ground did not confirm the new slot within %s", timeout)
 	default:
-		return errors.New(strings.TrimSuffix(fmt.Sprintf("the new slot ended with %s: %s", child.ProcessState, stderr.findMessage()), ": "))
+		return fmt.Errorf("the new slot %w", err)
 	}
+}
+
+// runChild returns how the process has ended, which is never nil. It closes the child's stdin when ctx ends, and kills the child when kill ends.
+// A signal would be the second one if the service manager signals every process, and would end the child at once.
+func runChild(ctx, kill context.Context, arguments []string, launch update.Launch, stdout io.Writer) error {
+	kill, cancel := context.WithCancel(kill)
+	defer cancel()
+	var stderr tailBuffer
+	child := exec.CommandContext(kill, arguments[0], arguments[1:]...)
+	child.Stdout, child.Stderr, child.WaitDelay = stdout, io.MultiWriter(&stderr, ignoringWriter{os.Stderr}), time.Second
+	stdin, err := child.StdinPipe()
+	if err != nil {
+		return fmt.Errorf("did not start: %w", err)
+	}
+	go json.NewEncoder(stdin).Encode(launch) //nolint:errcheck // A child that has not read it fails.
+	defer context.AfterFunc(ctx, func() {
+		_ = stdin.Close()
+		time.AfterFunc(stopTimeout, cancel)
+	})()
+	runtime.LockOSThread() // The kernel kills the child when this thread ends.
+	defer runtime.UnlockOSThread()
+	switch err := runInProcessGroup(child); {
+	case err == nil:
+		return errExitZero
+	case child.Process == nil:
+		return fmt.Errorf("did not start: %w", cmp.Or(errors.Unwrap(err), err))
+	default:
+		return errors.New(strings.TrimSuffix(fmt.Sprintf("ended with %s: %s", child.ProcessState, stderr.findMessage()), ": "))
+	}
+}
+
+// readLaunch is the child's side of runChild. It calls stop at the end of stdin.
+func readLaunch(stop func()) (launch update.Launch, _ error) {
+	if err := json.NewDecoder(os.Stdin).Decode(&launch); err != nil {
+		return launch, fmt.Errorf("read the slot from stdin: %w", err)
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		stop()
+	}()
+	return launch, nil
+}
+
+// heartbeatWriter is the stdout of a slot that carries traffic.
+type heartbeatWriter chan<- bool
+
+func (w heartbeatWriter) Write(data []byte) (int, error) {
+	select {
+	case w <- bytes.IndexByte(data, heartbeatContact) >= 0:
+	default:
+	}
+	return len(data), nil
 }
 
 // ignoringWriter keeps a closed log from failing a trial.

@@ -22,19 +22,19 @@ import (
 // At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
 const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, 10 * time.Second, 20 * time.Second
 
-// serveTraffic runs the current slot until ctx ends, or until the installed executable must run nextStep.
-func (c *Command) serveTraffic(ctx context.Context, config Config, slots *update.State) (nextStep string, err error) {
+// serveTraffic runs a slot until ctx ends, or until the trial of an update is due.
+func (c *Command) serveTraffic(ctx context.Context, config Config, launch update.Launch) (isSwitchDue bool, err error) {
 	startedAt := time.Now()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
 	if err != nil {
-		return "", err
+		return false, err
 	}
 	defer runtime.Close()
 	directory, err := vfs.OpenDirectory(config.DataDirectory)
 	if err != nil {
-		return "", err
+		return false, err
 	}
 	defer directory.Close()
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
@@ -46,25 +46,25 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, slots *update
 	core, err := NewCore(CoreConfig{
 		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
-		SoftwareVersion: describeVersion(slots.Current),
+		SoftwareVersion: describeVersion(launch),
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()
 		},
 	})
 	if err != nil {
-		return "", err
+		return false, err
 	}
 	if err := runtime.ServeMetrics(config.MetricsAddress, core.addCounters); err != nil {
-		return "", err
+		return false, err
 	}
 	devices, err := config.openDevices()
 	if err != nil {
-		return "", err
+		return false, err
 	}
-	updates := updateHost{command: c, config: &config, slots: slots, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
+	updates := updateHost{command: c, config: &config, executable: launch.Executable, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
 	if devices[fleet.GetUpdateAddress(config.Prefix)], err = updates.startReceiver(ctx); err != nil {
-		return "", err
+		return false, err
 	}
 	timing := edge.NewTiming()
 	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
@@ -72,7 +72,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, slots *update
 		Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime, Receipts: &core.Shards.Receipts,
 	})
 	if err != nil {
-		return "", err
+		return false, err
 	}
 	defer context.AfterFunc(ctx, func() {
 		core.Shards.DrainDatagrams()
@@ -87,9 +87,11 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, slots *update
 		core.Shards.FlushDatagrams(flushContext)
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
+	if c.Step == stepRun {
+		go updates.sendHeartbeats(loopContext)
+	}
 	runtime.Run(loopContext)
-	restart, _ := errors.AsType[restartRequest](context.Cause(ctx))
-	return string(restart), errors.Join(fatalErr, payloadEdge.Close())
+	return errors.Is(context.Cause(ctx), errSwitch), errors.Join(fatalErr, payloadEdge.Close())
 }
 
 func (c *Core) addCounters(set *metrics.Set) {

@@ -20,17 +20,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// This file takes the command from the installed executable to the slot that runs. Each step but a trial
-// is an execve, so the node keeps its process ID. The flags are fixed, because executables of different releases pass them.
+// This file takes the command from the installed executable to the slot that runs. The flags are fixed, because executables of different releases pass them.
 
-// The values of Command.Step. The installed executable runs the first three.
+// The values of Command.Step. The installed executable runs the first two, and the others are its child processes.
 const (
-	stepStart          = ""
-	stepSwitch         = "switch"
-	stepRequestTimeout = "request-timeout"
-	stepRun            = "run"
-	stepTrial          = "trial"
-	stepCheck          = "check"
+	stepStart  = ""
+	stepSwitch = "switch"
+	stepRun    = "run"
+	stepTrial  = "trial"
+	stepCheck  = "check"
 )
 
 // Command is the command line of a spacecraft's process.
@@ -52,7 +50,7 @@ func (c *Command) AddFlags(addFlag func(value *string, name, defaultValue, usage
 	return []string{"update-step", "installed"}
 }
 
-// Run runs a spacecraft until ctx ends. It replaces the process to change the slot.
+// Run runs a spacecraft until ctx ends. It replaces the process for the trial of an update.
 func (c *Command) Run(ctx context.Context) (err error) {
 	if c.ConfigPath, err = filepath.Abs(c.ConfigPath); err == nil && c.InstalledPath == "" {
 		c.InstalledPath, err = os.Executable()
@@ -66,12 +64,8 @@ func (c *Command) Run(ctx context.Context) (err error) {
 		return c.selectSlot(ctx, update.CauseStart)
 	case stepSwitch:
 		return c.selectSlot(ctx, update.CauseSwitch)
-	case stepRequestTimeout:
-		return c.selectSlot(ctx, update.CauseRequestTimeout)
-	case stepRun:
-		return c.runSlot(ctx)
-	case stepTrial, stepCheck:
-		return c.runOtherSlot(ctx)
+	case stepRun, stepTrial, stepCheck:
+		return c.runAsChild(ctx)
 	}
 	return fmt.Errorf("--update-step is %q, expected no such flag", c.Step)
 }
@@ -84,9 +78,9 @@ func (c *Command) hasStore() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// openStore creates and locks the store, once. A trial and a check run under their parent's lock.
+// openStore creates and locks the store, once. A child process runs under its parent's lock.
 func (c *Command) openStore() (_ update.Store, err error) {
-	if c.lock == nil && c.Step != stepTrial && c.Step != stepCheck {
+	if c.lock == nil && (c.Step == stepStart || c.Step == stepSwitch) {
 		c.lock, err = node.LockDirectory(c.getStorePath())
 	}
 	if err == nil && c.store.FS == nil {
@@ -116,7 +110,7 @@ func (c *Command) hashInstalledFiles() update.InstalledFiles {
 
 func (c *Command) selectSlot(ctx context.Context, cause update.Cause) error {
 	if !c.hasStore() {
-		return c.runSlot(ctx)
+		return c.runInstalledFiles(ctx)
 	}
 	store, err := c.openStore()
 	if err != nil {
@@ -124,19 +118,25 @@ func (c *Command) selectSlot(ctx context.Context, cause update.Cause) error {
 	}
 	runStep := func(step string) func(update.Slot, time.Duration) error {
 		return func(slot update.Slot, timeout time.Duration) error {
-			return runChild(ctx, c.buildArguments(slot, step), timeout)
+			return runReadOnlyStep(ctx, c.buildArguments(slot, step), slot, timeout)
 		}
 	}
-	selector := update.Selector{
-		Store: store, Installed: c.hashInstalledFiles(), RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	supervisor := update.Supervisor{
+		Selector: &update.Selector{
+			Store: store, Installed: c.hashInstalledFiles(), RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		},
+		RunSlot: func(ctx, kill context.Context, launch update.Launch, heartbeats chan<- bool) error {
+			return runChild(ctx, kill, c.buildArguments(launch.Slot, stepRun), launch, heartbeatWriter(heartbeats))
+		},
 	}
-	switch slot := selector.SelectSlot(cause); {
+	switch state := supervisor.SelectSlot(cause); {
 	case ctx.Err() != nil:
 		return nil
-	case slot.Executable.IsZero():
-		return c.runSlot(ctx)
+	case state.Serial == 0:
+		return c.runInstalledFiles(ctx)
 	default:
-		return c.replaceProcess(slot, stepRun)
+		supervisor.Run(ctx, state)
+		return c.startSwitch(ctx)
 	}
 }
 
@@ -150,21 +150,12 @@ func (c *Command) buildArguments(slot update.Slot, step string) []string {
 	return []string{path, string(fleet.RoleSpacecraft), "--config", c.ConfigPath, "--update-step", step, "--installed", c.InstalledPath}
 }
 
-func (c *Command) replaceProcess(slot update.Slot, step string) error {
-	arguments := c.buildArguments(slot, step)
-	return fmt.Errorf("execute %s: %w", arguments[0], executeProgram(arguments))
-}
-
-// loadState returns the zero state if there is no store, or if its state is damaged, as update.Selector does.
-func (c *Command) loadState() (state update.State, err error) {
-	if !c.hasStore() {
-		return state, nil
+// startSwitch does nothing after ctx has ended. It is an execve, so the node keeps its process ID.
+func (c *Command) startSwitch(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return nil
 	}
-	store, err := c.openStore()
-	if err == nil {
-		state, _ = store.LoadState()
-	}
-	return state, err
+	return fmt.Errorf("execute %s: %w", c.InstalledPath, executeProgram(c.buildArguments(update.Slot{}, stepSwitch)))
 }
 
 func (c *Command) loadConfig(slot update.Slot) (config Config, err error) {
@@ -178,32 +169,33 @@ func (c *Command) loadConfig(slot update.Slot) (config Config, err error) {
 	return config, nil
 }
 
-func (c *Command) runSlot(ctx context.Context) error {
-	state, err := c.loadState()
+// runInstalledFiles serves traffic in this process, until the first update.
+func (c *Command) runInstalledFiles(ctx context.Context) error {
+	config, err := c.loadConfig(update.Slot{})
 	if err != nil {
 		return err
 	}
-	config, err := c.loadConfig(state.Current)
-	if err != nil {
+	if isSwitchDue, err := c.serveTraffic(ctx, config, update.Launch{}); err != nil || !isSwitchDue {
 		return err
 	}
-	nextStep, err := c.serveTraffic(ctx, config, &state)
-	if err != nil || ctx.Err() != nil || nextStep == "" {
-		return err
-	}
-	return c.replaceProcess(update.Slot{}, nextStep)
+	return c.startSwitch(ctx)
 }
 
-func (c *Command) runOtherSlot(ctx context.Context) error {
-	state, err := c.loadState()
+func (c *Command) runAsChild(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	launch, err := readLaunch(stop)
 	if err != nil {
 		return err
 	}
-	config, err := c.loadConfig(state.Other)
-	if err == nil {
-		err = runTrial(ctx, config, c.Step == stepTrial)
+	config, err := c.loadConfig(launch.Slot)
+	if err != nil {
+		return err
+	} else if c.Step == stepRun {
+		_, err = c.serveTraffic(ctx, config, launch) // The parent finds a due trial in the state.
+		return err
 	}
-	if err == nil {
+	if err = runTrial(ctx, config, c.Step == stepTrial); err == nil {
 		_, err = os.Stdout.WriteString(successOutput)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -26,26 +27,28 @@ const (
 	minSwitchTime = 5 * time.Second
 )
 
-// restartRequest is the cause of a stop, and names the step that follows it.
-type restartRequest string
-
-func (r restartRequest) Error() string { return "restarting for the step " + string(r) }
+// errSwitch is the cause of a stop that the trial of an update follows.
+var errSwitch = errors.New("stopping for the trial of an update")
 
 // describeVersion tells apart the builds of one version.
-func describeVersion(slot update.Slot) string {
-	if slot.Executable.IsZero() {
-		return fleet.GetSoftwareVersion()
+func describeVersion(launch update.Launch) string {
+	version := fleet.GetSoftwareVersion()
+	if !launch.Executable.IsZero() {
+		version += fmt.Sprintf(" (sha256 %.12s)", launch.Executable)
 	}
-	return fmt.Sprintf("%s (sha256 %.12s)", fleet.GetSoftwareVersion(), slot.Executable)
+	if launch.FallbackCause != "" {
+		version += ", fallback: " + launch.FallbackCause
+	}
+	return version
 }
 
 // updateHost is the spacecraft's built-in payload.
 type updateHost struct {
-	command *Command
-	config  *Config
-	slots   *update.State
-	core    *Core
-	runtime *node.Runtime
+	command    *Command
+	config     *Config
+	executable fleet.Digest
+	core       *Core
+	runtime    *node.Runtime
 	// startDuration is how long this process took to read the data.
 	startDuration time.Duration
 	stop          context.CancelCauseFunc
@@ -65,23 +68,28 @@ func (u *updateHost) startReceiver(ctx context.Context) (tunnel.Device, error) {
 	}
 	receiver := &update.Receiver{
 		Identity: update.Identity{LinkPublicKey: pki.DerivePublicKey(u.config.LinkPrivateKey), AuthorityPublicKey: u.config.LinkAuthorityPublicKey},
-		Running:  update.Slot{Executable: u.slots.Current.Executable, Config: string(configText)}, Logger: u.runtime.Logger,
+		Running:  update.Slot{Executable: u.executable, Config: string(configText)}, Logger: u.runtime.Logger,
 		OpenStore: u.command.openStore, OpenInstalled: u.openInstalled, HashInstalled: u.command.hashInstalledFiles, WaitForPass: u.waitForPass,
 	}
 	go func() {
 		if receiver.Serve(ctx, listener) == nil {
-			u.runtime.Logger.Info("stopping for the trial of an update")
-			u.stop(restartRequest(stepSwitch))
+			u.runtime.Logger.Info(errSwitch.Error())
+			u.stop(errSwitch)
 		}
 	}()
-	if store := u.command.store; u.slots.IsAwaitingRequest() {
-		time.AfterFunc(update.RequestTimeout, func() {
-			if state, _ := store.LoadState(); state.IsAwaitingRequest() {
-				u.stop(restartRequest(stepRequestTimeout))
-			}
-		})
-	}
 	return edgeEnd, nil
+}
+
+// sendHeartbeats tells the installed executable that the loop responds, until ctx ends.
+func (u *updateHost) sendHeartbeats(ctx context.Context) {
+	for ctx.Err() == nil {
+		heartbeat := heartbeatAlive
+		if remainingTime, _ := loop.Call(ctx, u.runtime.Loop, u.core.Link.GetTwoWayTime); remainingTime > 0 {
+			heartbeat = heartbeatContact
+		}
+		_, _ = os.Stdout.Write([]byte{heartbeat}) // The process ends with its reader.
+		_ = sleep.For(ctx, update.HeartbeatInterval)
+	}
 }
 
 func (u *updateHost) openInstalled() (vfs.Reader, int64, error) {

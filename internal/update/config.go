@@ -12,7 +12,8 @@ import (
 const PrivateKeySetting = "link_private_key"
 
 // fixedSettings locate the saved data and name its owner. With another value, a trial would pass without having read that data.
-var fixedSettings = []string{"id", "name", "prefix", "data_dir", "counter_file"}
+// With another link_authority_public_key, it would pass, and the spacecraft would then refuse every update.
+var fixedSettings = []string{"id", "name", "prefix", "data_dir", "counter_file", "link_authority_public_key"}
 
 // completeConfig returns the text of a manifest's configuration. It decodes no value, because a new executable may have further settings.
 func completeConfig(received map[string]json.RawMessage, runningText string) (string, error) {

@@ -112,7 +112,7 @@ func (m *machine) startProcess(cause Cause) {
 			_ = m.disk.beforeChange() // The power can fail during the trial too.
 			return m.trialErr
 		},
-	}).SelectSlot(cause)
+	}).SelectSlot(cause).Current
 	if m.history = append(m.history, slot.Executable); slot.Config == "" {
 		slot.Config = runningConfig
 	}

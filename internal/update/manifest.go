@@ -1,7 +1,7 @@
 // Package update replaces a spacecraft's executable and configuration over the link. See docs/internals/updates.md.
 //
 // The operator signs a Manifest for each spacecraft, and a job takes it to that spacecraft's Receiver, with the executable.
-// The Receiver fills the second slot, and restarts the process. The installed executable then tries that slot, and selects one (select.go).
+// The Receiver fills the second slot, and restarts the process. The installed executable then tries that slot, selects one (select.go), and watches its process (supervise.go).
 //
 // # Invariants
 //

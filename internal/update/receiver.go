@@ -109,8 +109,12 @@ func (r *Receiver) applyRequest(ctx context.Context, request protocol.Request, i
 	if err := r.WaitForPass(ctx, request.Deadline); err != nil {
 		return receipt, err
 	}
+	installed := r.HashInstalled()
+	if request.Digest.IsZero() && state.Serial != 0 { // An executable that was installed by hand since the start is still to replace the running one.
+		installed.Executable = state.Installed.Executable
+	}
 	state.Current, state.Other, state.Phase = r.Running, candidate, phaseTrial
-	state.Serial, state.TrialTimeout, state.Installed = manifest.Serial, manifest.TrialTimeout, r.HashInstalled()
+	state.Serial, state.TrialTimeout, state.Installed = manifest.Serial, manifest.TrialTimeout, installed
 	return receipt, store.saveState(&state)
 }
 

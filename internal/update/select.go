@@ -8,11 +8,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-const (
-	// A confirmed slot that no request reaches is given up after this many starts, or this much uptime.
-	maxConfirmedStartCount = 3
-	RequestTimeout         = 24 * time.Hour
-)
+// A confirmed slot that no request reaches is given up after this many starts of the installed executable.
+const maxConfirmedStartCount = 3
 
 // Selector is the part of the installed executable that decides which slot runs.
 type Selector struct {
@@ -33,19 +30,18 @@ const (
 	CauseStart Cause = iota
 	// CauseSwitch follows Receiver.Serve.
 	CauseSwitch
-	// CauseRequestTimeout follows RequestTimeout of a process with State.IsAwaitingRequest.
-	CauseRequestTimeout
 )
 
-// SelectSlot returns the slot to run. It never fails, because no operator can reach a spacecraft that does not start.
-func (s *Selector) SelectSlot(cause Cause) Slot {
+// SelectSlot returns the state, whose current slot is to run. It never fails, because no operator can reach a spacecraft that does not start.
+func (s *Selector) SelectSlot(cause Cause) State {
 	state, err := s.LoadState()
 	if err != nil {
 		s.Logger.Error("running the installed files", "error", err)
 	}
 	if state.Serial == 0 {
-		return Slot{}
+		return state
 	}
+	s.repairCopies(&state)
 	if s.Installed != state.Installed {
 		s.commitChange(&state, s.applyInstalledFiles)
 	}
@@ -56,11 +52,11 @@ func (s *Selector) SelectSlot(cause Cause) Slot {
 		s.commitChange(&state, func(next *State) {
 			s.rejectUpdate(next, "the spacecraft restarted before the ground confirmed the update")
 		})
-	case state.Phase == phaseConfirmed && cause == CauseRequestTimeout:
-		s.commitChange(&state, func(next *State) { s.returnToPrevious(next, fmt.Sprint("no request reached it in ", RequestTimeout)) })
 	case state.Phase == phaseConfirmed && state.StartCount >= maxConfirmedStartCount:
 		s.commitChange(&state, func(next *State) {
-			s.returnToPrevious(next, fmt.Sprintf("it ended %d times before a request reached it", next.StartCount))
+			if next.StartCount = 1; s.canRun(state.Other, state.TrialTimeout) {
+				s.returnToSlot(next, state.Other, fmt.Sprintf("the spacecraft restarted %d times before a request reached it", state.StartCount))
+			}
 		})
 	case state.Phase == phaseConfirmed:
 		s.commitChange(&state, func(next *State) { next.StartCount++ })
@@ -69,7 +65,7 @@ func (s *Selector) SelectSlot(cause Cause) Slot {
 		s.replaceDamagedExecutable(&state)
 		s.commitChange(&state, func(*State) {})
 	}
-	return state.Current
+	return state
 }
 
 // commitChange leaves state as it is unless the change is stored.
@@ -86,6 +82,9 @@ func (s *Selector) commitChange(state *State, change func(next *State)) {
 // applyInstalledFiles lets a file that was installed by hand replace that of an earlier update.
 func (s *Selector) applyInstalledFiles(state *State) {
 	if digest := s.Installed.Executable; digest != state.Installed.Executable && !digest.IsZero() {
+		if state.Other.Executable == state.Current.Executable { // An update of the configuration keeps the executable.
+			state.Other.Executable = fleet.Digest{}
+		}
 		state.Current.Executable, state.Installed.Executable = fleet.Digest{}, digest
 	}
 	if digest := s.Installed.Config; digest != state.Installed.Config && !digest.IsZero() {
@@ -109,14 +108,20 @@ func (s *Selector) rejectUpdate(state *State, failure string) {
 	state.settleUpdate(failure)
 }
 
-// returnToPrevious keeps the current slot if the previous one cannot read what it has written.
-func (s *Selector) returnToPrevious(state *State, cause string) {
-	if err := s.CheckData(state.Other, state.TrialTimeout); err != nil {
-		s.Logger.Error("the previous slot cannot read the saved data, so the confirmed one stays", "cause", cause, "error", err)
-		state.StartCount = 1
-		return
+// canRun is false of a slot that cannot read what a later one has written.
+func (s *Selector) canRun(slot Slot, timeout time.Duration) bool {
+	err := errDamaged
+	if s.hasExecutable(slot.Executable) {
+		err = s.CheckData(slot, timeout)
 	}
-	state.Current = state.Other
+	if err != nil {
+		s.Logger.Error("an earlier slot has failed its check", "sha256", slot.Executable, "error", err)
+	}
+	return err == nil
+}
+
+func (s *Selector) returnToSlot(state *State, slot Slot, cause string) {
+	state.Current = slot
 	s.rejectUpdate(state, "the ground confirmed the update, but "+cause)
 }
 

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	stateName       = "state"
-	maxOutcomeCount = 16
+	// The state has a copy, because the installed files may be unable to read the saved data.
+	stateName, stateCopyName = "state", "state-copy"
+	supervisionName          = "supervision"
+	maxOutcomeCount          = 16
 )
 
 // Slot is an executable with its configuration. A zero field stands for the installed file.
@@ -62,9 +64,6 @@ type State struct {
 	Outcomes   []outcome
 }
 
-// IsAwaitingRequest reports whether the current slot is confirmed, but no request has reached it yet.
-func (s *State) IsAwaitingRequest() bool { return s.Phase == phaseConfirmed }
-
 func (s *State) settleUpdate(failure string) {
 	s.Phase, s.StartCount = phaseSettled, 0
 	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{s.Serial, protocol.BuildFailure(errors.New(failure)).Message})
@@ -74,15 +73,21 @@ func (s *State) settleUpdate(failure string) {
 type Store struct{ FS vfs.FS }
 
 // LoadState returns the zero state before the first update.
-func (s Store) LoadState() (state State, err error) {
-	data, err := vfs.AtomicFile{FS: s.FS, Name: stateName}.Load()
-	if err == nil {
-		err = wire.DecodeCheckedFile(data, &state)
+func (s Store) LoadState() (State, error) {
+	var failure error
+	for _, name := range []string{stateName, stateCopyName} {
+		var state State
+		data, err := vfs.AtomicFile{FS: s.FS, Name: name}.Load()
+		if err == nil {
+			err = wire.DecodeCheckedFile(data, &state)
+		}
+		if err == nil {
+			return state, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failure = fmt.Errorf("read the state of the slots: %w", err)
+		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return State{}, fmt.Errorf("read the state of the slots: %w", err)
-	}
-	return state, nil
+	return State{}, failure
 }
 
 // saveState fails only if the next LoadState returns the previous state.
@@ -93,7 +98,19 @@ func (s Store) saveState(state *State) error {
 			return fmt.Errorf("write the state of the slots: %w", err)
 		}
 	}
+	s.repairCopies(state)
 	return nil
+}
+
+// repairCopies writes state, which must be the stored one, to each file that differs. The next start repeats a failed write.
+func (s Store) repairCopies(state *State) {
+	data := wire.EncodeCheckedFile(state)
+	for _, name := range []string{stateName, stateCopyName} {
+		file := vfs.AtomicFile{FS: s.FS, Name: name}
+		if stored, _ := file.Load(); !bytes.Equal(stored, data) {
+			_ = file.Save(data)
+		}
+	}
 }
 
 // openExecutable returns nil unless the store has an undamaged executable with digest.
@@ -125,8 +142,9 @@ func (s Store) hasExecutable(digest fleet.Digest) bool {
 // removeOtherFiles keeps the state and names. A file that stays costs only space.
 func (s Store) removeOtherFiles(names ...string) {
 	existing, _ := s.FS.ListFiles()
+	names = append(names, stateName, stateCopyName, supervisionName)
 	for _, name := range existing {
-		if name != stateName && !slices.Contains(names, name) {
+		if !slices.Contains(names, name) {
 			_ = s.FS.Remove(name)
 		}
 	}

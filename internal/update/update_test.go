@@ -114,6 +114,7 @@ func TestRefusedUpdateHasNoTrial(t *testing.T) {
 		"full disk":        {"", func(m *machine, _ *sender) { m.disk.SetCapacity(reserveBytes) }, protocol.StatusFailed},
 		"missing base":     {"", func(_ *machine, s *sender) { s.request.Base = fleet.Digest{1} }, protocol.StatusBaseMissing},
 		"other data_dir":   {`{"id":1,"data_dir":"/other"}`, func(*machine, *sender) {}, protocol.StatusFailed},
+		"other authority":  {`{"id":1,"data_dir":"/data","link_authority_public_key":"other"}`, func(*machine, *sender) {}, protocol.StatusFailed},
 		"folded data_dir":  {`{"id":1,"data_dir":"/data","data_Dir":"/other"}`, func(*machine, *sender) {}, protocol.StatusFailed},
 		"other content": {"", func(_ *machine, s *sender) {
 			other := newSender(t, 1, generateBytes(2, 1000), nil, "")
@@ -153,20 +154,33 @@ func TestReplayedUpdateHasNoTrial(t *testing.T) {
 }
 
 func TestConfirmedSlotThatGetsNoRequestReturnsOnlyIfPreviousReadsTheData(t *testing.T) {
-	for _, causes := range [][]Cause{{CauseRequestTimeout}, slices.Repeat([]Cause{CauseStart}, maxConfirmedStartCount)} {
-		for _, checkErr := range []error{nil, errors.New("unknown format")} {
-			m, s := newMachine(t), newSender(t, 1, []byte("next"), nil, "")
-			m.checkErr = checkErr
-			m.sendAttempt(s)
-			for _, cause := range causes {
-				m.startProcess(cause)
-			}
-			if checkErr == nil {
-				m.requireOutcome(s, protocol.StatusRolledBack, nil)
-			} else {
-				m.requireOutcome(s, protocol.StatusOK, []byte("next"))
-			}
+	for _, checkErr := range []error{nil, errors.New("unknown format")} {
+		m, s := newMachine(t), newSender(t, 1, []byte("next"), nil, "")
+		m.checkErr = checkErr
+		m.sendAttempt(s)
+		for range maxConfirmedStartCount {
+			m.startProcess(CauseStart)
 		}
+		if checkErr == nil {
+			m.requireOutcome(s, protocol.StatusRolledBack, nil)
+		} else {
+			m.requireOutcome(s, protocol.StatusOK, []byte("next"))
+		}
+	}
+}
+
+func TestConfigUpdateDoesNotHideExecutableInstalledByHand(t *testing.T) {
+	m, _ := newUpdatedMachine(t, true)
+	m.files.Executable = fleet.Digest{2}
+	m.requireOutcome(newSender(t, 3, nil, nil, runningConfig), protocol.StatusOK, nil)
+}
+
+func TestDamageToOneCopyOfTheStateChangesNothing(t *testing.T) {
+	m, _ := newUpdatedMachine(t, true)
+	for _, name := range []string{stateName, stateCopyName, stateName} {
+		m.disk.ModifyFile(name, func(data []byte) []byte { return append(data, 0) })
+		m.startProcess(CauseStart)
+		m.requireOutcome(newSender(t, 1, []byte("one"), nil, ""), protocol.StatusOK, []byte("two"))
 	}
 }
 
@@ -199,6 +213,7 @@ func TestDamagedFileLeavesSlotThatTakesUpdates(t *testing.T) {
 		m.requireOutcome(newSender(t, 1, []byte("one"), nil, ""), protocol.StatusOK, []byte("one"))
 		m.requireOutcome(newSender(t, 2, []byte("two"), nil, ""), protocol.StatusOK, []byte("two"))
 		m.disk.ModifyFile(name, func(data []byte) []byte { return append(data, 0) })
+		m.disk.ModifyFile(stateCopyName, func(data []byte) []byte { return append(data, 0) })
 		if m.startProcess(CauseStart); m.receiver.Running.Executable != expected {
 			t.Errorf("after damage to %s the executable is %s, expected %s", name, m.receiver.Running.Executable, expected)
 		}

@@ -1,0 +1,200 @@
+package update
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file is what the installed executable does while a slot carries traffic. It relies on nothing in that slot but its heartbeats.
+
+const (
+	// HeartbeatInterval is the time between the heartbeats of a slot's process.
+	HeartbeatInterval = time.Second
+	minHangTimeout    = 3 * HeartbeatInterval
+	restartDelay      = time.Second
+	// A slot is replaced after maxFailureCount crashes or hangs, unless it has run for stableUptime between them.
+	maxFailureCount, stableUptime = 3, 10 * time.Minute
+	// It is also replaced after maxSilentHours of uptime without contact. Each start counts as an hour, since the slot may reboot the machine.
+	maxSilentHours = 24
+)
+
+var errSilence, errDamaged = fmt.Errorf("had no contact in %d hours or starts", maxSilentHours), errors.New("has a damaged executable")
+
+// Launch is what the installed executable passes to a slot's process.
+type Launch struct {
+	Slot
+	// FallbackCause is empty unless Slot runs instead of the current one.
+	FallbackCause string
+}
+
+// supervision is the content of its file. It is valid for one value of Serial and Installed, and its loss costs only time.
+type supervision struct {
+	Serial    int64
+	Installed InstalledFiles
+	Launch
+	SilentHours int
+}
+
+// Supervisor runs the selected slot, and replaces it if it keeps failing.
+type Supervisor struct {
+	*Selector
+	// RunSlot returns when the process has ended. It stops the process when ctx ends, and kills it when kill ends.
+	// It sends each heartbeat, which is true during a two-way contact, unless the channel is full.
+	RunSlot func(ctx, kill context.Context, launch Launch, heartbeats chan<- bool) error
+
+	state  State
+	record supervision
+}
+
+// Run takes the result of SelectSlot. It returns when ctx has ended, or when the process must restart with CauseSwitch.
+func (s *Supervisor) Run(ctx context.Context, state State) {
+	s.state = state
+	s.loadRecord()
+	timeoutFactor := time.Duration(1)
+	for failureCount := 0; ; {
+		timeout := timeoutFactor * max(s.state.TrialTimeout, minHangTimeout)
+		if s.state.Phase != phaseConfirmed { // TrialTimeout may be that of another slot.
+			timeout = max(timeout, timeoutFactor*DefaultTrialTimeout)
+		}
+		uptime, err := s.watchProcess(ctx, timeout)
+		latest, loadErr := s.LoadState()
+		if ctx.Err() != nil || latest.Phase == phaseTrial && latest.Serial != s.state.Serial {
+			return
+		} else if loadErr == nil && latest.Serial == s.state.Serial {
+			s.state = latest
+		}
+		s.Logger.Error("the slot has failed", "sha256", s.record.Executable, "cause", err)
+		if uptime >= stableUptime {
+			failureCount, timeoutFactor = 0, 1
+		}
+		if failureCount++; failureCount == maxFailureCount || errors.Is(err, errSilence) || errors.Is(err, errDamaged) {
+			if !s.replaceSlot(ctx, err, timeout) && timeout < MaxTrialTimeout {
+				timeoutFactor *= 2 // A slow disk would otherwise prevent every start.
+			}
+			failureCount, s.record.SilentHours = 0, 0
+		}
+		if sleep.For(ctx, restartDelay) != nil {
+			return
+		}
+	}
+}
+
+func (s *Supervisor) loadRecord() {
+	data, err := vfs.AtomicFile{FS: s.FS, Name: supervisionName}.Load()
+	if err != nil || wire.DecodeCheckedFile(data, &s.record) != nil || s.record.Serial != s.state.Serial || s.record.Installed != s.state.Installed {
+		s.record = supervision{Serial: s.state.Serial, Installed: s.state.Installed}
+	}
+	if s.record.FallbackCause == "" || s.state.Phase == phaseConfirmed {
+		s.record.Launch = Launch{Slot: s.state.Current}
+	}
+}
+
+func (s *Supervisor) saveSilentHours(hourCount int) {
+	s.record.SilentHours = hourCount
+	if err := (vfs.AtomicFile{FS: s.FS, Name: supervisionName}).Save(wire.EncodeCheckedFile(s.record)); err != nil {
+		s.Logger.Warn("cannot save the time without contact", "error", err)
+	}
+}
+
+// watchProcess runs the slot once, and returns the time until its last heartbeat. It counts ticks, so a suspended machine is no hang.
+func (s *Supervisor) watchProcess(ctx context.Context, hangTimeout time.Duration) (uptime time.Duration, _ error) {
+	if !s.hasExecutable(s.record.Executable) {
+		return 0, errDamaged
+	} else if s.record.SilentHours > maxSilentHours {
+		return 0, errSilence
+	}
+	s.saveSilentHours(s.record.SilentHours + 1)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	killContext, kill := context.WithCancel(context.WithoutCancel(ctx))
+	defer kill()
+	heartbeats, result, launch := make(chan bool, 1), make(chan error, 1), s.record.Launch
+	go func() { result <- s.RunSlot(ctx, killContext, launch, heartbeats) }()
+	ticker := time.NewTicker(HeartbeatInterval)
+	defer ticker.Stop()
+	for elapsed := time.Duration(0); ; {
+		select {
+		case err := <-result:
+			if cause := context.Cause(ctx); cause != nil {
+				err = cause
+			}
+			return uptime, err
+		case hasContact := <-heartbeats:
+			if uptime = elapsed; hasContact && s.record.SilentHours > 0 {
+				if latest, _ := s.LoadState(); latest.Phase != phaseConfirmed { // Only a request shows that custody works too.
+					s.saveSilentHours(0)
+				}
+			}
+		case <-ticker.C:
+			if elapsed += HeartbeatInterval; elapsed-uptime > hangTimeout {
+				stop(fmt.Errorf("hung for %s", hangTimeout))
+				kill()
+			} else if elapsed%time.Hour == 0 {
+				if s.saveSilentHours(s.record.SilentHours + 1); s.record.SilentHours > maxSilentHours {
+					stop(errSilence)
+				}
+			}
+		}
+	}
+}
+
+// listReplacements returns the slots to try after failure, in order. They form a cycle, because the cause may lie outside the slot.
+func (s *Supervisor) listReplacements(failure error) []Slot {
+	slots := s.state.listSlots()
+	if errors.Is(failure, errSilence) && s.state.Phase != phaseConfirmed {
+		// The spacecraft may have had no pass, and the ground may accept only the current slot. So that gets every second turn.
+		if s.record.Slot != s.state.Current {
+			return slots[:1]
+		}
+		return slices.DeleteFunc(slots, func(slot Slot) bool { return slot.Executable == s.state.Current.Executable })
+	}
+	index := slices.Index(slots, s.record.Slot)
+	return slices.Concat(slots[index+1:], slots[:max(index, 0)])
+}
+
+// replaceSlot takes the first replacement that reads the saved data.
+func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout time.Duration) (isReplaced bool) {
+	cause := fmt.Sprint("it ", failure)
+	for _, slot := range s.listReplacements(failure) {
+		if ctx.Err() != nil || !s.canRun(slot, timeout) {
+			continue
+		}
+		switch {
+		case s.state.Phase == phaseConfirmed:
+			s.commitChange(&s.state, func(next *State) { s.returnToSlot(next, slot, cause) })
+			s.record.Launch = Launch{Slot: s.state.Current}
+		case slot == s.state.Current:
+			s.record.Launch = Launch{Slot: slot}
+		default:
+			s.Logger.Error("running a fallback slot", "sha256", slot.Executable, "cause", cause)
+			s.record.Launch = Launch{slot, cause}
+		}
+		return true
+	}
+	return false
+}
+
+// listSlots returns the current slot, and then its fallbacks. An earlier configuration may lack a payload, so those come last.
+// An update that has no outcome yet is undone as a whole if possible.
+func (s *State) listSlots() (slots []Slot) {
+	candidates := []Slot{s.Current, {s.Other.Executable, s.Current.Config}, {Config: s.Current.Config}, s.Other, {}}
+	switch s.Phase {
+	case phaseTrial: // Other has not been confirmed.
+		return []Slot{s.Current}
+	case phaseConfirmed:
+		candidates = []Slot{s.Current, s.Other, {Config: s.Other.Config}}
+	}
+	for _, slot := range candidates {
+		if !slices.Contains(slots, slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
