@@ -56,6 +56,34 @@ The configuration is sent whole, twice, in 2 kB, so it has no delta. The built-i
 
 A test cuts the power before each change of the disk, with six seeds. It fails if the directory is not synced, or if the last 64 KiB of a body are trusted after a restart.
 
+## Revised after a model tester's runs
+
+The choice under "Who watches the new version" was wrong. On real processes, a build that passed its trial and then hung was never replaced: the 24-hour timer ran inside that build.
+A build that crashed or hung after `installed` was restarted for ever, although the previous one could read the data. In each run, 47 to 55 saved streams were still waiting when it ended.
+
+| Option | Objection |
+|---|---|
+| More start counts in the state | They cannot tell a crash from a planned power cycle, and see no hang |
+| A watchdog process beside the slot, which keeps the process ID | It gets no exit status, and still needs a service manager |
+| **The installed executable stays as the parent, from the first update on** | SIGSTOP to the node's process ID no longer pauses an updated spacecraft, and it is a second process |
+
+That replaced the step `request-timeout`. With it, the hanging build was rolled back 17 s after the command, at a timeout of 3 s, and the crashing one was replaced 4 s after a restart, with every stream delivered once.
+The parent stops its child by closing stdin, because systemd signals every process of a unit, and a second SIGTERM ends a node at once.
+
+A first version went round all fallbacks after each day without contact. A spacecraft that merely had no passes would have reached a configuration without its newer payloads, or spent days on executables that the ground no longer accepts. Silence now only alternates two executables.
+A fallback never replaces the current slot in the state, for the same reason.
+
+Three smaller faults had the same runs as their evidence:
+
+- One flipped bit in `state` started the installed files. It now has a copy.
+- A configuration with another `link_authority_public_key` passed its trial. The job then reported `failed`, although that configuration ran and refused every update. The setting is now fixed.
+- An executable that was installed by hand never ran if `--config` was sent before the restart.
+
+An expiry of signatures was considered again and rejected. It would bind a gateway only if the spacecraft's clock could never step back, and then one wrong time in the future would block all updates.
+
+A build that converts the data and then fails is an open bug, `update-1`, and no limit. The installed executable could take an update on an empty scratch directory. But to the ground that is a new boot with a lost disk,
+which fails the customers' streams, and a day without passes would trigger it too. It needs a handshake after which the ground releases only the operator's streams, and keeps the boot.
+
 ## Not done
 
 - The modem adapter and the payloads' agents are not updated this way.

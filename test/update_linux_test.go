@@ -282,8 +282,8 @@ func TestBuildThatFailsAfterItsTrialLeavesSpacecraftReachable(t *testing.T) {
 	writeFailingBuild := func(command string) string {
 		return f.writeWrapper(`case "$*" in *"--update-step run"*) ` + command + ";; esac")
 	}
-	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("exit 1")), api.JobRolledBack, "confirmed the update, but it ended with exit status 1")
-	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("exec sleep 1000"), "--timeout", "5s"), api.JobRolledBack, "hung for 5s")
+	crashTwiceThenHang := fmt.Sprintf(`echo >> '%[1]s'; test "$(wc -l < '%[1]s')" -lt 3 && exit 1; exec sleep 1000`, filepath.Join(t.TempDir(), "starts"))
+	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild(crashTwiceThenHang), "--timeout", "5s"), api.JobRolledBack, "confirmed the update, but it hung for 5s")
 
 	marker := filepath.Join(t.TempDir(), "fail")
 	f.requireUpdateState(f.startScriptUpdate("sat-001", writeFailingBuild("test -e '"+marker+"' && exit 2")), api.JobInstalled, "")
