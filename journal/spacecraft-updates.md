@@ -65,7 +65,7 @@ A build that crashed or hung after `installed` was restarted for ever, although 
 |---|---|
 | More start counts in the state | They cannot tell a crash from a planned power cycle, and see no hang |
 | A watchdog process beside the slot, which keeps the process ID | It gets no exit status, and still needs a service manager |
-| **The installed executable stays as the parent, from the first update on** | SIGSTOP to the node's process ID no longer pauses an updated spacecraft, and it is a second process |
+| **The installed executable stays as the parent, from the first update on** | SIGSTOP to the node's process ID no longer pauses an updated spacecraft, and the parent takes 6.8 MB of anonymous memory |
 
 That replaced the step `request-timeout`. With it, the hanging build was rolled back 17 s after the command, at a timeout of 3 s, and the crashing one was replaced 4 s after a restart, with every stream delivered once.
 The parent stops its child by closing stdin, because systemd signals every process of a unit, and a second SIGTERM ends a node at once.

@@ -37,10 +37,12 @@ func (b *tailBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// findMessage returns the first line of a Go crash, or else the last line.
+// findMessage returns the first line of a Go crash, or else the last line that is no log record.
 func (b *tailBuffer) findMessage() (message string) {
 	for line := range strings.Lines(strings.TrimSpace(string(b.data))) {
-		if message = strings.TrimSpace(line); strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+		if strings.HasPrefix(line, "time=") {
+			continue
+		} else if message = strings.TrimSpace(line); strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
 			break
 		}
 	}

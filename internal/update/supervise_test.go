@@ -1,6 +1,7 @@
 package update
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,8 +29,9 @@ var (
 )
 
 func (b behavior) runProcess(ctx context.Context, heartbeats chan<- bool) error {
-	for elapsed := time.Duration(0); sleep.For(ctx, HeartbeatInterval) == nil; {
-		if elapsed += HeartbeatInterval; elapsed == b.crashTime {
+	interval := min(30*time.Second, cmp.Or(b.crashTime, time.Hour)) // That is within the timeout, and shortens the test.
+	for elapsed := time.Duration(0); sleep.For(ctx, interval) == nil; {
+		if elapsed += interval; elapsed == b.crashTime {
 			return errors.New("crashed")
 		} else if elapsed >= b.startTime {
 			heartbeats <- b.hasContact
