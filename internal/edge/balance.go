@@ -16,17 +16,22 @@ func (g *Gateway) balanceDevices() {
 		g.unhealthyAt = now
 	}
 	online := slices.DeleteFunc(g.listDevices(), func(device *ownedDevice) bool { return !g.countsAsLoad(device) })
+	g.onlineCount.Store(int64(len(online)))
+	totalCount := g.group.countOnlineDevices()
 	var loads []handover.Load
 	for _, name := range g.service.ListLiveGateways() {
-		if name != g.config.Name && now.Sub(g.unhealthyAt) >= g.timing.BalanceDelay {
-			g.service.NotifyGateway(name, shard.Notice{Kind: shard.NoticeDeviceCount, Gateway: g.config.Name, DeviceCount: len(online)})
+		if name != g.config.Name && g.isFirstPartition() && now.Sub(g.unhealthyAt) >= g.timing.BalanceDelay {
+			g.service.NotifyGateway(name, shard.Notice{Kind: shard.NoticeDeviceCount, Gateway: g.config.Name, DeviceCount: totalCount})
 		}
 		if load := g.loads[name]; now.Sub(load.ReportedAt) < 3*g.timing.BalanceInterval/2 {
 			loads = append(loads, load)
 		}
 	}
 	if g.gate.isOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
-		g.moveDevices(online, handover.PlanMoves(len(online), isHealthy, loads))
+		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
+		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
+		// Each partition makes its share of the moves, rounded up.
+		g.moveDevices(online, receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)])
 	}
 }
 

@@ -16,7 +16,7 @@
 // An edge is a state machine on one loop, which owns its peers, connections and timers. It has no goroutine or lock,
 // and takes its time and randomness from its Config, so the simulator replays it exactly. Each device or payload
 // is a peer, and each of its connections a stream, whose steps follow the callback that has caused them.
-// Server (server.go) runs an edge in real time. See journal/edge-loop.md.
+// A gateway has several, which divide its devices (group.go). Server (server.go) runs an edge in real time. See journal/edge-loop.md.
 package edge
 
 import (
@@ -119,6 +119,8 @@ var counterNames = [counterCount]string{
 	startedMoves: "offered_devices", pausedConnections: "paused_connections",
 }
 
+const deviceDropsName = "device_drops"
+
 // Counters describes an edge's load and history.
 type Counters struct {
 	OpenConnections, BufferedBytes int64
@@ -172,7 +174,7 @@ func (e *Edge) GetCounters() Counters {
 		counters.Totals[counterNames[malformedPackets]] += tcp.MalformedPackets
 		counters.Totals["rejected_segments"] += tcp.RejectedSegments
 		counters.Totals["overload_segments"] += tcp.BufferDrops + tcp.RequestDrops
-		counters.Totals["device_drops"] += network.device.CountDrops()
+		counters.Totals[deviceDropsName] += network.device.CountDrops()
 	}
 	return counters
 }

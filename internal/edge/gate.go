@@ -94,9 +94,9 @@ func (w *withheldOutput) addPackets(packets [][]byte) {
 	}
 }
 
-// MayTransmit implements tunnel.SessionHandler. The tunnel may still hold packets
+// mayTransmit may be called from any goroutine. The tunnel may still hold packets
 // from before a suspension, so it sends none until sendPackets could admit new ones.
-func (g *Gateway) MayTransmit(address netip.Addr, isUnsolicited bool) bool {
+func (g *Gateway) mayTransmit(address netip.Addr, isUnsolicited bool) bool {
 	if g.tunnel.HasUnverifiedPeers() {
 		return !isUnsolicited
 	}
@@ -108,16 +108,13 @@ func (g *Gateway) MayTransmit(address netip.Addr, isUnsolicited bool) bool {
 	return isOwned && (g.gate.isOpenAfter(device.verifiedSuspension.Load()) || !isUnsolicited && g.gate.isOpenFor(device.lastReceive.Load()))
 }
 
-// ResendPackets implements tunnel.SessionHandler.
-func (g *Gateway) ResendPackets(packets [][]byte) { g.post(func() { g.sendUnexpired(packets) }) }
-
 func (g *Gateway) sendUnexpired(packets [][]byte) {
 	if packets = slices.DeleteFunc(packets, g.network.stack.IsPacketExpired); len(packets) > 0 {
 		g.tunnel.Send(packets)
 	}
 }
 
-func (g *Gateway) mayTransmitTo(address netip.Addr) bool { return g.MayTransmit(address, false) }
+func (g *Gateway) mayTransmitTo(address netip.Addr) bool { return g.mayTransmit(address, false) }
 
 func (g *Gateway) sendPackets(packets [][]byte) {
 	address := getDestination(packets[0])

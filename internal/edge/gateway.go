@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -54,15 +55,16 @@ type Tunnel interface {
 	VerifyMessage(message []byte) (sender fleet.DeviceID, gateway string, isFresh bool)
 }
 
-// Gateway is the edge for engineers' devices. It implements tunnel.SessionHandler, whose methods any goroutine may call.
+// Gateway is the edge for one partition of engineers' devices.
 type Gateway struct {
 	*Edge
+	group   *GatewayGroup
 	config  GatewayConfig
 	tunnel  Tunnel
 	network *netInterface
 	devices map[netip.Addr]*ownedDevice
 	gate    transmitGate
-	// deviceGates has the *deviceGate of each of devices, for MayTransmit.
+	// deviceGates has the *deviceGate of each of devices, for mayTransmit.
 	deviceGates sync.Map
 	// withheld has the devices with withheld output.
 	withheld      []*ownedDevice
@@ -77,6 +79,8 @@ type Gateway struct {
 	sharingGateways []string
 	loads           map[string]handover.Load
 	unhealthyAt     time.Time
+	// onlineCount is that of the last balanceDevices.
+	onlineCount atomic.Int64
 	// holderSeenAt is the latest time at which any gateway held the floating address.
 	holderSeenAt         time.Time
 	isHolder, isOffering bool
@@ -92,11 +96,11 @@ type ownedDevice struct {
 	moveStartedAt, offeredAt time.Time
 }
 
-// NewGateway starts an edge. It runs on the loop, or before that starts.
-func NewGateway(config GatewayConfig) (g *Gateway, err error) {
+func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err error) {
+	count := len(group.Partitions)
 	g = &Gateway{
-		config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
-		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate, idleHandshakeBurst),
+		group: group, config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
+		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate/rate.Limit(count), idleHandshakeBurst/count),
 	}
 	if g.Edge, err = newEdge(config.Config, g); err != nil {
 		return nil, err
@@ -113,17 +117,13 @@ func NewGateway(config GatewayConfig) (g *Gateway, err error) {
 	if config.CheckHealth != nil {
 		g.startTicker(g.timing.BalanceInterval, g.balanceDevices)
 	}
-	config.Service.SetNoticeHandler(g.handleNotice)
 	return g, nil
 }
 
 // ReceivePackets handles authenticated packets from the tunnel, and retains none.
 func (g *Gateway) ReceivePackets(packets [][]byte) { g.network.receivePackets(packets) }
 
-// HandleKeepalive implements tunnel.SessionHandler.
-func (g *Gateway) HandleKeepalive(address netip.Addr) {
-	g.post(func() { g.recordActivity(address) })
-}
+func (g *Gateway) isFirstPartition() bool { return g == g.group.Partitions[0] }
 
 func (g *Gateway) isAllowed(device, payload netip.Addr) bool {
 	_, isAllowed := g.config.Registry().AuthorizeFlow(device, payload)
@@ -186,10 +186,10 @@ func (g *Gateway) recordActivity(address netip.Addr) *peer {
 	return device.peer
 }
 
-// addDevice starts one period of ownership, unless the device is served already. It returns nil if record is nil or revoked.
+// addDevice starts one period of ownership, unless the device is served already. It returns nil if record is nil, revoked or of another partition.
 // adopted is the listed owner of a device that is taken over, and nil for one that sent traffic here.
 func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) *ownedDevice {
-	if record == nil || record.IsRevoked {
+	if record == nil || record.IsRevoked || g.group.getPartition(record.Address) != g {
 		return nil
 	}
 	if device := g.devices[record.Address]; device != nil {

@@ -44,8 +44,8 @@ func (g *Gateway) startRecoveringMisdirected() {
 	}
 }
 
-// HandleMisdirectedMessage implements tunnel.SessionHandler.
-func (g *Gateway) HandleMisdirectedMessage(message tunnel.MisdirectedMessage) {
+// handleMisdirectedMessage may be called from any goroutine.
+func (g *Gateway) handleMisdirectedMessage(message tunnel.MisdirectedMessage) {
 	g.post(func() {
 		m := &g.misdirected
 		if earlier, exists := m.messages[message.Device]; !exists || earlier.Gateway != "" || message.Gateway == "" {
@@ -78,7 +78,7 @@ func (g *Gateway) recoverMisdirectedDevices() {
 			g.service.NotifyGateway(message.Gateway, shard.Notice{
 				Kind: shard.NoticeVerifyMessage, Gateway: g.config.Name, Endpoint: message.Source, IsFloating: message.IsFloating, Packet: message.Data,
 			})
-		} else if startedCount < maxRecoveryCount && now.Sub(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
+		} else if startedCount < maxRecoveryCount/len(g.group.Partitions) && now.Sub(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
 			m.attempts[id] = recoveryAttempt{now, min(last.delay+g.timing.InFlightDuration, g.timing.MaxRecoveryDelay)}
 			startedCount++
 		}

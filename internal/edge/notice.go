@@ -26,7 +26,7 @@ func (g *Gateway) handleNotice(notice shard.Notice) {
 	case shard.NoticeVerifyMessage:
 		g.verifyForwardedMessage(notice)
 	case shard.NoticeMisdirected:
-		g.HandleMisdirectedMessage(tunnel.MisdirectedMessage{Device: notice.Device, Source: notice.Endpoint, IsFloating: notice.IsFloating})
+		g.handleMisdirectedMessage(tunnel.MisdirectedMessage{Device: notice.Device, Source: notice.Endpoint, IsFloating: notice.IsFloating})
 	default:
 		g.handleOwnerNotice(notice)
 	}

@@ -37,8 +37,9 @@ func (g *Gateway) startMonitor() {
 	})
 	m.ticker = g.startTicker(g.timing.MonitorInterval, func() {
 		g.monitorOwnership()
-		g.releaseWithheldOutput()
-		g.shareSessions()
+		if g.releaseWithheldOutput(); g.isFirstPartition() {
+			g.shareSessions()
+		}
 	})
 	g.onEnd = append(g.onEnd, m.stopRuns)
 }

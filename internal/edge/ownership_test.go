@@ -253,7 +253,7 @@ func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	var now time.Duration
 	g := &Gateway{tunnel: &tunnel.Server{}}
 	g.gate.startGate(func() time.Duration { return now }, timing)
-	if now += time.Minute; !g.gate.recordTick() || g.MayTransmit(deviceAddress, false) {
+	if now += time.Minute; !g.gate.recordTick() || g.mayTransmit(deviceAddress, false) {
 		t.Error("the tunnel may transmit before ownership is verified")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
@@ -18,20 +17,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-const (
-	completionPollInterval = 5 * time.Millisecond
-	// A reader that has been behind for longer only reads. A backlog of connections can be answered, and one in the socket cannot.
-	maxSharedBacklogAge = 10 * time.Millisecond
-	coresPerSender      = 4
-)
+const completionPollInterval = 5 * time.Millisecond
 
 // Server runs an edge in real time, on a loop of its own, and owns its devices. It is safe for concurrent use.
 type Server struct {
 	Loop    *loop.Real
 	edge    *Edge
 	devices []tunnel.Device
-	// sender is nil on a spacecraft.
-	sender *sendqueue.Sender
+	// output is nil on a spacecraft.
+	output *sendqueue.Queue
 	// ctx ends with the loop.
 	ctx       context.Context
 	closeOnce func() error
@@ -52,44 +46,6 @@ func newServer(config *Config, custody Custody) *Server {
 		Timing: cmp.Or(config.Timing, NewTiming()),
 	}
 	return s
-}
-
-// ServeGateway starts a gateway's edge on server. config.Tunnel defaults to that.
-func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) (*Server, error) {
-	s := newServer(&config.Config, custody)
-	output := queuedTunnel{Tunnel: cmp.Or(config.Tunnel, Tunnel(server))}
-	output.sender = sendqueue.New(s.Loop, (runtime.GOMAXPROCS(0)+coresPerSender/2)/coresPerSender, output.Tunnel.Send)
-	config.Tunnel, s.sender = output, output.sender
-	gateway, err := NewGateway(config)
-	if s.devices = []tunnel.Device{server}; err != nil {
-		return nil, errors.Join(err, s.closeDevices())
-	}
-	s.startLoop(gateway.Edge)
-	server.SetSessionHandler(gateway)
-	server.SetReceiver(func(packets [][]byte) {
-		if server.GetBacklogAge() <= maxSharedBacklogAge {
-			s.Loop.RunOnCaller(func() { gateway.ReceivePackets(packets) })
-			return
-		}
-		s.Loop.RunAlone(func() {
-			gateway.ReceivePackets(packets)
-			s.sender.Flush()
-		})
-	})
-	return s, nil
-}
-
-// queuedTunnel sends through a sendqueue.Sender.
-type queuedTunnel struct {
-	Tunnel
-	sender *sendqueue.Sender
-}
-
-func (t queuedTunnel) Send(packets [][]byte) { t.sender.Send(getDestination(packets[0]), packets) }
-
-func (t queuedTunnel) Disconnect(address netip.Addr) {
-	t.sender.Drain(address)
-	t.Tunnel.Disconnect(address)
 }
 
 // ServeSpacecraft starts a spacecraft's edge on devices, which become config.Payloads.
@@ -119,7 +75,9 @@ func (s *Server) startLoop(edge *Edge) {
 	s.closeOnce = sync.OnceValue(func() error {
 		edge.service.Close()
 		s.Loop.Post(func() {
-			edge.Stop()
+			if edge.Stop(); s.output != nil {
+				s.output.Flush()
+			}
 			stopLoop()
 		})
 		running.Wait()
@@ -128,9 +86,6 @@ func (s *Server) startLoop(edge *Edge) {
 }
 
 func (s *Server) closeDevices() (err error) {
-	if s.sender != nil {
-		s.sender.Close()
-	}
 	for _, device := range s.devices {
 		err = errors.Join(err, device.Close())
 	}

@@ -34,6 +34,12 @@ type partition struct {
 // countDataLoops returns no more loops than can run at once, since fewer loops have larger batches.
 func countDataLoops() int { return min(runtime.GOMAXPROCS(0), fleet.PartitionCount) }
 
+// countEdgeLoops also depends on the memory limit, because each loop has its own budgets for TCP's buffers.
+func countEdgeLoops(memoryLimitBytes int64) int {
+	const coresPerLoop, bytesPerLoop = 2, 512 << 20
+	return int(min(int64(runtime.GOMAXPROCS(0)/coresPerLoop), memoryLimitBytes/bytesPerLoop))
+}
+
 func (c *Core) startPartitions() {
 	config, handovers := &c.config, make([]*transport.Handover, fleet.PartitionCount)
 	for index := range handovers {

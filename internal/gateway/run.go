@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	if guard.isSingleGateway(core.Control.GetRegistry()) { // An empty disk may be that of a reinstalled machine.
 		time.Sleep(peerDialWindow)
 	}
-	stopServices, err := core.startServices(ctx, &config, runtime, stopLoop)
+	stopServices, err := core.startServices(ctx, &config, runtime, countEdgeLoops(memoryLimitBytes), stopLoop)
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (c *Core) GetCurrentRegistry() *fleet.Registry {
 }
 
 // startServices starts the edge and the API. When ctx ends, the edge leaves new connections to the next owner of each device.
-func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.Runtime, onFatal func(error)) (stop func(), err error) {
+func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.Runtime, edgeLoopCount int, onFatal func(error)) (stop func(), err error) {
 	tunnelAddress, err := net.ResolveUDPAddr("udp", config.WireGuardListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
@@ -188,7 +188,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
 		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
-		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
+		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress, PartitionCount: edgeLoopCount,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
@@ -200,7 +200,9 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, err
 	}
-	c.load.watchEdge(customerEdge.Loop, server.GetBacklogAge)
+	for _, partition := range customerEdge.Partitions {
+		c.load.watchEdge(partition.Loop, server.GetBacklogAge)
+	}
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)
 	if err != nil {

@@ -23,6 +23,24 @@ func enablePortSharing(_, _ string, raw syscall.RawConn) (optionErr error) {
 	return errors.Join(err, optionErr)
 }
 
+// steerByIndex has the kernel pass each datagram for the socket's port to one of its count sockets, in the order of their binding. See mayUseIndex.
+func steerByIndex(socket *net.UDPConn, count int) error {
+	const receiverIndexOffset = 4
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: receiverIndexOffset},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(count)},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(func(descriptor uintptr) {
+		// A sandbox that refuses the program selects by the source address, which costs only speed.
+		_ = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+}
+
 func appendControl(control []byte, level, kind int32, value []byte) []byte {
 	header := unix.Cmsghdr{Level: level, Type: kind}
 	header.SetLen(unix.CmsgLen(len(value)))

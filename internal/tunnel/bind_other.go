@@ -17,6 +17,8 @@ const (
 
 func enablePortSharing(string, string, syscall.RawConn) error { return nil }
 
+func steerByIndex(*net.UDPConn, int) error { return nil }
+
 func wrapUDPSocket(socket *net.UDPConn) (DatagramSocket, error) {
 	return ipv4.NewPacketConn(socket), nil
 }

@@ -95,7 +95,7 @@ func (p *peer) allocateIndex() uint32 {
 	p.local.mutex.Lock()
 	defer p.local.mutex.Unlock()
 	index := rand.Uint32()
-	for p.local.peersByIndex[index] != nil {
+	for p.local.peersByIndex[index] != nil || !p.mayUseIndex(index) {
 		index = rand.Uint32()
 	}
 	p.local.peersByIndex[index], p.indexes = p, append(p.indexes, index)

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 )
 
-// listenServerSockets returns count sockets on one port. The kernel gives all datagrams of a
-// client to the same one, so their readers use several cores without reordering.
+// listenServerSockets returns count sockets on one port. The kernel gives all transport messages of a
+// device to that of its partition, so their readers use several cores without reordering.
 func listenServerSockets(address netip.AddrPort, count int) (sockets []DatagramSocket, err error) {
 	// Only a socket that does not share its port fails if another server has it.
 	exclusive, err := listenWireGuard(address)
@@ -31,7 +31,7 @@ func listenServerSockets(address netip.AddrPort, count int) (sockets []DatagramS
 	}
 	for sockets = []DatagramSocket{first}; err == nil && len(sockets) < count; {
 		var socket DatagramSocket
-		if socket, err = listenOnSharedPort(address); err == nil {
+		if socket, err = listenOnSharedPort(address, count); err == nil {
 			sockets = append(sockets, socket)
 		}
 	}
@@ -41,14 +41,14 @@ func listenServerSockets(address netip.AddrPort, count int) (sockets []DatagramS
 	return sockets, nil
 }
 
-func listenOnSharedPort(address netip.AddrPort) (DatagramSocket, error) {
+func listenOnSharedPort(address netip.AddrPort, count int) (DatagramSocket, error) {
 	config := net.ListenConfig{Control: enablePortSharing}
 	socket, err := config.ListenPacket(context.Background(), "udp", net.UDPAddrFromAddrPort(address).String())
 	if err != nil {
 		return nil, err
 	}
 	udp := socket.(*net.UDPConn)
-	if err := errors.Join(enlargeBuffers(udp), enableControlMessages(udp)); err != nil {
+	if err := errors.Join(enlargeBuffers(udp), enableControlMessages(udp), steerByIndex(udp, count)); err != nil {
 		return nil, errors.Join(err, udp.Close())
 	}
 	return wrapUDPSocket(udp)

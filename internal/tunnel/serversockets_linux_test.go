@@ -1,10 +1,18 @@
 package tunnel
 
 import (
+	"net"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.zx2c4.com/wireguard/device"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestServerHearsAClientFromEverySourcePort(t *testing.T) {
@@ -13,6 +21,29 @@ func TestServerHearsAClientFromEverySourcePort(t *testing.T) {
 		server.Disconnect(clientAddress)
 		host := startHost(t, requireValue(NewLightClient(server.buildClientConfig())), clientAddress)
 		requireValue(host.Ping(newContext(t), echoService.Addr()))
+	}
+}
+
+func TestMessagesReachTheSocketOfTheirPartition(t *testing.T) {
+	const partitionCount = 3
+	sockets := requireValue(listenServerSockets(netip.MustParseAddrPort("127.0.0.1:0"), partitionCount))
+	timeout := time.AfterFunc(time.Minute, func() { _ = closeSockets(sockets) })
+	defer func() { _, _ = timeout.Stop(), closeSockets(sockets) }()
+	client := requireValue(net.Dial("udp", sockets[0].LocalAddr().String()))
+	defer client.Close()
+	local, counts := &wireGuard{partitionCount: partitionCount, peersByIndex: map[uint32]*peer{}}, [partitionCount]int{}
+	for number := range 60 {
+		address := netip.AddrFrom4([4]byte{10, 144, 0, byte(partitionCount * number)})
+		index, partition := local.newPeer(fleet.Key{}, address).allocateIndex(), SelectPartition(address, partitionCount)
+		requireValue(client.Write(appendWords(nil, device.MessageTransportType, index)))
+		messages := []ipv4.Message{{Buffers: [][]byte{make([]byte, 8)}}}
+		if requireValue(sockets[partition].ReadBatch(messages, 0)); readWord(messages[0].Buffers[0], 1) != index {
+			t.Fatalf("socket %d did not get the message of %v", partition, address)
+		}
+		counts[partition]++
+	}
+	if slices.Min(counts[:]) < 15 {
+		t.Errorf("the partitions have %v of the devices with one remainder, expected about 20 each", counts)
 	}
 }
 

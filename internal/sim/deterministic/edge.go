@@ -3,6 +3,7 @@ package deterministic
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -29,8 +30,11 @@ func (s *simulation) startEdge(started *process) {
 	}
 	if core := started.gateway; core != nil {
 		server := &tunnelServer{simulation: s, process: started, peers: map[netip.Addr]*tunnelPeer{}, sessionsByID: map[uint32]*tunnel.SharedSession{}}
-		gateway := requireValue(edge.NewGateway(edge.GatewayConfig{Config: config, Name: target.Name, Registry: core.GetCurrentRegistry, Tunnel: server, Limiter: core.Limiter}))
-		started.tunnel, server.handler, server.receivePackets = server, gateway, gateway.ReceivePackets
+		configs := []edge.GatewayConfig{{Config: config, Name: target.Name, Registry: core.GetCurrentRegistry, Tunnel: server, Limiter: core.Limiter}}
+		group := requireValue(edge.NewGatewayGroup(slices.Repeat(configs, 1+target.index%3)...)) // Gateways differ in their number of partitions.
+		started.tunnel, server.handler, server.receivePackets = server, group, func(packets [][]byte) {
+			group.SplitPackets(packets, func(index int, packets [][]byte) { group.Partitions[index].ReceivePackets(packets) })
+		}
 		return
 	}
 	devices := map[netip.Addr]edge.Device{}
