@@ -13,6 +13,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
+// divisibleRequest has a part for each shard.
+type divisibleRequest[Request any] interface{ SelectShard(fleet.GroupID) Request }
+
 // callShards calls all shards at once, and passes handle each result as it arrives, on this goroutine.
 func callShards[Request, Item any](
 	ctx context.Context, hosts *hostSet, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
@@ -22,7 +25,10 @@ func callShards[Request, Item any](
 	options := hosts.getCallOptions()
 	options.Credential = rpc.GetCredential(ctx)
 	for index, shard := range shards {
-		host := hosts.GetHost(shard)
+		host, request := hosts.GetHost(shard), request
+		if divisible, isDivisible := any(request).(divisibleRequest[Request]); isDivisible {
+			request = divisible.SelectShard(shard)
+		}
 		host.config.Loop.Post(func() {
 			cancels[index] = method.CallUndecoded(host.router, shard, request, options, func(decode func() ([]Item, error)) {
 				results <- func() {

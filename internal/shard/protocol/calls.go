@@ -214,6 +214,12 @@ type EventsRequest struct {
 	Limit    int
 }
 
+// SelectShard omits the cursors of the other shards, with which a query's cost would grow with the square of their number.
+func (r EventsRequest) SelectShard(shard fleet.GroupID) EventsRequest {
+	r.After = map[fleet.GroupID]uint64{shard: r.After[shard]}
+	return r
+}
+
 // EventPage is one shard's reply. Events has all of the reader's events up to LastSequence.
 type EventPage struct {
 	Shard        fleet.GroupID
