@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -156,5 +157,45 @@ func TestCIDeviceEndsAndItsTrafficOutlivesTheReuseOfItsAddress(t *testing.T) {
 	requireSuccess(t, secondSocket.SetReadDeadline(time.Now().Add(time.Second)))
 	if length, _, err := secondSocket.ReadFrom(buffer); err == nil {
 		t.Errorf("the second device has received %q", buffer[:length])
+	}
+}
+
+func TestEndOfASessionEndsConnectAndLeavesAnUploadOpen(t *testing.T) {
+	f, issuer := startCluster(t, nil), oidctest.Start(t)
+	loginFile, profile := f.setUpLogin(issuer, "ci", "--ci", "ci", "--claim", "sub=job"), filepath.Join(t.TempDir(), "profile.json")
+	var session api.Session
+	requireSuccess(t, json.Unmarshal(f.runCLI(profile, 0, []byte(issuer.IssueToken("job", nil)), "login", loginFile, "--token-file", "-", "--json").stdout.Bytes(), &session))
+	f.openPass()
+	tunnel := startChild(t, f.buildCLICommand(profile, "connect", "--forward", "0=sat-001:7"))
+	var address string
+	waitUntil(f.ctx, t, "connect prints its listener", func() bool {
+		address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(tunnel.stdout.String())
+		return address != ""
+	})
+	connection, err := net.Dial("tcp", address)
+	requireSuccess(t, err)
+	f.closeAtTimeout(connection)
+	_, writeErr := connection.Write([]byte{1})
+	_, readErr := connection.Read(make([]byte, 1))
+	requireSuccess(t, errors.Join(writeErr, readErr))
+	command := f.buildCLICommand(profile, "send", "sat-001:7", "--label", "open")
+	input, err := command.StdinPipe()
+	requireSuccess(t, err)
+	send := startChild(t, command)
+	_, err = input.Write([]byte("start"))
+	requireSuccess(t, err)
+	waitUntil(f.ctx, t, "the upload is echoed", func() bool {
+		var list api.StreamList
+		requireSuccess(t, json.Unmarshal(f.runCLI(profile, 0, nil, "stream", "list", "--label", "open", "--json").stdout.Bytes(), &list))
+		return len(list.Streams) == 1 && list.Streams[0].DeliveredBytes > 0
+	})
+
+	f.runCLI(f.manifest.OperatorProfile, 0, nil, "fleet", "device", "retire", fmt.Sprint(session.DeviceID))
+	if notices := send.requireExitCode(t, 1).stderr.String(); !strings.Contains(notices, "stays open") {
+		t.Errorf("send printed %q, expected that the stream stays open", notices)
+	}
+	requireText(t, tunnel.requireExitCode(t, 1).stderr.String(), "passvpn login")
+	if _, err := connection.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("the tool's read gave %v, expected a reset", err)
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"strconv"
 	"strings"
@@ -97,5 +98,5 @@ func (o *connectOptions) runConnect(s *session) error {
 	if err == nil {
 		err = tunnel.Wait(s.ctx)
 	}
-	return cmp.Or(err, tunnel.Close())
+	return errors.Join(err, tunnel.Close())
 }

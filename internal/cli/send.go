@@ -173,6 +173,8 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 	case err == nil || stream.SavedBytes == 0 || stream.IsComplete || !stream.EndedAt.IsZero() || isCutError(err) || errors.Is(err, client.ErrContentMismatch):
 	case o.request.IdempotencyKey != "":
 		s.printNotice("stream %s has %d bytes saved; repeat the command to resume", stream.ID, stream.SavedBytes)
+	case client.HasCode(err, api.CodeUnauthenticated):
+		s.printNotice("stream %s stays open with %d saved bytes, unless its device was revoked; to end it, run with a valid profile: passvpn stream cancel %[1]s", stream.ID, stream.SavedBytes)
 	default:
 		s.printNotice("the stream will end truncated: the payload gets the %d saved bytes, then a RST; to discard them, run: passvpn stream cancel %s", stream.SavedBytes, stream.ID)
 	}

@@ -12,7 +12,9 @@ import (
 // them. This file keeps the end of a Session from silently losing them, or cutting a reply.
 
 const (
-	maxDrainTime      = 30 * time.Second
+	maxDrainTime = 30 * time.Second
+	// endedDrainTime applies once no gateway will save more, and lets the tools take what has arrived.
+	endedDrainTime    = time.Second
 	drainPollInterval = 20 * time.Millisecond
 	// minQuietPollCount outlasts the 200 ms timer of a local socket whose window was closed.
 	minQuietPollCount = 15

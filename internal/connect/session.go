@@ -78,6 +78,8 @@ type Session struct {
 	deviceLock io.Closer
 	// routesLost is nil without a TUN interface.
 	routesLost <-chan struct{}
+	// signInEnded is closed once the gateways reject the token of a profile from passvpn login, whose device ends with it.
+	signInEnded chan struct{}
 	// closeDevices runs once no relay holds relayLock for reading.
 	closeDevices func() error
 	relayLock    sync.RWMutex
@@ -108,7 +110,7 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime, listStreams: apiClient.ListStreams}
+	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime, listStreams: apiClient.ListStreams, signInEnded: make(chan struct{})}
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
@@ -131,7 +133,7 @@ func Start(config Config) (*Session, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	go s.followGateways()
-	if config.Notify != nil {
+	if config.Notify != nil || config.Profile.Login != nil {
 		go s.reportEvents()
 	}
 	return s, nil
@@ -142,6 +144,9 @@ func (s *Session) Wait(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return nil
+	case <-s.signInEnded:
+		s.drainTimeout = endedDrainTime
+		return errors.New("the session of this profile has ended; run passvpn login, and start connect again")
 	case <-s.routesLost:
 		return fmt.Errorf("interface %s was set down, which deleted its routes; start connect again", s.config.TUNName)
 	}
@@ -247,7 +252,10 @@ func (s *Session) reportEvents() {
 			}
 			return nil
 		})
-		if !errors.Is(err, client.ErrUnreachable) {
+		if s.config.Profile.Login != nil && client.HasCode(err, api.CodeUnauthenticated) {
+			close(s.signInEnded)
+			return
+		} else if !errors.Is(err, client.ErrUnreachable) {
 			s.reportNotice("events are no longer reported: %v", err)
 			return
 		}

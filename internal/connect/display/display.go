@@ -42,9 +42,9 @@ func FormatEvent(event api.Event) string {
 	if event.Kind == "restored" {
 		return FormatTime(event.Time) + " restored: the gateways were restored from a backup, so traffic saved earlier, and jobs created after the backup, may be lost"
 	}
-	line := fmt.Sprintf("%s %s %s:%d", FormatTime(event.Time), event.Kind, event.Payload, event.Port)
-	if event.Payload == "" && event.Port == 0 {
-		line = strings.TrimSuffix(line, " :0")
+	line := strings.TrimSpace(fmt.Sprintf("%s %s %s", FormatTime(event.Time), event.Kind, event.Payload))
+	if event.Port != 0 {
+		line += fmt.Sprintf(":%d", event.Port)
 	}
 	if event.Reason != "" {
 		line += " (" + event.Reason + ")"
