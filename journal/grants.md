@@ -39,6 +39,10 @@ All but the first were found by reading, and each has a test.
 - The same on board. The gateways pass a compressed blob unverified, and the agent reused a stored archive with the claimed digest after a held job. It no longer does for a confined request.
 - A link in a pushed directory was checked against the agent's directory, not the pushed one. And `self -> .` followed by `self/up -> ..` passes any lexical check, so no entry may be below a link.
 - The agent served any layout whose `index.json` had a name, newest first. Write access to one directory could so replace the payload's `detector:7`. It now serves only an index that a push from the registry has written.
+- That was half of it, as a model tester showed with skopeo. A reader of the repository installed its own copy, and replaced that copy's manifest file: a client that pulls a tag verifies no manifest. Or it pushed `detector:7@DIGEST` with an older digest.
+  The agent now verifies each manifest that it serves, and only a writer may pair a tag with another digest. Serving only a writer's images would have closed both, but then no account could deploy without also being able to publish. Layers are not hashed on board, because clients verify them.
+- A delta's base was the payload's latest push to any path. A dry run of a restricted account so gave 203 bytes for a right guess of a secret file, and 785 for a wrong one. A base must now be at a path that the sender may read or write.
+  Requiring the right to read would make a CI account with only `--write` send every firmware whole.
 
 ## Cost
 
