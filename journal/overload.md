@@ -64,12 +64,45 @@ A wait of 5.0 s is the whole of the window that the checker scores. The last row
 - **Starved gateways need longer timeouts.** `open-streams --scale 10`, with the runner, on four cores that other programs used too, had 767 elections in the drain's first minute before the limiter, 365 with it, and none once the timeouts followed the measured lateness. On eight idle cores no build had any.
   Only a gateway that was saturated in the previous tick reports lateness, so a paused one lengthens no later failover.
 
+## Bytes wait in the client
+
+A log of the limiter in each second showed a cycle of 2 s. The window grew, and all paused connections resumed. Their next writes waited, and were retransmitted up to three times. The reader fell behind, the window closed,
+and 10,000 connections got a zero window in a second. A cycle cost a connection several times the packets of a served write, so a refusal was dearer than the service.
+
+Once a customer has been refused, each ACK to it now carries a zero window, and the limiter reopens one window for each commit. Nothing is unacknowledged while a connection waits, and admission sets the rate of the input.
+Reopenings come last in their customer's queue, so a new SYN is refused while the oldest is overdue. Blob chunks and the attempts of jobs wait in the same queue: a refusal halfway would make a registry client discard its upload.
+
+All runs were on a machine that others loaded, and whose speed varied by half between runs. Each row is one run, and differences below a third mean little. *Late* means that the runner's own timers were late, so the run is invalid.
+Cells give the goodput against the peak, and the longest wait for an answer. The first five rows are `--base-write-rate 50000 --writes-per-second 2`, and the next five the default scenario.
+
+| Build | One down | Returning | Recovery | Run |
+|---|---|---|---|---|
+| Before, with 344,000 events | 0.50; 3.1 s | 0.58; 3.2 s | 18 s | Valid |
+| Events committed up to 8 s apart: 42,000 | 0.58; 1.9 s | 0.61; 1.9 s | 12 s | Late |
+| Windows close with their ACKs | 0.43; 5.0 s | 0.51; 5.0 s | Never | Late; other programs took 40 % of the cores from the kill on |
+| Answers to probes back off | 0.68; 1.0 s | 0.72; 1.0 s | 14 s | Late |
+| Balancing 3 s after the last refusal, not 10 s | 0.82; 3.8 s | 0.77; 1.0 s | 12 s | Late |
+| Events committed up to 8 s apart | 0.60; 2.3 s | 0.86; 1.3 s | 14 s | Late |
+| Windows close with their ACKs | 0.91; 1.8 s | 0.92; 0.8 s | 5 s | Late; shared cores, so a low peak |
+| Answers to probes back off | 1.00; 1.3 s | 0.96; 0.5 s | 1 s | The same |
+| Balancing after 3 s | 0.85; 1.3 s | 0.81; 0.9 s | 11 s | Late |
+| The same | 0.77; 0.7 s | 0.90; 0.6 s | 15 s | Valid |
+| Closed windows, at a base rate of 16,000 and 2 writes a second | 0.94; 1.3 s | 0.95; 0.6 s | 1 s | Valid; shared cores |
+
+The first row and the three with earlier balancing wrote to a disk, and the others to memory.
+
+- **Events were a seventh of the CPU time.** One costs about 100 µs to save, commit, index and list, which is more than the write that it refuses.
+- **A starved reader spent two thirds of its time answering.** In the third row it stayed behind its socket for 19 s, since it repeated a zero window for every stale probe.
+- **A RST could outlive its event,** which was saved afterwards, in back-to-back writes that took 8 % of a core. Refused SYNs now share one write in 0.1 s, and their RSTs follow it.
+
 ## Left
 
-- The backlog peaks during each garbage collection, which takes about a second of one core at 400 MiB of live heap. That is most of the waits above 2 s, and probably of the slow commands up to 16 s after the load has fallen; the queues were empty after 2 s.
-- A connection is silent until it is rebuilt. At 4 times capacity that took up to 7 s for the heavy customers and 3 s for the light ones.
-- A returning gateway stays without clients for as long as the overload lasts, because load moves no device.
-- Jobs, blob uploads and retries do not pass the limiter. The CPU time of downloads is not attributed to their customers, so it is the heavy writers who are refused.
+- Waits above 2 s without a fault coincide with the heap's growth and its collection. A gateway then has 30,000 page faults a second, and commits fall to a third for 2 to 3 s.
+- Goodput with a gateway down is lost in the first 4 to 8 s, in which its connections are rebuilt, and are silent. A returning gateway stops it for another 2 to 4 s, probably for the snapshots.
+- A returning gateway gets no shard and no client while the overload lasts, since it does not stay caught up for 10 s. The handover of each shard then delays commands by up to 0.8 s, which is the slow recovery; the queues are empty after 3 s.
+- In one run, the writes to one shard had no ACK for 4.8 s, 9 s after the kill. The cause was not found.
+- A stall of the gateway or the client for a second makes `connect` change gateway. After one of 1.5 s, 80 moves followed, and waits of 8 s.
+- The CPU time of downloads and of computing differences is not attributed to their customers, so it is the heavy writers who are refused.
 
 ## Replayed initiations
 
