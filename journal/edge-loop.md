@@ -11,10 +11,8 @@ The order of their events belonged to the Go runtime. So the simulator needed a 
 |---|---|
 | Coroutines (`iter.Pull`) that keep the blocking code, and that the loop resumes | Not built. It replays, but each connection keeps a stack, and every wait needs its own cancellation |
 | The edge on the data loop of each shard | Not built. A device has streams in several shards, but one WireGuard session, one owner and one order of dials |
-| Several edge loops, each with a share of the devices | Not built. The takeover, the transmit gate and the memory budgets span all devices |
-| One loop for the edge of a node | Built |
-
-One loop bounds a gateway's TCP and encryption to one core. Decryption runs on the socket readers.
+| One loop for the edge of a node | Built first. It bounds a gateway's TCP and encryption to one core |
+| Several edge loops, each with a share of the devices | Rejected at first, because the takeover, the transmit gate and the memory budgets span all devices. [Built](#the-ceiling-of-one-loop) once one loop was full |
 
 ## Design
 
@@ -60,3 +58,31 @@ runs of 10 s, which differ by up to 10 µs on a shared machine. The last column 
 
 In a download of 110 MB/s the edge takes 2.4 of 4.8 s/GB: 1.0 for ChaCha20-Poly1305, 0.3 for the kernel, and 0.4 for copies and checksums.
 In an upload of 60 MB/s it takes 2.9 of 19 s/GB, and on idle gateways 0.004 of 0.11 cores.
+
+## The ceiling of one loop
+
+In a profile of one fleet on a loaded machine, the edge's loop took 0.63 cores over three gateways. Ten fleets on five gateways are two fleets for each, so 1.26 cores of one loop.
+
+**First attempt: senders** (`c8483020`, removed by `d67abb5c`). Half of that was the cipher and `sendmsg`. Once they took an eighth of the loop, it passed its output to one goroutine for every four cores.
+That left an estimated 0.62 cores for two fleets, which I took to be enough.
+
+It was not. With ten fleets on six machines of 8 cores, the downlink fell to 0.12 of the offer as soon as the passes began, while a fifth of each machine was idle.
+The profiles had no full loop: the edge took about 0.55 cores. The sign was that all input came through `RunAlone`, which only a reader that is behind calls. The input delay was 32 to 42 s.
+Clients then heard nothing and repeated their handshakes, which took another tenth of each gateway. Even one fleet for each gateway filled some of them.
+
+So a loop is full long before it takes a whole core. The likely causes, which were not measured apart: its holder waits for the operating system on a busy machine, and a reader got the lock for 32 packets,
+but the loop's own goroutine for eight whole turns.
+
+**Partitions.** Each of up to four loops now runs a whole edge for the devices whose address hashes to it. The objections were smaller than they had seemed:
+
+- Each partition has its own gate, verifies its own devices, and adopts only its own. A takeover therefore lists the devices once for each partition.
+- The budgets are for each partition, so their number also follows the memory limit. The rates of handshakes are divided.
+- Notices arrive at the first, which forwards them by device. Balancing sums the counts, and each partition makes its share of the moves.
+- A reader that fed all loops would wait for each. The gateway chooses a session's receiver index, so it picks one whose low byte names the partition,
+  and a classic BPF program of three instructions selects the socket by that byte. Without it, a batch is split.
+
+The senders went, since a quarter of the load fits a loop with its cipher. One download is therefore again limited to one core.
+The simulated gateways have one, two and three partitions.
+
+A turn's small packets are also sorted by device before they are sent, so that the ACKs of one device's connections share a system call. That was not timed alone.
+With 5 streams for each device, which write once a second, under 4 % of the packets share one.

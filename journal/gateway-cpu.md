@@ -77,3 +77,21 @@ Between two of these machines the network carries about 55 MB/s each way. Pass-t
 
 With 20 saturated passes for 36 s on 12 cores, `90501a9` took 15.7 and 17.3 s/GB, and `c7b70c5` 15.2, 15.4 and 17.5: no change. Sharing Raft entries gained nothing here, since commits were already rare.
 The profile is flat: system calls 23 %, the Go scheduler 17 %, ciphers 16 %, copying and clearing 7 %, Raft and custody about 5 %. So `minimize_cpu` stays.
+
+## Processors that follow the load
+
+On a loaded machine, runs of one build differed by up to two times. So variants ran side by side, as the three gateways of one cluster, under 10,000 small writes a second. Their shares differ by about 4 %.
+
+| Processors | 8 | 3 | 2 |
+|---|---|---|---|
+| Cores of one gateway (one run) | 0.68 | 0.52 | 0.51 |
+
+Three save nearly as much as two, and keep a processor free beside a burst and the collector. `GOMAXPROCS` is now three times the load and one more, and at least 3.
+A gateway that takes over 2.2 of 8 cores has all of them, so this lowers the cost of a light load, and does not raise capacity.
+
+## Huge pages: built, and removed
+
+`6bf3b481` grew the heap once by up to 4 GiB without touching it, and marked it with `MADV_HUGEPAGE`. Side by side, that saved 3 and 15 % in two intervals of small writes. Huge pages for the program's text added nothing.
+
+With one fleet, whose heaps grew to 1.5 GB, clearing new huge pages then took 30 % of the gateways' time, where small faults had taken 4 %. This virtual machine's host seems to back free memory lazily,
+so that one fault of the guest is 512 of the host. Such hosts are common, and the cost comes just when the load rises. `30c0b8c4` removed it.
