@@ -273,7 +273,12 @@ A fleet offers about 108 MB/s of downlink. The uplinks stayed full in every run.
 | 5, 3 | Download budgets 10 to 20 times as large | 92 to 102 | 4.1 | 43 |
 | 4, 4 | None (f914d761) | 295 to 335 | 3.4 | 0 |
 | 4, 4 | The larger budgets | 207 to 259 | 3.8 | 32 on one, 0 on another |
+| 5, 3 | Four edge loops (938c62f9) | 131 to 238 | 4.4 | Under 0.7 |
+| 4, 4 | The same | 267 to 349 | 3.7 | Under 0.2 |
 
 **The first guess, the fixed budgets for downloads, was wrong.** Larger ones only let bytes wait 10 s for a client's ACK instead of 0.5 s.
 The readers of the WireGuard sockets were behind: all input passes through the edge's one loop, which is busy all of the time at 0.55 cores of CPU when threads wait for cores.
 Lost ACKs then make direct downloads time out, their leaders store them, and the pause for late clients stops the rest.
+
+With one edge loop for each socket, no single loop binds. An execution trace of four fleets on four gateways has 6.4 of 8 processors running and 14 goroutines runnable, for 3.7 cores of CPU time.
+So threads lose their cores to the emulation while they hold a loop, and commits take 0.6 to 1 s, with refusals. On these machines one gateway does not carry one fleet, and ten fleets need more than ten.
