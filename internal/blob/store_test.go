@@ -187,6 +187,17 @@ func TestFullQuotaIsRefusedUntilGarbageIsOldEnough(t *testing.T) {
 	}
 }
 
+func TestUploadAboveTheQuotaHasNoRetryTime(t *testing.T) {
+	f := startFixture(t)
+	f.putContent(1, generateContent(100, 1))
+	for _, expectedBytes := range []uint64{testQuotaBytes, testQuotaBytes + 1} {
+		_, err := f.StartUpload(t.Context(), 1, "test/1", expectedBytes)
+		if refusal, _ := errors.AsType[*shard.RefusalError](err); refusal == nil || (refusal.RetryAt == 0) != (expectedBytes > testQuotaBytes) {
+			t.Errorf("with expectedBytes %d, the error is %v, expected a refusal with a retry time only within the quota", expectedBytes, err)
+		}
+	}
+}
+
 func TestDerivationRunsOnceUntilItsResultIsCollected(t *testing.T) {
 	f := startFixture(t)
 	var runCount atomic.Int32

@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"encoding"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 const (
@@ -45,6 +47,11 @@ func (s *Store) StartUpload(ctx context.Context, customer fleet.CustomerID, id s
 		return nil, err
 	}
 	if _, err := s.runCommand(ctx, blobtable.Command{Customer: customer, Append: &blobtable.Append{UploadID: id, ExpectedBytes: expectedBytes}}); err != nil {
+		if errors.As(err, new(*shard.RefusalError)) {
+			if _, quotaBytes, usageErr := s.GetUsage(ctx, customer); usageErr == nil && expectedBytes > quotaBytes {
+				err = fmt.Errorf("the upload has %d bytes, and the quota of the customer's blob store is %d: %w", expectedBytes, quotaBytes, &shard.RefusalError{Reason: ReasonQuota})
+			}
+		}
 		return nil, err
 	}
 	return s.ResumeUpload(ctx, customer, id)

@@ -3,11 +3,13 @@
 package distribution
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +29,16 @@ func (c Content) Descriptor() ociregistry.Descriptor { return c.Described }
 
 // Close does nothing, because ociserver does not call it for a manifest. A backend frees its content after the request.
 func (Content) Close() error { return nil }
+
+// listWriter replaces the null with which ociserver ends an empty list by an array. It keeps the Content-Length.
+type listWriter struct{ http.ResponseWriter }
+
+func (w listWriter) Write(body []byte) (int, error) {
+	if start, isEmpty := bytes.CutSuffix(body, []byte(":null}")); isEmpty {
+		body = slices.Concat(start, []byte(":[]  }"))
+	}
+	return w.ResponseWriter.Write(body)
+}
 
 // GetResource returns the last element but one of a request's path, such as manifests, blobs or uploads.
 func GetResource(incoming *http.Request) string { return path.Base(path.Dir(incoming.URL.Path)) }
@@ -49,6 +61,10 @@ func ServeRequest(backend ociregistry.Interface, writer http.ResponseWriter, inc
 			http.ServeContent(writer, incoming, "", time.Time{}, content.(Content))
 		}
 		return err
+	case resource == "tags" || resource == "referrers" || reference == "_catalog":
+		if writer = (listWriter{writer}); incoming.URL.Query().Get("n") == "0" { // ociserver takes 0 for no limit.
+			incoming.URL.RawQuery = "last=~" // It sorts after every name.
+		}
 	}
 	ociserver.New(backend, &ociserver.Options{WriteError: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure }}).ServeHTTP(writer, incoming)
 	return err

@@ -98,6 +98,24 @@ func TestConformanceSuitePasses(t *testing.T) {
 	}
 }
 
+func TestEmptyListIsAnArray(t *testing.T) {
+	f, image := startFixture(t), newImage(1)
+	requireEmptyArray := func(path, key string) {
+		t.Helper()
+		var fields map[string]json.RawMessage
+		f.requireSuccess(json.Unmarshal(f.SendRequest("GET", "/v2/"+path, nil).Content, &fields))
+		if string(fields[key]) != "[]" {
+			t.Errorf("%s has the %s %s, expected []", path, key, fields[key])
+		}
+	}
+	requireEmptyArray("_catalog", "repositories")
+	f.PushNode("detector", "", image)
+	requireEmptyArray("detector/tags/list", "tags")
+	requireEmptyArray("detector/referrers/"+image.Digest.String(), "manifests")
+	f.PushNode("detector", "7", image)
+	requireEmptyArray("detector/tags/list?n=0", "tags")
+}
+
 func TestTagKeepsItsIndexImagesAndReferrersUntilItIsDeleted(t *testing.T) {
 	f, shared := startFixture(t), ocitest.NewLayer([]byte("shared"))
 	index := ocitest.NewIndex(ocitest.NewImage("amd64", shared, ocitest.NewLayer([]byte("amd64"))), ocitest.NewImage("arm64", shared))
@@ -227,7 +245,7 @@ func TestInvalidManifestsGetTheSpecifiedErrors(t *testing.T) {
 func TestStalledLongManifestDoesNotRefuseAShortOne(t *testing.T) {
 	f := startSerialFixture(t)
 	body, bodyWriter := io.Pipe()
-	request := httptest.NewRequest("PUT", "/v2/detector/manifests/1", body)
+	request := httptest.NewRequest(http.MethodPut, "/v2/detector/manifests/1", body)
 	request.SetBasicAuth("test", f.Password)
 	var group sync.WaitGroup
 	defer group.Wait()
