@@ -47,3 +47,17 @@ A gateway was killed 0.4 s after the start of a `run` on 300 targets, twice. Eac
 - A wait polled every 20 ms for each running target, so a run on 300 targets took 4.3 to 6.4 s, and their deletion 3.8 to 5.2 s. The interval now reaches that only gradually.
 - Closing the agent's lock file did not release the lock while another goroutine was between fork and exec. In one process, 34 restarts failed in 150 repeats of four tests, and none after an explicit unlock.
 - The first design removed the receipt of a program that had not started. That would lower the count of receipts below 1,000, and so readmit the oldest runs. It is now overwritten.
+
+## A payload that loses its state
+
+"At most once" first had a stated limit: a payload that lost `.passvpn` before the gateways had the receipt could run the command again. A model tester reproduced it with a kill of the agent and a deletion of that directory.
+The command ran twice, and the job ended `completed`. That is neither explicit nor unavoidable, and `run -- reboot` on a payload whose directory is in memory would loop.
+
+| Option | Verdict |
+|---|---|
+| A repeat only asks for the receipt | Every request that a fault cuts just before the agent reads it would need a manual retry, and so would each job after a restore |
+| The agent's state has a random ID, which the request names | The gateways do not know it before a payload's first job |
+| The state has a creation time, and a repeat needs one that precedes its job | Chosen. It is written at the first answered time query, so it needs no polling |
+
+The cost is a cautious answer: a payload that has never asked for the time, and whose agent has restarted since the job's creation, refuses a repeat that it has not run.
+The same tester found a `--check` that started after the job's lifetime, behind another push's check. A check now has the deadline of a command.

@@ -156,12 +156,21 @@ func TestRunOfAKilledAgentIsInterrupted(t *testing.T) {
 		commandLine, _ := os.ReadFile("/proc/" + pid + "/cmdline")
 		return len(commandLine) == 0
 	})
-	startAgent()
+	agent = startAgent()
 	if result := f.runJobCLI(1, "job output --wait "+jobID).Targets[0]; result.State != api.JobCommandFailed || result.Ending != api.EndingInterrupted || result.ExitCode != nil {
 		t.Fatalf("the result is %+v, expected an interruption", result)
 	}
 	f.runJobCLI(1, "job retry --wait "+jobID)
 	f.waitForStart(directory, "first")
+
+	jobID = f.queueBlockingRun("sat-001", "erased")
+	f.waitForStart(directory, "erased")
+	killAgent(agent)
+	requireSuccess(t, os.RemoveAll(filepath.Join(directory, ".passvpn")))
+	writeFile(t, directory, "erased.release", nil)
+	startAgent()
+	requireText(t, f.runJobCLI(1, "job output --wait "+jobID).Targets[0].Message, "may have run")
+	f.waitForStart(directory, "erased")
 }
 
 func TestCommandsTakeSeveralTargets(t *testing.T) {

@@ -93,7 +93,8 @@ type agent struct {
 	// pendingCommands has the pushes whose command is being redialled. installMutex guards it.
 	pendingCommands map[protocol.Request]bool
 
-	runs runState
+	runs     runState
+	creation stateCreation
 
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
@@ -132,6 +133,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer releaseLock(lock)
 	a.removeTemporaryFiles()
+	a.detectNewState()
 	a.rollBackInterruptedPush()
 	a.fillReserve()
 	defer a.startImageServer(ctx)()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -32,13 +33,23 @@ func (a *agent) findRollbackReceipt(request protocol.Request) (receipt protocol.
 	return receipt
 }
 
-// installWithCheck needs installMutex. It saves and returns success if the check passes. After an error, the path is unchanged.
+// installWithCheck needs installMutex. It saves and returns success if the check passes. The check starts only before request.Deadline.
+// After an error, the path is unchanged.
 func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, verifiedName string, success protocol.Receipt) (protocol.Receipt, error) {
+	deadline, err := a.waitForLocalDeadline(ctx, request)
+	if err != nil {
+		return protocol.Receipt{}, err
+	}
 	previous, err := a.takeSnapshot(request, verifiedName)
 	if err != nil {
 		return protocol.Receipt{}, fmt.Errorf("keep the previous version: %w", err)
 	}
-	if err = a.replacePath(request, verifiedName); err == nil {
+	if err = a.replacePath(request, verifiedName); err == nil && !time.Now().Before(deadline) {
+		if err = errors.Join(a.restoreSnapshot(previous), a.dropSnapshot()); err == nil {
+			err = errDeadlinePassed
+		}
+		return protocol.Receipt{}, err
+	} else if err == nil {
 		result := a.executeProgram(ctx, []string{"sh", "-c", request.Check.Command}, request.Check.Timeout)
 		if !result.IsSuccess() {
 			output := slices.Concat(result.Stderr.Data, result.Stdout.Data)

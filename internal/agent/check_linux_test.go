@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -28,7 +30,7 @@ func newCheckingAgent(t *testing.T, directory string) *agent {
 	for _, name := range []string{partialDirectory, baseDirectory, versionDirectory} {
 		requireSuccess(t, root.MkdirAll(name, 0o755))
 	}
-	config := Config{Directory: directory, BaseLimitBytes: defaultBaseLimitBytes, IsExecutionAllowed: true, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Directory: directory, BaseLimitBytes: defaultBaseLimitBytes, IsExecutionAllowed: true, DialUDP: dialClock(1), Logger: slog.New(slog.DiscardHandler)}
 	return &agent{Config: config, root: root, pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, 1)}
 }
 
@@ -81,7 +83,7 @@ type testPush struct {
 func (p testPush) send(t *testing.T, a *agent, version int64, check protocol.Check) protocol.Receipt {
 	t.Helper()
 	request, connection := encodePush(t, p.operation, "app/current", version, nil, p.content)
-	request.Check = check
+	request.Check, request.Deadline = check, runDeadline
 	receipt, err := a.receivePush(t.Context(), connection, request)
 	requireSuccess(t, err)
 	return receipt
@@ -153,10 +155,34 @@ func TestLinuxCheckThatCannotPassChangesNothingAndSendsNoCommand(t *testing.T) {
 	for expected, check := range map[string]protocol.Check{"timeout": {Command: "sleep 60", Timeout: time.Second}, "allow_exec": {Command: "true"}, "exit code 127": {Command: "./absent"}} {
 		a := newCheckingAgent(t, t.TempDir()) // It has no Dial, so a command would panic.
 		request, connection := encodePush(t, protocol.OperationPush, "main", 1, nil, []byte("1"))
-		request.Check, request.Command, a.IsExecutionAllowed = check, protocol.Command{Port: 9001}, expected != "allow_exec"
+		request.Check, request.Deadline, request.Command, a.IsExecutionAllowed = check, runDeadline, protocol.Command{Port: 9001}, expected != "allow_exec"
 		if receipt, err := a.receivePush(t.Context(), connection, request); err != nil || !strings.Contains(receipt.Message, expected) || len(describeTree(t, a.Directory)) != 1 {
 			t.Errorf("the push gave %+v and error %v, expected %q and no file", receipt, err, expected)
 		}
+	}
+}
+
+func TestLinuxCheckStartsOnlyBeforeItsDeadline(t *testing.T) {
+	for _, now := range []fleet.Time{runDeadline, runDeadline - 1} { // The second passes during the installation.
+		a, next, check := newCheckingAgent(t, t.TempDir()), testPush{protocol.OperationPush, []byte("2")}, protocol.Check{Command: "touch checked"}
+		testPush{protocol.OperationPush, []byte("1")}.send(t, a, 1, protocol.Check{})
+		expected := describeTree(t, a.Directory)
+		a.DialUDP = dialClock(now, 1)
+		if receipt := next.send(t, a, 2, check); receipt.Status != protocol.StatusExpired || receipt.Offset == 0 || !maps.Equal(describeTree(t, a.Directory), expected) {
+			t.Fatalf("the push gave %+v and the tree %v, expected an expiry that keeps the body, and %v", receipt, describeTree(t, a.Directory), expected)
+		}
+		if receipt := next.send(t, a, 2, check); receipt.Status != protocol.StatusOK {
+			t.Errorf("the retry gave %+v, expected an installation", receipt)
+		}
+	}
+}
+
+func TestLinuxPushOfAFileNamesTheDirectoryAtItsPath(t *testing.T) {
+	a := newCheckingAgent(t, t.TempDir())
+	requireSuccess(t, a.root.MkdirAll("app/current", 0o755))
+	request, connection := encodePush(t, protocol.OperationPush, "app", 1, nil, []byte("1"))
+	if _, err := a.receivePush(t.Context(), connection, request); err == nil || !strings.Contains(err.Error(), "app: is a directory") {
+		t.Errorf("the error is %v, expected it to name the directory", err)
 	}
 }
 
@@ -165,7 +191,7 @@ func TestLinuxRollbackNeedsNoFreeSpace(t *testing.T) {
 	directory, err := a.root.Open(".") // The file system is detached, so it has no other path.
 	requireSuccess(t, err)
 	defer directory.Close()
-	a.IsExecutionAllowed, a.Directory = true, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), directory.Fd())
+	a.IsExecutionAllowed, a.DialUDP, a.Directory = true, dialClock(1), fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), directory.Fd())
 	testPush{protocol.OperationPushDirectory, encodeBatch("main=" + string(previous))}.send(t, a, 1, protocol.Check{})
 	next, check := testPush{protocol.OperationPushDirectory, encodeBatch("main=2", "added=2")}, protocol.Check{Command: "head -c 100000000 /dev/zero >log"}
 	for range 2 {
@@ -181,7 +207,7 @@ func TestLinuxDirectoryWithACheckIsNotInstalledInPart(t *testing.T) {
 	testPush{protocol.OperationPushDirectory, encodeBatch("a=1", "b/c=1")}.send(t, a, 1, protocol.Check{})
 	expected := describeTree(t, a.Directory)
 	request, connection := encodePush(t, protocol.OperationPushDirectory, "app/current", 2, nil, encodeBatch("a=2", "b=2"))
-	request.Check.Command = "true"
+	request.Check.Command, request.Deadline = "true", runDeadline
 	if _, err := a.receivePush(t.Context(), connection, request); err == nil || !cmp.Equal(expected, describeTree(t, a.Directory)) {
 		t.Errorf("a file over a directory gave error %v and the tree %v, expected an error and %v", err, describeTree(t, a.Directory), expected)
 	}

@@ -80,6 +80,8 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redial
 	case err == nil:
 		defer connection.Close()
 		return a.sendCommand(ctx, request, connection)
+	case errors.Is(err, errStateIsNewer):
+		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d is not repeated, because %v", request.Command.Port, err)})
 	// A job of release 0.3 has no deadline, so it gets one dial.
 	case ctx.Err() != nil, errors.Is(err, errNoClock), !errors.Is(err, errDeadlinePassed) && request.Deadline != 0 && time.Now().Before(redialDeadline):
 		return receipt, nil
@@ -98,11 +100,15 @@ func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.
 	}
 	timeout := dialTimeout
 	if request.Deadline != 0 {
+		queriedAt := time.Now()
 		remaining, err := a.getRemainingTime(request.Deadline)
+		if err == nil || errors.Is(err, errDeadlinePassed) {
+			err = cmp.Or(a.checkStateAge(request), err)
+		}
 		if err != nil {
 			return nil, err
 		}
-		timeout = min(timeout, remaining)
+		timeout = min(timeout, remaining-time.Since(queriedAt))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -130,7 +136,9 @@ func (a *agent) queryClusterTime() (fleet.Time, error) {
 	if err != nil || len(answer) != len(query)+8 || !bytes.HasPrefix(answer, query) {
 		return 0, cmp.Or(err, errors.New("the answer is malformed"))
 	}
-	return fleet.Time(binary.BigEndian.Uint64(answer[len(query):])), nil
+	now := fleet.Time(binary.BigEndian.Uint64(answer[len(query):]))
+	a.recordStateCreation(now)
+	return now, nil
 }
 
 // querySpacecraft sends one datagram to fleet.TimeAddress, and returns the first one that comes back.

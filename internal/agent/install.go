@@ -194,6 +194,8 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	return a.tryCommand(ctx, request, time.Now().Add(commandTimeout))
 }
 
+var errIsDirectory = errors.New("is a directory; to push into it, end the path with a slash")
+
 // errSuperseded reports that some of a push is not on board, because a later job has changed its path.
 var errSuperseded = errors.New("a later job has changed a file of the push")
 
@@ -212,7 +214,9 @@ func (a *agent) replacePath(request protocol.Request, verifiedName string) error
 	case protocol.OperationPushImage:
 		isReplaced, err = a.unpackImage(request, verifiedName)
 	default:
-		err = protocol.RenameDurably(a.root, verifiedName, request.Path)
+		if err = protocol.RenameDurably(a.root, verifiedName, request.Path); err != nil && a.isDirectory(request.Path) {
+			err = &fs.PathError{Op: "replace", Path: request.Path, Err: errIsDirectory}
+		}
 		_, statErr := a.root.Lstat(verifiedName)
 		isReplaced = statErr != nil
 	}

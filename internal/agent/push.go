@@ -121,7 +121,12 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 
 // finishInstallation converts the result of an installation to that of its push, and removes the body unless a retry can use it.
 func (a *agent) finishInstallation(request protocol.Request, bodyName string, receipt protocol.Receipt, err error) (protocol.Receipt, error) {
-	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
+	if errors.Is(err, errDeadlinePassed) {
+		return protocol.Receipt{Status: protocol.StatusExpired, Offset: request.BodyBytes, Message: "not installed: its lifetime ended before its check could start"}, nil
+	} else if errors.Is(err, context.Canceled) { // The agent is stopping.
+		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: request.BodyBytes}, nil
+	}
+	if errors.Is(err, errTimeQuery) || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
 		return protocol.Receipt{Offset: request.BodyBytes}, err // The body is kept, so that a retry after a full disk sends nothing.
 	}
 	if _ = a.root.Remove(bodyName); err != nil {

@@ -65,6 +65,9 @@ func (a *agent) runOnce(ctx context.Context, request protocol.Request) (protocol
 		return receipt, ctx.Err()
 	}
 	deadline, err := a.waitForLocalDeadline(ctx, request)
+	if (err == nil || errors.Is(err, errDeadlinePassed)) && a.checkStateAge(request) != nil {
+		return buildInterruptedReceipt("the command is not repeated, because " + errStateIsNewer.Error()), nil
+	}
 	if err == nil {
 		err = a.saveRunReceipt(name, buildInterruptedReceipt("the agent restarted before the command's end was recorded; it may have run in part or completely"))
 	}

@@ -112,7 +112,7 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 	case protocol.StatusCommandFailed:
 		outcome.State = api.JobCommandFailed
 	case protocol.StatusExpired:
-		outcome.State = api.JobExpired
+		outcome.State, outcome.ResumeOffset = api.JobExpired, min(max(receipt.Offset, 0), t.Request.BodyBytes)
 	case protocol.StatusRolledBack:
 		outcome.State = api.JobRolledBack
 	case protocol.StatusSuperseded:

@@ -126,10 +126,12 @@ type Request struct {
 type Conditions struct {
 	// ProtocolVersion is CurrentVersion, or 0 in a job of release 0.3.
 	ProtocolVersion uint8 `cbor:",omitempty"`
-	// Deadline is the cluster time from which Command is not sent, and Program is not started. A job of release 0.3 has none.
+	// Deadline is the cluster time from which Command is not sent, and neither Program nor Check is started. A job of release 0.3 has none.
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
 	After JobKey `cbor:",omitzero"`
+	// IsRepeat says that an earlier attempt may have started Program or sent Command. An agent whose state is newer than Version then does neither.
+	IsRepeat bool `cbor:",omitempty"`
 	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
 	IsConfined bool `cbor:",omitempty"`
 	// Archive is set for an image of the gateways' registry.
@@ -176,7 +178,7 @@ const (
 	StatusEnd             // a batch has no more files
 	StatusCommandPending  // the file is installed, and its command is still to be sent; only the agent's records have it
 	StatusRolledBack      // the check did not pass, and the previous version has returned
-	StatusExpired         // the program was not started, because its deadline had passed
+	StatusExpired         // the program or the check was not started, because its deadline had passed
 	StatusArchiveRejected // Request.Archive is for another platform, or the agent cannot compress its layers
 )
 

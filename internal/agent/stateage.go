@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file detects a state directory that is newer than a job, as after a reboot that erases it. The absence of a receipt
+// then does not prove that an earlier attempt has not started the job's command.
+
+// stateCreationName has a cluster time since which the state directory has existed.
+const stateCreationName = protocol.StateDirectory + "/created"
+
+var errStateIsNewer = errors.New("it may have run already: an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job")
+
+// stateCreation has the agent's start while stateCreationName is still to be written, and otherwise the zero time.
+type stateCreation struct {
+	mutex     sync.Mutex
+	startedAt time.Time
+}
+
+func (a *agent) detectNewState() {
+	if _, err := a.root.Lstat(stateCreationName); errors.Is(err, fs.ErrNotExist) {
+		a.creation.startedAt = time.Now()
+	}
+}
+
+// recordStateCreation takes the spacecraft's answer to a time query. After an error, the next answer repeats the write.
+func (a *agent) recordStateCreation(now fleet.Time) {
+	a.creation.mutex.Lock()
+	defer a.creation.mutex.Unlock()
+	if now != 0 && !a.creation.startedAt.IsZero() && a.writeRecord(stateCreationName, wire.EncodeFile(now.Add(-time.Since(a.creation.startedAt)))) == nil {
+		a.creation.startedAt = time.Time{}
+	}
+}
+
+// checkStateAge fails with errStateIsNewer if the agent may have lost a receipt of request. It must follow an answered time query.
+func (a *agent) checkStateAge(request protocol.Request) error {
+	if !request.IsRepeat {
+		return nil
+	}
+	var createdAt fleet.Time
+	if encoded, err := a.root.ReadFile(stateCreationName); err != nil || wire.DecodeFile(encoded, &createdAt) != nil || createdAt.ToTime().UnixMicro() > request.Version {
+		return errStateIsNewer
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func TestLinuxRepeatStartsNoCommandInAStateThatIsNewerThanItsJob(t *testing.T) {
+	t.Parallel()
+	const createdAt = runDeadline / 2
+	var now atomic.Int64
+	config, commandCount := newRunConfig(t, func() fleet.Time { return fleet.Time(now.Load()) }), 0
+	config.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
+	}
+	now.Store(int64(createdAt - fleet.Time(time.Minute)))
+	expectRun(t, config, buildCountedRun("earlier", ""), protocol.StatusOK, "", 1)
+
+	now.Store(int64(createdAt + fleet.Time(10*time.Minute)))
+	run := buildCountedRun("a", "")
+	push, body := buildPushWithCommand()
+	run.Version, run.IsRepeat = createdAt.ToTime().UnixMicro(), true
+	push.Version, push.Conditions = run.Version, run.Conditions
+	for _, expected := range []protocol.Receipt{{Status: protocol.StatusOK}, {Status: protocol.StatusCommandFailed, Message: "may have run"}} {
+		expectRun(t, config, run, expected.Status, expected.Message, 2)
+		if receipt := pushToNewAgent(t, config, push, body); receipt.Status != expected.Status || !strings.Contains(receipt.Message, expected.Message) || commandCount != 1 {
+			t.Fatalf("the push gave %+v after %d commands, expected %+v after 1", receipt, commandCount, expected)
+		}
+		requireSuccess(t, os.RemoveAll(filepath.Join(config.Directory, protocol.StateDirectory)))
+	}
+	expectRun(t, config, buildCountedRun("first attempt", ""), protocol.StatusOK, "", 3)
+}

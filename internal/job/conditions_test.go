@@ -1,0 +1,28 @@
+package job
+
+import (
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func TestRequestWithACheckHasTheDeadline(t *testing.T) {
+	transfer := &Transfer{Request: protocol.Request{Operation: protocol.OperationPush, Check: protocol.Check{Command: "true"}}}
+	if transfer.setDeadline(5); transfer.Request.Deadline != 5 {
+		t.Errorf("the request has the deadline %d, expected 5", transfer.Request.Deadline)
+	}
+}
+
+// An agent that has lost its state asks for the body again, which ends the doubt about the installation, but not that about the command.
+func TestEachAttemptAfterOneInDoubtIsARepeat(t *testing.T) {
+	shards := &recordingShards{}
+	service := &Service{Config: Config{Shards: shards, Clock: shards}}
+	transfer := NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: protocol.OperationPush, Command: protocol.Command{Port: 9001}})
+	for attempt, isInDoubt := range []bool{false, true, false} {
+		transfer.IsInDoubt = isInDoubt
+		if err := service.saveStream(t.Context(), transfer, fleet.StreamID{Number: 7}); err != nil || transfer.Request.IsRepeat != (attempt > 0) {
+			t.Errorf("attempt %d has IsRepeat %t and error %v, expected a repeat from attempt 1", attempt, transfer.Request.IsRepeat, err)
+		}
+	}
+}
