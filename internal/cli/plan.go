@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/fleetapi"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/planfile"
 )
@@ -182,7 +182,7 @@ func showPlan(s *session) error {
 	if s.isJSON {
 		return s.printResult(contactPlan, nil)
 	}
-	contacts, err := httpapi.ParseContacts(contactPlan.Contacts)
+	contacts, err := fleetapi.ParseContacts(contactPlan.Contacts)
 	if err != nil {
 		return err
 	}

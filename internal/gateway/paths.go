@@ -8,7 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/statusapi"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -51,7 +51,7 @@ func (c *Core) describePaths(status *api.Status, reports routeReports) {
 	for _, gateway := range slices.Sorted(maps.Keys(reports)) {
 		for _, peer := range slices.Sorted(maps.Keys(reports[gateway].Paths)) {
 			path := reports[gateway].Paths[peer]
-			status.Paths = append(status.Paths, api.NodePath{Gateway: gateway, Peer: peer, Path: httpapi.ConvertPath(shard.SummarizePath(path))})
+			status.Paths = append(status.Paths, api.NodePath{Gateway: gateway, Peer: peer, Path: statusapi.ConvertPath(shard.SummarizePath(path))})
 			if path.Relay != "" && gateway < peer && c.Control.GetRegistry().GetGateway(peer) != nil {
 				addProblem(status, api.SeverityWarning, "gateway_unreachable", "repair the network between them", "%s reaches %s only through %s", gateway, peer, path.Relay)
 			}

@@ -7,15 +7,13 @@ import (
 	"net/http"
 
 	"github.com/kovarra-orbital/passvpn/internal/connlimit"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/keylimit"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // maxUnauthenticatedCount limits the TCP connections that have sent no ClientHello and, separately, those that have not yet carried a valid token.
 const maxUnauthenticatedCount = 8192
-
-// retainConnectionKey is the context key of a func() that exempts a request's connection from eviction.
-type retainConnectionKey struct{}
 
 // limitConnections keeps clients without a token from exhausting the server's file descriptors or its UDP streams.
 // It also limits the bytes of each connection.
@@ -36,10 +34,10 @@ func limitConnections(server *http.Server, maxCount int) {
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		socket := getSocket(connection)
 		if stream, isUDP := getUncountedSocket(socket).(tunnel.AcceptedUDPStream); isUDP {
-			return context.WithValue(ctx, retainConnectionKey{}, stream.PreventEviction)
+			return context.WithValue(ctx, call.RetainConnectionKey{}, stream.PreventEviction)
 		}
 		silent.AddConnection(socket)
-		return context.WithValue(ctx, retainConnectionKey{}, func() { removeConnection(socket) })
+		return context.WithValue(ctx, call.RetainConnectionKey{}, func() { removeConnection(socket) })
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
@@ -62,11 +60,4 @@ func getSocket(connection net.Conn) net.Conn {
 		return secure.NetConn()
 	}
 	return connection
-}
-
-// retainConnection follows the authentication of the request that has ctx.
-func retainConnection(ctx context.Context) {
-	if retain, isLimited := ctx.Value(retainConnectionKey{}).(func()); isLimited {
-		retain()
-	}
 }

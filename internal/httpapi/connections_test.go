@@ -11,12 +11,14 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 )
 
 func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
 	const maxCount = 4
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = NewServer(http.HandlerFunc(func(_ http.ResponseWriter, incoming *http.Request) { retainConnection(incoming.Context()) }), nil)
+	server.Config = NewServer(http.HandlerFunc(func(_ http.ResponseWriter, incoming *http.Request) { call.RetainConnection(incoming.Context()) }), nil)
 	server.Config.ReadHeaderTimeout, server.Config.TLSConfig = 0, &tls.Config{}
 	limitConnections(server.Config, maxCount)
 	server.TLS = server.Config.TLSConfig

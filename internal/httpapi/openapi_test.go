@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 )
 
 type description struct {
@@ -37,9 +38,9 @@ func parseDescription(t *testing.T) (parsed description) {
 }
 
 func TestOpenAPIMatchesEndpoints(t *testing.T) {
-	roles := map[access]string{
-		accessPublic: "none", accessDiagnostic: "engineer", accessGranted: "engineer", accessEngineer: "engineer", accessAdministrator: "administrator", accessOperator: "operator",
-		accessRecovery: "operator", accessOverride: "operator",
+	roles := map[call.Access]string{
+		call.AccessPublic: "none", call.AccessDiagnostic: "engineer", call.AccessGranted: "engineer", call.AccessEngineer: "engineer", call.AccessAdministrator: "administrator", call.AccessOperator: "operator",
+		call.AccessRecovery: "operator", call.AccessOverride: "operator",
 	}
 	served, described := map[string][]string{}, map[string][]string{}
 	for _, operation := range endpoints {
@@ -93,7 +94,7 @@ func TestOpenAPIMatchesTypes(t *testing.T) {
 		}
 	}
 	codes := slices.Sorted(slices.Values(schemas["Error"].Properties["code"].Enum))
-	if difference := cmp.Diff(slices.Sorted(maps.Keys(statusByCode)), codes); difference != "" {
+	if difference := cmp.Diff(slices.Sorted(maps.Keys(call.StatusByCode)), codes); difference != "" {
 		t.Errorf("error codes (-served +described):\n%s", difference)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/fleetapi"
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
@@ -96,7 +96,7 @@ func BuildPlanFleet(contacts []fleet.Contact) *Fleet {
 	source := &workload.Workload{Scenario: workload.Scenario{GatewayCount: 3, BackhaulDelayMS: 10}}
 	origin := slices.MinFunc(contacts, func(a, b fleet.Contact) int { return cmp.Compare(a.Start, b.Start) }).Start.ToTime()
 	for _, contact := range contacts {
-		for _, row := range httpapi.ConvertContact(&contact) {
+		for _, row := range fleetapi.ConvertContact(&contact) {
 			source.Contacts = append(source.Contacts, workload.Contact{
 				Station: row.Station, Spacecraft: row.Spacecraft, Start: row.Start.Sub(origin).Seconds(), End: row.End.Sub(origin).Seconds(),
 				UplinkBPS: int64(row.UplinkBPS), DownlinkBPS: int64(row.DownlinkBPS),

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/fleetapi"
 	"github.com/kovarra-orbital/passvpn/internal/orbit"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
@@ -55,14 +55,14 @@ func (f *Fleet) schedulePeriods(start time.Time, periodCount int, previous []api
 	}
 	booking, err := constellation.BookWindow(fleet.FromTime(start), fleet.FromTime(start.Add(time.Duration(periodCount)*period)), booked)
 	for _, contact := range booking.Contacts {
-		contacts = append(contacts, httpapi.ConvertContact(&contact)...)
+		contacts = append(contacts, fleetapi.ConvertContact(&contact)...)
 	}
 	return contacts, err
 }
 
 // parseContacts validates rows, and joins the adjacent rows of a link.
 func parseContacts(rows []api.Contact) ([]fleet.Contact, error) {
-	contacts, err := httpapi.ParseContacts(rows)
+	contacts, err := fleetapi.ParseContacts(rows)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,120 @@
+package streamapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+const contentTypeBytes = "application/octet-stream"
+
+func ReadReply(r *call.Request) (any, error) {
+	offset, awaitsEnd := r.ParseUint("offset", math.MaxInt64), r.ParseBool("wait", true)
+	info, err := r.AuthorizeStream(call.ActionRead)
+	if err := cmp.Or(r.ParameterErr, err, checkOffset(offset, info.ReplySavedBytes)); err != nil {
+		return nil, err
+	}
+	if info.IsTentative && !info.IsEstablished && info.Engineer == r.Account.ID && !info.State.IsOutcome() { // The server may speak first.
+		attachment, err := attachStream(r, call.ActionRead)
+		if err != nil {
+			return nil, err
+		}
+		attachment.Close()
+	}
+	endOffset := uint64(math.MaxUint64)
+	if !awaitsEnd && info.ReplyEnd == custody.EndNone {
+		endOffset = info.ReplySavedBytes
+	}
+	if err := prepareHTTP10Body(r, !awaitsEnd && info.ReplyEnd == custody.EndNone || info.ReplyEnd == custody.EndFIN, info.ReplySavedBytes-offset); err != nil {
+		return nil, err
+	} else if r.ContentLength != "" {
+		endOffset = info.ReplySavedBytes
+	}
+	return nil, copyStreamBytes(r, r.Shards.ReadReply, info.ID, offset, endOffset)
+}
+
+func ReadUndelivered(r *call.Request) (any, error) {
+	offset := r.ParseUint("offset", math.MaxInt64)
+	info, err := r.AuthorizeStream(call.ActionRead)
+	if err := cmp.Or(r.ParameterErr, err, checkOffset(offset, info.SavedBytes)); err != nil {
+		return nil, err
+	}
+	if err := prepareHTTP10Body(r, r.ConvertStream(info).IsComplete, info.SavedBytes-offset); err != nil {
+		return nil, err
+	}
+	return nil, copyStreamBytes(r, r.Shards.ReadUndelivered, info.ID, offset, math.MaxUint64)
+}
+
+// prepareHTTP10Body gives an HTTP/1.0 response a length, or refuses it. That protocol has no chunks, so without a length a cut body looks complete.
+func prepareHTTP10Body(r *call.Request, isLengthKnown bool, byteCount uint64) error {
+	if r.Incoming.ProtoAtLeast(1, 1) {
+		return nil
+	}
+	if !isLengthKnown {
+		return call.NewError(api.CodeInvalidRequest, "these bytes have no FIN, and HTTP/1.0 cannot report a cut response; expected HTTP/1.1 or later")
+	}
+	r.ContentLength = strconv.FormatUint(byteCount, 10)
+	return nil
+}
+
+func checkOffset(offset, savedBytes uint64) error {
+	if offset > savedBytes {
+		return call.NewError(api.CodeConflict, "offset is %d, but only %d bytes are saved", offset, savedBytes)
+	}
+	return nil
+}
+
+func copyStreamBytes(
+	r *call.Request, read func(context.Context, fleet.StreamID, uint64) ([]byte, error), id fleet.StreamID, offset, endOffset uint64,
+) error {
+	for checkedAt, ctx := time.Now(), shard.WithLeaderCheck(r.Context); offset < endOffset; ctx = r.Context {
+		// read may use the local replica. The leader checks the token even if this gateway has missed its revocation.
+		if time.Since(checkedAt) >= call.RevocationCheckInterval {
+			if _, err := r.Shards.GetStream(r.Context, id); err != nil {
+				return err
+			}
+			checkedAt = time.Now()
+		}
+		data, err := read(ctx, id, offset)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("stream %s at offset %d: %w", id, offset, err)
+		}
+		if err := r.WriteChunk(contentTypeBytes, data); err != nil {
+			return err
+		}
+		offset += uint64(len(data))
+	}
+	return r.WriteChunk(contentTypeBytes, nil)
+}
+
+func AcknowledgeReply(r *call.Request) (any, error) {
+	var body api.ReplyAcknowledgement
+	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
+		return nil, err
+	}
+	attachment, err := attachStream(r, call.ActionFree)
+	if err != nil {
+		return nil, err
+	}
+	defer attachment.Close()
+	status, _ := attachment.GetStatus()
+	if err := checkOffset(body.Offset, status.Readable); err != nil {
+		return nil, err
+	}
+	offset, err := shard.AcknowledgeReply(r.Context, attachment, body.Offset)
+	return api.ReplyAcknowledgement{Offset: offset}, err
+}

@@ -1,0 +1,49 @@
+package streamapi
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+)
+
+const eventPollInterval = 500 * time.Millisecond
+
+func ListEvents(r *call.Request) (any, error) {
+	isFollowing := r.ParseBool("follow", false)
+	filter := shard.EventFilter{
+		Customer: r.Account.Customer, Engineer: r.ParseEngineerFilter(), Cursor: r.Query.Get("cursor"), Limit: r.ParseLimit(),
+	}
+	var err error
+	if filter.Cursor == api.CursorNow {
+		_, filter.Cursor, err = r.Shards.ListEvents(r.Context, filter)
+	}
+	if err := cmp.Or(r.ParameterErr, err); err != nil {
+		return nil, err
+	}
+	for {
+		events, cursor, err := r.Shards.ListEvents(r.Context, filter)
+		// A gateway without quorum still serves the refusals that it made itself.
+		if err != nil && !errors.Is(err, shard.ErrUnavailable) {
+			return nil, err
+		}
+		page := api.EventPage{Events: call.ConvertAll(events, r.WithCurrentRegistry().ConvertEvent), Cursor: cursor, IsPartial: err != nil}
+		if !isFollowing {
+			return page, nil
+		}
+		if len(events) > 0 || !r.IsStreaming {
+			if err := r.WriteLine(page); err != nil {
+				return nil, err
+			}
+		}
+		if filter.Cursor = cursor; len(events) < filter.Limit {
+			if err := sleep.For(r.Context, eventPollInterval); err != nil {
+				return nil, err
+			}
+		}
+	}
+}

@@ -1,0 +1,290 @@
+package streamapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// The buffer of a body grows once a read fills it.
+const minUploadChunkBytes, UploadChunkBytes = 1 << 10, 64 << 10
+
+// upload moves one request body into custody, no faster than credit allows.
+type upload struct {
+	*call.Request
+	attachment           shard.Attachment
+	isFinal, hasProgress bool
+	// offset is the stream offset of pending, the bytes that were read but not yet written.
+	offset  uint64
+	pending []byte
+	// hash is that of the client's bytes below offset. It is nil if unknown, or if the stream has no hash.
+	hash *api.ContentHash
+	// chunks is closed after bodyErr is set, and nil once the close was received.
+	chunks      <-chan []byte
+	bodyErr     error
+	isFINQueued bool
+	admission   overload.Writer
+	// decided signals a new verdict of admission.
+	decided chan struct{}
+}
+
+func UploadData(r *call.Request) (any, error) {
+	if err := r.CheckRawUpload(); err != nil {
+		return nil, err
+	}
+	return SaveUpload(r, r.Incoming.Body)
+}
+
+func SaveUpload(r *call.Request, body io.Reader) (any, error) {
+	u := &upload{
+		Request: r, offset: r.ParseUint("offset", math.MaxInt64),
+		isFinal: r.ParseBool("final", true), hasProgress: r.ParseBool("progress", false),
+	}
+	prefixHash, err := parsePrefixHash(r)
+	if err != nil {
+		return nil, err
+	}
+	if u.attachment, err = attachStream(r, call.ActionWrite); err != nil {
+		return nil, err
+	}
+	defer u.attachment.Close()
+	u.attachment.SetWriterDevice(r.Token.Device)
+	info := u.attachment.GetInfo()
+	if info.IsHashed {
+		u.hash = prefixHash
+	}
+	if info.IsAbandoned {
+		u.attachment.Resume()
+	}
+	u.startAdmission()
+	defer u.admission.Close()
+	stopReading := u.startReading(body)
+	err = u.saveBody()
+	if hasLostClient := r.Incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF); err != nil && hasLostClient && !u.isFINQueued {
+		u.attachment.Abandon()
+	}
+	stopReading()
+
+	id := info.ID
+	if err == nil {
+		info, err = r.Shards.GetStream(r.Context, id)
+	}
+	if err == nil {
+		err = u.compareContent(&info)
+	}
+	status, _ := u.attachment.GetStatus()
+	last := api.UploadProgress{SavedBytes: status.Saved}
+	if err != nil {
+		last.Error = r.ConvertError(err)
+		last.Error.StreamID, last.Error.SavedBytes = id.String(), &status.Saved
+		err = last.Error
+	} else {
+		last.Stream = new(r.ConvertStream(info))
+	}
+	if u.hasProgress && err == nil {
+		return nil, r.BufferLine(last)
+	} else if r.IsStreaming { // The error must precede the reset that ends an unread body.
+		return nil, r.WriteLine(last)
+	}
+	return last.Stream, err
+}
+
+// parsePrefixHash returns the hash of the client's bytes before the body, or nil if it is unknown.
+func parsePrefixHash(r *call.Request) (hash *api.ContentHash, err error) {
+	if !r.Query.Has("prefix_crc64") && r.ParseUint("offset", math.MaxInt64) > 0 {
+		return nil, nil
+	}
+	hash = new(api.ContentHash)
+	if err := hash.UnmarshalText([]byte(cmp.Or(r.Query.Get("prefix_crc64"), "0"))); err != nil {
+		return nil, call.NewError(api.CodeInvalidRequest, "prefix_crc64: %v", err)
+	}
+	return hash, nil
+}
+
+// compareContent fails if the client's bytes so far are as many as info.SavedBytes, but differ.
+func (u *upload) compareContent(info *custody.StreamInfo) error {
+	if u.hash != nil && u.offset == info.SavedBytes && uint64(*u.hash) != info.ContentHash {
+		return fmt.Errorf("%w: the first %d bytes have CRC-64 %s, expected %s", shard.ErrContentMismatch, u.offset, u.hash, api.ContentHash(info.ContentHash))
+	}
+	return nil
+}
+
+// startReading passes the body to chunks from a goroutine, which stop waits for.
+func (u *upload) startReading(body io.Reader) (stop func()) {
+	controller := http.NewResponseController(u.Writer)
+	_ = controller.EnableFullDuplex()
+	chunks, stopped := make(chan []byte), make(chan struct{})
+	u.chunks = chunks
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, minUploadChunkBytes); u.bodyErr == nil; {
+			var byteCount int
+			if byteCount, u.bodyErr = body.Read(buffer); byteCount == 0 {
+				continue
+			}
+			select {
+			case chunks <- bytes.Clone(buffer[:byteCount]):
+			case <-stopped:
+				return
+			}
+			if byteCount == len(buffer) && byteCount < UploadChunkBytes {
+				buffer = make([]byte, UploadChunkBytes)
+			}
+		}
+	}()
+	return func() {
+		close(stopped)
+		if u.chunks != nil {
+			_ = controller.SetReadDeadline(time.Now().Add(-time.Second))
+			if u.Incoming.ProtoMajor == 1 {
+				u.Writer.Header().Set("Connection", "close")
+			}
+		}
+		for isOpen := true; isOpen; {
+			_, isOpen = <-chunks
+		}
+	}
+}
+
+func (u *upload) saveBody() error {
+	status, changed := u.attachment.GetStatus()
+	info, reportedBytes := u.attachment.GetInfo(), u.offset
+	if err := checkOffset(u.offset, info.SavedBytes); err != nil {
+		return err
+	}
+	for ; ; status, changed = u.attachment.GetStatus() {
+		u.takePending(info.SavedBytes)
+		if err := u.compareContent(&info); err != nil {
+			return err
+		}
+		if status.IsFINSaved { // Another writer may have finished the stream since this one attached.
+			u.takePending(status.Saved)
+		}
+		if err := u.writePending(&status); err != nil {
+			return err
+		}
+		if isDone, err := u.checkCompletion(status); isDone || err != nil {
+			return err
+		}
+		if u.hasProgress && status.Saved > reportedBytes {
+			reportedBytes = status.Saved
+			if err := u.WriteLine(api.UploadProgress{SavedBytes: reportedBytes}); err != nil {
+				return context.Canceled
+			}
+		}
+		if err := u.waitForInput(changed); err != nil {
+			return err
+		}
+	}
+}
+
+// writePending writes as many pending bytes as the credit and the limiter allow.
+func (u *upload) writePending(status *shard.Status) error {
+	if status.IsFINSaved || status.IsWriteCut {
+		return nil
+	}
+	offset := u.offset
+	isAdmitted, err := u.admitBytes(status, min(offset+uint64(len(u.pending)), max(status.Credit, offset)))
+	if !isAdmitted {
+		return err
+	}
+	if data := u.takePending(status.Credit); len(data) > 0 {
+		u.attachment.Write(offset, data)
+	}
+	if len(u.pending) > 0 && status.Saved >= u.offset {
+		u.attachment.ReportBlockedByte(u.offset)
+	}
+	return nil
+}
+
+// takePending removes and returns the pending bytes below endOffset.
+func (u *upload) takePending(endOffset uint64) []byte {
+	data := u.pending[:min(uint64(len(u.pending)), max(endOffset, u.offset)-u.offset)]
+	u.pending, u.offset = u.pending[len(data):], u.offset+uint64(len(data))
+	if u.hash != nil {
+		_, _ = u.hash.Write(data)
+	}
+	return data
+}
+
+// checkCompletion queues the FIN once it is due, and reports whether the whole body is saved.
+func (u *upload) checkCompletion(status shard.Status) (bool, error) {
+	isWritten := u.chunks == nil && len(u.pending) == 0
+	switch {
+	case status.Err != nil:
+		return false, status.Err
+	case status.IsFINSaved && u.offset+uint64(len(u.pending)) > status.Saved:
+		return false, call.NewError(api.CodeConflict, "the stream already ended after %d bytes", status.Saved)
+	case isWritten && u.isFinal && u.offset < status.Saved:
+		return false, call.NewError(api.CodeConflict, "the body ends at offset %d, but %d bytes are already saved", u.offset, status.Saved)
+	case isWritten && status.Saved >= u.offset && (status.IsFINSaved || !u.isFinal):
+		return true, nil
+	case status.IsWriteCut && status.Refusal != nil && u.offset > status.Saved:
+		return false, status.Refusal
+	case status.IsWriteCut:
+		return false, shard.ErrCut
+	case status.IsStalled:
+		return false, fmt.Errorf("%w: bytes after offset %d may still be saved and delivered; repeat the request, or read saved_bytes and is_complete of stream %s",
+			shard.ErrOutcomeUnknown, status.Saved, u.attachment.GetInfo().ID)
+	case status.Refusal != nil && len(u.pending) > 0 && status.Saved >= u.offset:
+		return false, status.Refusal
+	case isWritten && u.isFinal && !u.isFINQueued:
+		u.isFINQueued = true
+		u.attachment.CloseWrite(u.offset)
+	}
+	return false, nil
+}
+
+func (u *upload) waitForInput(changed <-chan struct{}) error {
+	chunks := u.chunks
+	if len(u.pending) > 0 {
+		chunks = nil
+	}
+	select {
+	case <-changed:
+	case <-u.decided:
+	case <-u.Context.Done():
+		return context.Cause(u.Context)
+	case chunk, isOpen := <-chunks:
+		if u.pending = chunk; !isOpen {
+			if u.chunks = nil; !errors.Is(u.bodyErr, io.EOF) {
+				return call.NewError(api.CodeInvalidRequest, "read request body: %v", u.bodyErr)
+			}
+		}
+	}
+	return nil
+}
+
+// startAdmission prepares admitBytes. The caller closes u.admission.
+func (u *upload) startAdmission() {
+	u.decided = make(chan struct{}, 1)
+	u.admission.Limiter = u.Limiter
+	u.admission.Request = overload.Request{Customer: u.Account.Customer, Notify: func(overload.Verdict) {
+		select {
+		case u.decided <- struct{}{}:
+		default:
+		}
+	}}
+}
+
+// admitBytes reports whether the stream may be written up to end. A refusal waits until the earlier bytes are saved, so that its offset is final.
+func (u *upload) admitBytes(status *shard.Status, end uint64) (isAdmitted bool, err error) {
+	u.admission.RecordSaved(status.Saved)
+	verdict := u.admission.AdmitBytes(end)
+	if verdict == overload.Refused && status.Saved >= u.offset {
+		return false, u.RefuseOverload(shard.BuildPause(new(u.attachment.GetInfo()), status.Saved))
+	}
+	return verdict == overload.Admitted, nil
+}
