@@ -12,6 +12,8 @@ const (
 	// A job reads up to maxJobReadCount payloads, and ends with the one that reaches maxJobReadBytes.
 	maxJobReadCount = 32
 	maxJobReadBytes = 128 << 10
+	// While more payloads wait than there are jobs, that limit is maxBusyJobReadBytes. Jobs are renewed once in a turn of the loop, which can transmit 8 MiB.
+	maxBusyJobReadBytes = 1 << 20
 )
 
 // readQueue reads payloads in a bounded number of background jobs, and each only once for all of its concurrent readers.
@@ -48,7 +50,11 @@ func (q *readQueue) addRead(location wal.Location, done func([]byte, error)) {
 func (q *readQueue) startJobs() {
 	for ; q.jobCount < maxReadJobCount && len(q.waiting) > 0; q.jobCount++ {
 		var batch []*payloadRead
-		for byteCount := uint64(0); len(q.waiting) > 0 && len(batch) < maxJobReadCount && byteCount < maxJobReadBytes; {
+		limitBytes := uint64(maxJobReadBytes)
+		if len(q.waiting) > maxReadJobCount {
+			limitBytes = maxBusyJobReadBytes
+		}
+		for byteCount := uint64(0); len(q.waiting) > 0 && len(batch) < maxJobReadCount && byteCount < limitBytes; {
 			batch, byteCount = append(batch, q.waiting[0]), byteCount+uint64(q.waiting[0].location.Length)
 			q.waiting[0], q.waiting = nil, q.waiting[1:]
 		}
