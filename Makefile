@@ -20,14 +20,14 @@ RACE_PACKAGES = $(filter-out $(SEQUENTIAL_PACKAGES:%=$(MODULE)/internal/%),$(PAC
 # These acceptance tests run again with the race detector in every node process.
 RACE_TESTS := TestToolsWithoutRootThroughConnectAndProxy|TestConnectionSurvivesRestartOfEachNodeOnItsPath|TestPassReportsAndUsageSurviveGatewayCrashes
 
-# The tests of cli run one after another, for about nine minutes with the race detector, so two processes divide them.
+# The tests of cli/filecmd run one after another, for several minutes with the race detector, so two processes divide them.
 RUN_RACE = go test -race -vet off -timeout 30m $(TEST_FLAGS)
-FIRST_CLI_TESTS := ^Test[A-O]
+FIRST_FILE_TESTS := ^Test[A-O]
 
 test-race:
-	$(RUN_RACE) -run '$(FIRST_CLI_TESTS)' ./internal/cli & first=$$!; \
-	$(RUN_RACE) -skip '$(FIRST_CLI_TESTS)' ./internal/cli & second=$$!; \
-	$(RUN_RACE) -p $(PARALLELISM) $(filter-out $(MODULE)/internal/cli,$(RACE_PACKAGES)); status=$$?; \
+	$(RUN_RACE) -run '$(FIRST_FILE_TESTS)' ./internal/cli/filecmd & first=$$!; \
+	$(RUN_RACE) -skip '$(FIRST_FILE_TESTS)' ./internal/cli/filecmd & second=$$!; \
+	$(RUN_RACE) -p $(PARALLELISM) $(filter-out $(MODULE)/internal/cli/filecmd,$(RACE_PACKAGES)); status=$$?; \
 	wait $$first || status=1; wait $$second || status=1; exit $$status
 	go test -race -vet off -count 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/internal/agent"
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
@@ -42,7 +43,7 @@ type outboxRuleConfig struct {
 }
 
 func (c outboxRuleConfig) parseRule() (agent.OutboxRule, error) {
-	var lifetime durationValue
+	var lifetime session.DurationValue
 	if c.Order != "" && c.Order != "oldest" && c.Order != "newest" {
 		return agent.OutboxRule{}, fmt.Errorf("order is %q, expected oldest or newest", c.Order)
 	}
@@ -71,7 +72,7 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with address and directory")
 	_ = command.MarkFlagRequired("config")
 	command.RunE = func(*cobra.Command, []string) error {
-		ignoreClosedLog()
+		session.IgnoreClosedLog()
 		var config agentConfig
 		if err := node.ReadJSONFile(configPath, &config); err != nil {
 			return err
@@ -98,7 +99,7 @@ func newAgentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(guardBlockedWrites(command.Context(), command.ErrOrStderr()), nil))
+		logger := slog.New(slog.NewTextHandler(session.GuardBlockedWrites(command.Context(), command.ErrOrStderr()), nil))
 		logger.Info("file agent started", "address", listener.Addr(), "directory", config.Directory)
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{

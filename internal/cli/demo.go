@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/demo"
 )
 
@@ -19,11 +20,11 @@ func newDemoCommand() *cobra.Command {
 			if isJSON {
 				output = command.ErrOrStderr()
 			}
-			result, err := demo.Run(command.Context(), guardBlockedWrites(command.Context(), output))
+			result, err := demo.Run(command.Context(), session.GuardBlockedWrites(command.Context(), output))
 			if err != nil || !isJSON {
 				return err
 			}
-			return json.NewEncoder(guardBlockedWrites(command.Context(), command.OutOrStdout())).Encode(result)
+			return json.NewEncoder(session.GuardBlockedWrites(command.Context(), command.OutOrStdout())).Encode(result)
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON, and the steps on stderr")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
@@ -45,9 +46,9 @@ func newSpacecraftCommand() *cobra.Command {
 	}
 	command.RunE = func(*cobra.Command, []string) error {
 		if onboard.ConfigPath == "" {
-			return newUsageError("--config is required")
+			return session.NewUsageError("--config is required")
 		}
-		ignoreClosedLog()
+		session.IgnoreClosedLog()
 		return onboard.Run(command.Context())
 	}
 	return command
@@ -80,9 +81,9 @@ func newNodeCommand[Config any, Pointer interface {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if path == "" {
-				return newUsageError("--config is required")
+				return session.NewUsageError("--config is required")
 			}
-			ignoreClosedLog()
+			session.IgnoreClosedLog()
 			var config Config
 			if err := node.LoadConfig(path, Pointer(&config)); err != nil {
 				return err

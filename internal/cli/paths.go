@@ -6,19 +6,20 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 )
 
 // addPathRows shows the busiest path of each peer. The JSON output has all.
-func addPathRows(output *table, paths []api.NodePath) {
+func addPathRows(output *session.Table, paths []api.NodePath) {
 	paths = slices.SortedStableFunc(slices.Values(paths), func(a, b api.NodePath) int {
 		return cmp.Or(cmp.Compare(a.Peer, b.Peer), cmp.Compare(b.FromPeer.RateBPS, a.FromPeer.RateBPS))
 	})
 	if len(paths) > 0 {
-		output.addRow()
-		output.addRow("NODE", "GATEWAY", "TRANSPORT", "ROUND TRIP", "TO NODE", "FROM NODE")
+		output.AddRow()
+		output.AddRow("NODE", "GATEWAY", "TRANSPORT", "ROUND TRIP", "TO NODE", "FROM NODE")
 	}
 	for _, path := range slices.CompactFunc(paths, func(a, b api.NodePath) bool { return a.Peer == b.Peer }) {
-		output.addRow(path.Peer, path.Gateway, formatTransport(path.Path), formatRoundTrip(path.Path), formatDirection(path.ToPeer), formatDirection(path.FromPeer))
+		output.AddRow(path.Peer, path.Gateway, formatTransport(path.Path), formatRoundTrip(path.Path), formatDirection(path.ToPeer), formatDirection(path.FromPeer))
 	}
 }
 
@@ -30,11 +31,11 @@ func formatBackhaul(path *api.Path) string {
 }
 
 func formatTransport(path api.Path) string {
-	return path.Transport + selectText(path.Relay != "", " through "+path.Relay, "")
+	return path.Transport + session.SelectText(path.Relay != "", " through "+path.Relay, "")
 }
 
 func formatRoundTrip(path api.Path) string { return fmt.Sprintf("%.1f ms", 1000*path.RoundTripSeconds) }
 
 func formatDirection(direction api.PathDirection) string {
-	return fmt.Sprintf("%s %s, %.2f%% loss", selectText(direction.IsSaturated, "full at", "peak"), formatRate(direction.RateBPS), 100*direction.Loss)
+	return fmt.Sprintf("%s %s, %.2f%% loss", session.SelectText(direction.IsSaturated, "full at", "peak"), session.FormatRate(direction.RateBPS), 100*direction.Loss)
 }

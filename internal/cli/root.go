@@ -1,5 +1,7 @@
 // Package cli implements the passvpn command. Results go to stdout and progress
 // to stderr. A command's RunE gets a context that SIGINT and SIGTERM cancel.
+//
+// This package has the root command, the commands that run nodes, and those that report status. The others are in its subpackages.
 package cli
 
 import (
@@ -11,32 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/cli/filecmd"
+	"github.com/kovarra-orbital/passvpn/internal/cli/fleetcmd"
+	"github.com/kovarra-orbital/passvpn/internal/cli/plancmd"
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
+	"github.com/kovarra-orbital/passvpn/internal/cli/streamcmd"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
-
-// The exit codes.
-const (
-	exitSuccess = iota
-	exitFailure
-	exitUsage
-	exitRefused
-	exitExpired
-)
-
-// exitError is an error with an exit code other than exitFailure.
-type exitError struct {
-	code int
-	error
-}
-
-// errSilentFailure gives exitFailure without a message.
-var errSilentFailure = errors.New("failed")
-
-func newUsageError(format string, arguments ...any) error {
-	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
-}
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -48,10 +32,10 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
-	addCommandGroup(root, "Engineers", newJoinCommand(), newLoginCommand(), newProfileCommand(),
-		newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
-	addCommandGroup(root, "Files", newPushCommand(), newRunCommand(), newJobCommand(), newPullCommand(), newFileCommand(), newReceiveCommand(), newBucketCommand(), newImageRegistryCommand())
-	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand(), newClusterCommand())
+	addCommandGroup(root, "Engineers", fleetcmd.NewJoinCommand(), fleetcmd.NewLoginCommand(), fleetcmd.NewProfileCommand(),
+		streamcmd.NewConnectCommand(), streamcmd.NewProxyCommand(), streamcmd.NewSSHConfigCommand(), streamcmd.NewSendCommand(), streamcmd.NewStreamCommand(), streamcmd.NewEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Files", filecmd.NewPushCommand(), filecmd.NewRunCommand(), filecmd.NewJobCommand(), filecmd.NewPullCommand(), filecmd.NewFileCommand(), filecmd.NewReceiveCommand(), filecmd.NewBucketCommand(), filecmd.NewImageRegistryCommand())
+	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), plancmd.NewPlanCommand(), fleetcmd.NewFleetCommand(), fleetcmd.NewClusterCommand())
 
 	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand(), newWebhookCommand())...)
 	root.AddCommand(newVersionCommand())
@@ -81,29 +65,19 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		return exitSuccess
+		return session.ExitSuccess
 	}
-	if errors.Is(err, errSilentFailure) {
-		return exitFailure
+	if errors.Is(err, session.ErrSilentFailure) {
+		return session.ExitFailure
 	}
-	stderr = guardBlockedWrites(ctx, stderr)
+	stderr = session.GuardBlockedWrites(ctx, stderr)
 	for line := range strings.Lines("passvpn: " + err.Error()) {
 		fmt.Fprintln(stderr, display.EscapeText(strings.TrimSpace(line)))
 	}
-	code := getExitCode(err)
-	if !isParsed || code == exitUsage {
+	code := session.GetExitCode(err)
+	if !isParsed || code == session.ExitUsage {
 		fmt.Fprintf(stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
-		return exitUsage
+		return session.ExitUsage
 	}
 	return code
-}
-
-func getExitCode(err error) int {
-	if exit, ok := errors.AsType[*exitError](err); ok {
-		return exit.code
-	}
-	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeRefused {
-		return exitRefused
-	}
-	return exitFailure
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
+	"github.com/kovarra-orbital/passvpn/internal/cli/streamcmd"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
 )
 
@@ -17,16 +20,16 @@ import (
 const statusRetryTimeout = 2 * time.Second
 
 func newStatusCommand() *cobra.Command {
-	return newReportCommand("status", "Show the cluster's health, with causes", func(s *session) error {
-		s.client.RetryTimeout = statusRetryTimeout
-		status, err := s.client.GetStatus(s.ctx)
+	return session.NewReportCommand("status", "Show the cluster's health, with causes", func(s *session.Session) error {
+		s.Client.RetryTimeout = statusRetryTimeout
+		status, err := s.Client.GetStatus(s.Context)
 		if err != nil {
 			return err
 		}
-		return s.printResult(status, func(output *table) {
-			output.addRow("health", selectText(status.IsHealthy, "healthy", "unhealthy")+", as "+status.Gateway+" sees it")
-			output.addRow("cluster time", status.Time)
-			output.addRow("plan", fmt.Sprintf("version %d, until %s", status.PlanVersion, display.FormatTime(status.PlanHorizon)))
+		return s.PrintResult(status, func(output *session.Table) {
+			output.AddRow("health", session.SelectText(status.IsHealthy, "healthy", "unhealthy")+", as "+status.Gateway+" sees it")
+			output.AddRow("cluster time", status.Time)
+			output.AddRow("plan", fmt.Sprintf("version %d, until %s", status.PlanVersion, display.FormatTime(status.PlanHorizon)))
 			addNodeRow(output, "gateways", status.Gateways)
 			addNodeRow(output, "stations", status.Stations)
 			var recorders []api.NodeStatus
@@ -36,26 +39,26 @@ func newStatusCommand() *cobra.Command {
 			addNodeRow(output, "recorders", recorders)
 			addVersionRows(output, status.ListVersions())
 			for _, problem := range status.Problems {
-				output.addRow(problem.Severity, problem.Code+": "+problem.Message)
+				output.AddRow(problem.Severity, problem.Code+": "+problem.Message)
 				if problem.Remedy != "" {
-					output.addRow("  remedy", problem.Remedy)
+					output.AddRow("  remedy", problem.Remedy)
 				}
 			}
 			addRecorderRows(output, status.Recorders)
 			addPathRows(output, status.Paths)
 			if len(status.Groups) > 0 {
-				output.addRow()
-				output.addRow("GROUP", "LEADER", "REPLICAS", "LOCAL STATE")
+				output.AddRow()
+				output.AddRow("GROUP", "LEADER", "REPLICAS", "LOCAL STATE")
 			}
 			for _, group := range status.Groups {
-				name := selectText(group.Group == 0, "control", fmt.Sprint("shard ", group.Group))
-				output.addRow(name, group.Leader, strings.Join(group.Replicas, ","), group.LocalState)
+				name := session.SelectText(group.Group == 0, "control", fmt.Sprint("shard ", group.Group))
+				output.AddRow(name, group.Leader, strings.Join(group.Replicas, ","), group.LocalState)
 			}
 		})
 	})
 }
 
-func addNodeRow(output *table, title string, nodes []api.NodeStatus) {
+func addNodeRow(output *session.Table, title string, nodes []api.NodeStatus) {
 	var unreachable []string
 	for _, node := range nodes {
 		if !node.IsReachable {
@@ -63,43 +66,43 @@ func addNodeRow(output *table, title string, nodes []api.NodeStatus) {
 		}
 	}
 	if len(nodes) > 0 {
-		output.addRow(title, fmt.Sprintf("%d of %d reachable", len(nodes)-len(unreachable), len(nodes))+
-			selectText(len(unreachable) > 0, "; unreachable: "+strings.Join(unreachable, ", "), ""))
+		output.AddRow(title, fmt.Sprintf("%d of %d reachable", len(nodes)-len(unreachable), len(nodes))+
+			session.SelectText(len(unreachable) > 0, "; unreachable: "+strings.Join(unreachable, ", "), ""))
 	}
 }
 
 func newRouteCommand() *cobra.Command {
-	listRoutes := func(s *session) error {
-		list, err := s.client.ListRoutes(s.ctx, s.getArgument(0))
+	listRoutes := func(s *session.Session) error {
+		list, err := s.Client.ListRoutes(s.Context, s.GetArgument(0))
 		if err != nil {
 			return err
 		}
-		return s.printResult(list, func(output *table) { addRouteRows(output, list.Routes) })
+		return s.PrintResult(list, func(output *session.Table) { addRouteRows(output, list.Routes) })
 	}
-	return newParentCommand("route", "Show which station reaches which spacecraft",
-		newReportCommand("list [TARGET]", "List the current routes", listRoutes),
-		newReportCommand("explain TARGET", "Say why a spacecraft has its route, or has none", explainRoute))
+	return session.NewParentCommand("route", "Show which station reaches which spacecraft",
+		session.NewReportCommand("list [TARGET]", "List the current routes", listRoutes),
+		session.NewReportCommand("explain TARGET", "Say why a spacecraft has its route, or has none", explainRoute))
 }
 
-func addRouteRows(output *table, routes []api.Route) {
-	output.addRow("SPACECRAFT", "PREFIX", "STATION", "STATE", "EXPIRES", "UPLINK", "DOWNLINK", "REASON")
+func addRouteRows(output *session.Table, routes []api.Route) {
+	output.AddRow("SPACECRAFT", "PREFIX", "STATION", "STATE", "EXPIRES", "UPLINK", "DOWNLINK", "REASON")
 	for _, route := range routes {
-		state := selectText(route.IsSelected, "selected", "standby") + selectText(route.IsDraining, ",draining", "") +
-			selectText(route.IsTransmitting, ",transmitting", "") + selectText(route.IsSilent, ",silent", "")
-		output.addRow(route.Spacecraft, route.Prefix, route.Station, state, route.ExpiresAt,
-			formatRate(route.UplinkBPS), formatRate(route.DownlinkBPS), route.Reason)
+		state := session.SelectText(route.IsSelected, "selected", "standby") + session.SelectText(route.IsDraining, ",draining", "") +
+			session.SelectText(route.IsTransmitting, ",transmitting", "") + session.SelectText(route.IsSilent, ",silent", "")
+		output.AddRow(route.Spacecraft, route.Prefix, route.Station, state, route.ExpiresAt,
+			session.FormatRate(route.UplinkBPS), session.FormatRate(route.DownlinkBPS), route.Reason)
 	}
 }
 
-func explainRoute(s *session) error {
-	result, err := s.client.ExplainRoute(s.ctx, s.arguments[0])
+func explainRoute(s *session.Session) error {
+	result, err := s.Client.ExplainRoute(s.Context, s.Arguments[0])
 	if err != nil {
 		return err
 	}
-	return s.printResult(result, func(output *table) {
-		output.addRow(result.Explanation)
+	return s.PrintResult(result, func(output *session.Table) {
+		output.AddRow(result.Explanation)
 		for _, spool := range result.Spools {
-			output.addRow("staged at " + spool.Station + ": " + describeSpool(spool))
+			output.AddRow("staged at " + spool.Station + ": " + streamcmd.DescribeSpool(spool))
 		}
 		if len(result.Routes) > 0 {
 			addRouteRows(output, result.Routes)
@@ -117,41 +120,54 @@ func formatOutboxes(outboxes []api.OutboxUsage) string {
 }
 
 func newQueueCommand() *cobra.Command {
-	listQueues := func(s *session) error {
-		list, err := s.client.ListQueues(s.ctx)
+	listQueues := func(s *session.Session) error {
+		list, err := s.Client.ListQueues(s.Context)
 		if err != nil {
 			return err
 		}
-		return s.printResult(list, func(output *table) {
-			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN", "FILES ON BOARD", "RECORDED")
+		return s.PrintResult(list, func(output *session.Table) {
+			output.AddRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN", "FILES ON BOARD", "RECORDED")
 			for _, queue := range list.Queues {
 				for _, usage := range queue.Customers {
-					output.addRow(queue.Spacecraft, usage.Customer, humanize.IBytes(usage.UplinkBytes), humanize.IBytes(usage.DownlinkBytes),
-						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain, formatOutboxes(usage.Outboxes), formatRecordings(usage.Recordings))
+					output.AddRow(queue.Spacecraft, usage.Customer, humanize.IBytes(usage.UplinkBytes), humanize.IBytes(usage.DownlinkBytes),
+						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain, formatOutboxes(usage.Outboxes), streamcmd.FormatRecordings(usage.Recordings))
 				}
 			}
 		})
 	}
-	return newParentCommand("queue", "Show the custody queues", newReportCommand("list", "List the queues that hold traffic", listQueues))
+	return session.NewParentCommand("queue", "Show the custody queues", session.NewReportCommand("list", "List the queues that hold traffic", listQueues))
 }
 
 func newPassesCommand() *cobra.Command {
 	var limit int
-	command := newReportCommand("passes [TARGET]", "List the next passes and their free uplink volume", func(s *session) error {
-		list, err := s.client.ListPasses(s.ctx, s.getArgument(0), limit)
+	command := session.NewReportCommand("passes [TARGET]", "List the next passes and their free uplink volume", func(s *session.Session) error {
+		list, err := s.Client.ListPasses(s.Context, s.GetArgument(0), limit)
 		if err != nil {
 			return err
 		}
-		return s.printResult(list, func(output *table) {
-			output.addRow("SPACECRAFT", "STATIONS", "START", "END", "STARTS IN", "UPLINK VOLUME", "FREE", "SILENT STATIONS")
+		return s.PrintResult(list, func(output *session.Table) {
+			output.AddRow("SPACECRAFT", "STATIONS", "START", "END", "STARTS IN", "UPLINK VOLUME", "FREE", "SILENT STATIONS")
 			for _, pass := range list.Passes {
 				delay := pass.Start.Sub(list.Time)
-				output.addRow(pass.Spacecraft, strings.Join(pass.Stations, ","), pass.Start, pass.End,
-					selectText(delay > 0, delay.Round(time.Second).String(), "now"), humanize.IBytes(pass.UplinkBytes), humanize.IBytes(pass.FreeUplinkBytes),
+				output.AddRow(pass.Spacecraft, strings.Join(pass.Stations, ","), pass.Start, pass.End,
+					session.SelectText(delay > 0, delay.Round(time.Second).String(), "now"), humanize.IBytes(pass.UplinkBytes), humanize.IBytes(pass.FreeUplinkBytes),
 					strings.Join(pass.SilentStations, ","))
 			}
 		})
 	})
 	command.Flags().IntVar(&limit, "limit", 20, "maximum number of passes")
 	return command
+}
+
+// addRecorderRows lists the recorders that hold something, or are unreachable. The JSON output has all.
+func addRecorderRows(output *session.Table, recorders []api.RecorderStatus) {
+	recorders = slices.DeleteFunc(slices.Clone(recorders), func(recorder api.RecorderStatus) bool { return recorder.IsReachable && recorder.HeldBytes == 0 })
+	if len(recorders) > 0 {
+		output.AddRow()
+		output.AddRow("RECORDER", "HOLDS", "DISK", "RATE", "HANDED OVER BY", "REPORTED")
+	}
+	for _, recorder := range recorders {
+		output.AddRow(recorder.Name, humanize.IBytes(recorder.HeldBytes), humanize.IBytes(recorder.UsedBytes)+" of "+humanize.IBytes(recorder.LimitBytes),
+			session.FormatRate(recorder.RateBPS), recorder.EstimatedHandover, recorder.ReportedAt)
+	}
 }

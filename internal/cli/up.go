@@ -15,6 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/internal/cli/plancmd"
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/planfile"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
@@ -50,10 +52,10 @@ func newUpCommand() *cobra.Command {
 }
 
 func runUp(command *cobra.Command, flags upFlags) (err error) {
-	ignoreClosedLog()
+	session.IgnoreClosedLog()
 	ctx, began := command.Context(), time.Now()
-	stdout, stderr := guardBlockedWrites(ctx, command.OutOrStdout()), guardBlockedWrites(ctx, command.ErrOrStderr())
-	logger := slog.New(slog.NewTextHandler(guardBlockedWrites(ctx, command.ErrOrStderr()), nil)) // A guard is not safe for concurrent use.
+	stdout, stderr := session.GuardBlockedWrites(ctx, command.OutOrStdout()), session.GuardBlockedWrites(ctx, command.ErrOrStderr())
+	logger := slog.New(slog.NewTextHandler(session.GuardBlockedWrites(ctx, command.ErrOrStderr()), nil)) // A guard is not safe for concurrent use.
 	options := cluster.Options{Directory: flags.directory, IsPprofEnabled: flags.isPprofEnabled, Logger: logger}
 	for _, text := range flags.forwards {
 		forward, err := parsePayloadForward(text)
@@ -62,7 +64,7 @@ func runUp(command *cobra.Command, flags upFlags) (err error) {
 		}
 		options.Forwards = append(options.Forwards, forward)
 	}
-	if options.Fleet, err = selectFleet(&session{ctx: ctx, stdin: command.InOrStdin(), stderr: stderr}, flags); err != nil {
+	if options.Fleet, err = selectFleet(&session.Session{Context: ctx, Stdin: command.InOrStdin(), Stderr: stderr}, flags); err != nil {
 		return err
 	}
 	if options.Directory == "" {
@@ -93,7 +95,7 @@ func runUp(command *cobra.Command, flags upFlags) (err error) {
 }
 
 // selectFleet returns nil if the flags name no fleet.
-func selectFleet(s *session, flags upFlags) (*cluster.Fleet, error) {
+func selectFleet(s *session.Session, flags upFlags) (*cluster.Fleet, error) {
 	switch {
 	case flags.plan != "":
 		return readPlanFleet(s, flags.plan)
@@ -112,16 +114,16 @@ func selectFleet(s *session, flags upFlags) (*cluster.Fleet, error) {
 	case strings.EqualFold(flags.fleet, "kovarra"):
 		return cluster.BuildKovarraFleet(), nil
 	}
-	return nil, newUsageError("--fleet is %q, expected small or kovarra", flags.fleet)
+	return nil, session.NewUsageError("--fleet is %q, expected small or kovarra", flags.fleet)
 }
 
-func readPlanFleet(s *session, path string) (result *cluster.Fleet, err error) {
-	err = s.parseInput(path, func(input io.Reader) error {
+func readPlanFleet(s *session.Session, path string) (result *cluster.Fleet, err error) {
+	err = s.ParseInput(path, func(input io.Reader) error {
 		file, notices, err := planfile.ImportPlan(input, planfile.Options{Format: "native", UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS})
 		if err != nil || len(file.Contacts) == 0 {
 			return cmp.Or(err, errors.New("the plan has no contacts, so it names no fleet"))
 		}
-		s.printImportNotices(notices)
+		plancmd.PrintImportNotices(s, notices)
 		result = cluster.BuildPlanFleet(file.Contacts)
 		return nil
 	})
@@ -130,10 +132,10 @@ func readPlanFleet(s *session, path string) (result *cluster.Fleet, err error) {
 
 func parsePayloadForward(text string) (cluster.Forward, error) {
 	source, destination, _ := strings.Cut(text, "=")
-	spacecraft, port, sourceErr := parseTargetPort(source)
+	spacecraft, port, sourceErr := session.ParseTargetPort(source)
 	_, destinationPort, _ := net.SplitHostPort(destination)
-	if _, destinationErr := parsePort(destinationPort); sourceErr != nil || destinationErr != nil {
-		return cluster.Forward{}, newUsageError("--forward is %q, expected SPACECRAFT:PORT=HOST:PORT", text)
+	if _, destinationErr := session.ParsePort(destinationPort); sourceErr != nil || destinationErr != nil {
+		return cluster.Forward{}, session.NewUsageError("--forward is %q, expected SPACECRAFT:PORT=HOST:PORT", text)
 	}
 	return cluster.Forward{Spacecraft: spacecraft, Port: port, Destination: destination}, nil
 }

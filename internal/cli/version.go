@@ -9,25 +9,26 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func newVersionCommand() *cobra.Command {
-	var s session
+	var s session.Session
 	command := &cobra.Command{Use: "version", Short: "Print the version of this executable", Args: cobra.NoArgs}
-	command.Flags().BoolVar(&s.isJSON, "json", false, "print the result as JSON")
+	command.Flags().BoolVar(&s.IsJSON, "json", false, "print the result as JSON")
 	command.RunE = func(*cobra.Command, []string) error {
-		s.ctx, s.stdout = command.Context(), command.OutOrStdout()
+		s.Context, s.Stdout = command.Context(), command.OutOrStdout()
 		version, platform := fleet.GetSoftwareVersion(), runtime.GOOS+"/"+runtime.GOARCH
-		return s.printResult(map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}, func(output *table) {
-			output.addRow("passvpn " + version + " " + runtime.Version() + " " + platform)
+		return s.PrintResult(map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}, func(output *session.Table) {
+			output.AddRow("passvpn " + version + " " + runtime.Version() + " " + platform)
 		})
 	}
 	return command
 }
 
 // addVersionRows lists the nodes that run each version. It shortens only the longest list, so the version of every node follows.
-func addVersionRows(output *table, versionsByNode map[string]string) {
+func addVersionRows(output *session.Table, versionsByNode map[string]string) {
 	const maxNameCount = 8
 	namesByVersion := map[string][]string{}
 	for _, name := range slices.Sorted(maps.Keys(versionsByNode)) {
@@ -40,6 +41,6 @@ func addVersionRows(output *table, versionsByNode map[string]string) {
 		if len(names) > maxNameCount && isLongest {
 			names = append(names[:maxNameCount:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
 		}
-		output.addRow("version", version+": "+strings.Join(names, ", "))
+		output.AddRow("version", version+": "+strings.Join(names, ", "))
 	}
 }

@@ -7,14 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/connect/webhook"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
 func newWebhookCommand() *cobra.Command {
 	var configPath string
-	command := newClientCommand("webhook", "Post customers' events to the listed URLs, with signatures", func(s *session) error {
-		ignoreClosedLog()
+	command := session.NewClientCommand("webhook", "Post customers' events to the listed URLs, with signatures", func(s *session.Session) error {
+		session.IgnoreClosedLog()
 		var config webhook.Config
 		if err := node.ReadJSONFile(configPath, &config); err != nil {
 			return err
@@ -23,7 +24,7 @@ func newWebhookCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", configPath, err)
 		}
 		config.StateDirectory = resolveConfigPath(configPath, config.StateDirectory)
-		return webhook.Run(s.ctx, s.client, config, slog.New(slog.NewTextHandler(guardBlockedWrites(s.ctx, s.stderr), nil)))
+		return webhook.Run(s.Context, s.Client, config, slog.New(slog.NewTextHandler(session.GuardBlockedWrites(s.Context, s.Stderr), nil)))
 	})
 	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with state_directory and endpoints")
 	_ = command.MarkFlagRequired("config")

@@ -1,0 +1,3 @@
+package filecmd
+
+type DownloadResult = downloadResult
