@@ -65,6 +65,9 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redial
 	if receipt = a.findReceipt(request, directories); receipt.Status != protocol.StatusCommandPending {
 		return receipt, nil
 	}
+	if sent := a.findSentCommand(request); sent.Status != 0 {
+		return a.finishCommand(request, sent)
+	}
 	if isNewest, err := a.isNewestVersion(request, directories); err != nil {
 		return protocol.Receipt{}, err
 	} else if !isNewest {
@@ -163,6 +166,8 @@ func (a *agent) sendCommand(ctx context.Context, request protocol.Request, conne
 	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply"}
 	if err := a.saveVersion(request, receipt); err != nil {
 		return protocol.Receipt{}, err
+	} else if err := a.saveSentCommand(request, receipt); err != nil {
+		return protocol.Receipt{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -178,6 +183,7 @@ func (a *agent) sendCommand(ctx context.Context, request protocol.Request, conne
 	if receipt.Message = fmt.Sprintf("command to port %d: %v", request.Command.Port, err); err == nil {
 		receipt.Status, receipt.Message = protocol.StatusOK, ""
 	}
+	_ = a.saveSentCommand(request, receipt) // The earlier record also prevents a second run.
 	return a.finishCommand(request, receipt)
 }
 

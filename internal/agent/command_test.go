@@ -88,6 +88,23 @@ func TestCommandRunsOnceAcrossAShutdown(t *testing.T) {
 	}
 }
 
+func TestJobThatIsCreatedAgainSendsNoSecondCommand(t *testing.T) {
+	commandCount := 0
+	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
+		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
+	}}
+	request, body := buildPushWithCommand()
+	for _, step := range []struct {
+		jobID    string
+		expected int
+	}{{"a", 1}, {"a", 1}, {"b", 2}, {"a", 2}} {
+		request.Version, request.JobID = request.Version+1, step.jobID
+		if receipt := pushToNewAgent(t, config, request, body); receipt.Status != protocol.StatusOK || commandCount != step.expected {
+			t.Fatalf("version %d gave %+v after %d commands, expected success after %d", request.Version, receipt, commandCount, step.expected)
+		}
+	}
+}
+
 func TestCommandWithoutADeadlineGetsOneDial(t *testing.T) {
 	dialCount := 0
 	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {

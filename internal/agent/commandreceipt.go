@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,31 @@ func getCommandRecordName(versionName string, version int64) string {
 
 func (a *agent) saveCommandRecord(versionName string, record installedVersion) error {
 	return a.writeRecord(getCommandRecordName(versionName, record.Version), wire.EncodeFile(record))
+}
+
+// getSentCommandName is the same for each creation of a job.
+func getSentCommandName(request protocol.Request) string {
+	return path.Join(versionDirectory, protocol.HashNames(request.Path, "sent", request.JobID, fmt.Sprint(request.GetJobDigest(), request.Command)))
+}
+
+// saveSentCommand precedes the command, and again follows its reply. A job of release 0.3 has no ID.
+func (a *agent) saveSentCommand(request protocol.Request, receipt protocol.Receipt) error {
+	if request.JobID == "" {
+		return nil
+	}
+	return a.writeRecord(getSentCommandName(request), wire.EncodeFile(receipt))
+}
+
+// findSentCommand returns the zero receipt unless an earlier creation of the job has sent its command.
+func (a *agent) findSentCommand(request protocol.Request) (receipt protocol.Receipt) {
+	encoded, err := a.root.ReadFile(getSentCommandName(request))
+	if errors.Is(err, fs.ErrNotExist) {
+		return receipt
+	} else if err = cmp.Or(err, wire.DecodeFile(encoded, &receipt)); err != nil {
+		return protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command may have run; the agent's file %s: %v", getSentCommandName(request), err)}
+	}
+	receipt.Message = cmp.Or(receipt.Message, "the command was sent for an earlier job with this job_id, and is not repeated")
+	return receipt
 }
 
 // keepCommandRecord copies the record of a path if its command has no record yet: it was cut by a restart, or sent by an agent of 73b1aa6.

@@ -187,7 +187,9 @@ func (s *Service) startLifetime(t *Transfer) error {
 	}
 	lifetime := cmp.Or(t.Lifetime, cmp.Or(registry.GetCustomer(t.scope.Customer), &fleet.Customer{}).GetPortRule(protocol.Port).Lifetime, fleet.DefaultStreamLifetime)
 	t.setDeadline(s.Clock.Now().Add(min(lifetime, fleet.MaxLifetime)))
-	t.Request = t.Request.StampVersion()
+	if t.Request = t.Request.StampVersion(); t.Request.Command.Port != 0 {
+		t.Request.JobID = t.JobID
+	}
 	t.Request.IsConfined = grant.IsRestricted(registry, t.Engineer)
 	t.IsAutomatic, t.IsFirstAttempt = true, t.Request.Operation != protocol.OperationList
 	return nil

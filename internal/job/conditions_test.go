@@ -14,6 +14,14 @@ func TestRequestWithACheckHasTheDeadline(t *testing.T) {
 	}
 }
 
+func TestRequestWithACommandHasTheJobID(t *testing.T) {
+	service := &Service{Config: Config{Clock: &recordingShards{}, GetRegistry: func() *fleet.Registry { return &fleet.Registry{} }}}
+	transfer := NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: protocol.OperationUpdate, Command: protocol.Command{Port: 9001}}) // An update needs no customer.
+	if err := service.startLifetime(transfer); err != nil || transfer.Request.JobID != "job" {
+		t.Errorf("the request has the job ID %q and error %v, expected \"job\"", transfer.Request.JobID, err)
+	}
+}
+
 // An agent that has lost its state asks for the body again, which ends the doubt about the installation, but not that about the command.
 func TestEachAttemptAfterOneInDoubtIsARepeat(t *testing.T) {
 	shards := &recordingShards{}

@@ -130,6 +130,8 @@ type Conditions struct {
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
 	After JobKey `cbor:",omitzero"`
+	// JobID is set with Command. It identifies a job that is created again, with another Version, after a restore or an override has lost it.
+	JobID string `cbor:",omitempty"`
 	// IsRepeat says that an earlier attempt may have started Program or sent Command. An agent whose state is newer than Version then does neither.
 	IsRepeat bool `cbor:",omitempty"`
 	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
