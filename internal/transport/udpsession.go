@@ -30,6 +30,7 @@ type udpSession struct {
 	reader     *socketReader
 	// confirmed is closed once packets have passed in both directions.
 	confirmed chan struct{}
+	published publishedStatus
 
 	// mutex guards the following fields. It is taken before network.mutex.
 	mutex      sync.Mutex
@@ -44,6 +45,13 @@ type udpSession struct {
 	unsent       []byte
 	segmentBytes int
 	batch        []outboundMessage
+}
+
+// publishedStatus lets the loops measure a path without waiting for the session's mutex, which is held for whole batches of encryption and system calls.
+type publishedStatus struct {
+	mutex       sync.Mutex
+	status      udpsession.Status
+	unsentBytes [ClassCount]int
 }
 
 // startUDPSession derives a session from the connection's TLS handshake. It ends with the connection.
@@ -70,6 +78,7 @@ func (c *connection) startUDPSession() error {
 		Secret: [32]byte(secret), IsDialer: c.isDialed, RoundTrip: c.roundTrip, BufferBytes: u.socket.ReceiveBufferBytes, Receive: u.receiveBytes,
 	})
 	u.id = u.session.GetID()
+	u.publishStatus(rawio.ReadTime())
 	if _, isTaken := c.network.udpSessions.LoadOrStore(u.id, u); isTaken {
 		return fmt.Errorf("UDP session ID %d is in use", u.id)
 	}
@@ -176,6 +185,7 @@ func (u *udpSession) sendPackets() {
 	}
 	for sentBytes := 0; len(u.unsent) == 0 && sentBytes < maxInlineBytes; now = rawio.ReadTime() {
 		u.fillStreams(now)
+		u.publishStatus(now)
 		packets := u.appendPackets(now, buffer[:0])
 		if len(packets) == 0 {
 			break
@@ -188,7 +198,7 @@ func (u *udpSession) sendPackets() {
 		deadline = now + socketRetryDelay
 	}
 	// Each message postpones the deadline of the next probe, so frequent ones would keep finishInput from running.
-	if u.isUnresponsive(u.session.GetStatus(now)) {
+	if u.isUnresponsive(u.publishStatus(now)) {
 		deadline = now
 	}
 	u.reader.task.SetDeadline(deadline)
@@ -233,15 +243,27 @@ func (u *udpSession) fillStreams(now time.Duration) {
 	}
 }
 
+// publishStatus runs with u.mutex held.
+func (u *udpSession) publishStatus(now time.Duration) udpsession.Status {
+	published := &u.published
+	published.mutex.Lock()
+	defer published.mutex.Unlock()
+	published.status = u.session.GetStatus(now)
+	for class := range published.unsentBytes {
+		published.unsentBytes[class] = u.session.CountUnsentBytes(class)
+	}
+	return published.status
+}
+
 func (u *udpSession) measurePath(path *Path) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	status := u.session.GetStatus(rawio.ReadTime())
+	u.published.mutex.Lock()
+	defer u.published.mutex.Unlock()
+	status := &u.published.status
 	path.Kind, path.RoundTrip, path.MinRoundTrip, path.Loss, path.RateBytesPerSecond = PathUDP, status.RoundTrip, status.MinRoundTrip, status.Loss, status.Rate
 	if path.IsConnected {
 		path.IsSaturated, path.InFlightBytes = status.IsSaturated, status.InFlightBytes
-		for class := range path.QueuedBytes {
-			path.QueuedBytes[class] += u.session.CountUnsentBytes(class)
+		for class, byteCount := range u.published.unsentBytes {
+			path.QueuedBytes[class] += byteCount
 		}
 	}
 }
