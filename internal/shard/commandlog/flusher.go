@@ -77,10 +77,12 @@ func (f *Flusher) scheduleFlush(log *Log, payloadBytes int, urgency Urgency) {
 
 // getJoinDelay returns how long after a multiple of the tick its flush is due. The writes of a very distant gateway get a flush of their own.
 func (f *Flusher) getJoinDelay() time.Duration {
-	if f.GetPathDelay == nil || f.GetPathDelay() == 0 {
-		return tickJoinDelay
+	if f.GetPathDelay != nil {
+		if delay := f.GetPathDelay(); delay > 0 {
+			return min(delay, f.tick/2) + peerTickTime + tickJoinDelay
+		}
 	}
-	return min(f.GetPathDelay(), f.tick/2) + peerTickTime + tickJoinDelay
+	return tickJoinDelay
 }
 
 // schedulePromptFlush aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.
