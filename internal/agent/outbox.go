@@ -59,6 +59,8 @@ type outboxFile struct {
 	digest protocol.Digest
 	// removalAge is for how long a confirmed file must have been seen unchanged.
 	removalAge time.Duration
+	// hasEarlierStream says that an earlier agent has sent it, so it expires only after a transfer has awaited that receipt.
+	hasEarlierStream bool
 }
 
 func (f *outboxFile) getState() fileState {
@@ -118,6 +120,8 @@ type outbox struct {
 	savedFileCount int
 	savedAt        time.Time
 	sentCheckedAt  time.Time
+	// earlierFiles is the result of listEarlierFiles, until the first scan.
+	earlierFiles map[streamContent]bool
 
 	confirmations sync.WaitGroup
 	// streamSlots is a semaphore for the unconfirmed streams, and writeSlots for those that are being written.
@@ -129,7 +133,10 @@ type outbox struct {
 }
 
 func newOutbox(a *agent, priority fleet.Priority) *outbox {
-	return &outbox{agent: a, priority: priority, streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), writeSlots: make(chan struct{}, concurrentWriteCount)}
+	return &outbox{
+		agent: a, priority: priority, earlierFiles: a.listEarlierFiles(),
+		streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), writeSlots: make(chan struct{}, concurrentWriteCount),
+	}
 }
 
 func (a *agent) watchOutbox(ctx context.Context) {
@@ -204,6 +211,7 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 			if file.writtenAt.After(now) {
 				file.writtenAt = now
 			}
+			file.hasEarlierStream = o.earlierFiles[file.describeContent("", 0)]
 			if record, isPresent := keptFiles[protocol.EncodePath(name)]; isPresent {
 				o.restoreState(file, record)
 			}
@@ -216,7 +224,7 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 		}
 	}
 	slices.SortStableFunc(scan.due, compareFiles)
-	o.skippedNames = skippedNames
+	o.skippedNames, o.earlierFiles = skippedNames, nil
 	o.saveKeptFiles(scan)
 	o.latestScan.Store(scan)
 	return scan
@@ -234,7 +242,7 @@ func (o *outbox) addFile(scan *outboxScan, file *outboxFile) {
 			return
 		}
 	case file.state > fileDue || seenFor < o.getSettleTime():
-	case file.rule.lifetime > 0 && scan.time.Sub(file.writtenAt) >= file.rule.lifetime:
+	case file.rule.lifetime > 0 && !file.hasEarlierStream && scan.time.Sub(file.writtenAt) >= file.rule.lifetime:
 		file.state = fileExpired
 		o.Logger.Warn("outbox file is not sent, because its lifetime has ended", "path", file.name, "lifetime", file.rule.lifetime)
 	default:

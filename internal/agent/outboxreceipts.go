@@ -118,6 +118,16 @@ func (a *agent) loadEarlierStreams() (waiting []*earlierStream) {
 	return waiting
 }
 
+// listEarlierFiles returns the whole files of which earlierContents has a part.
+func (a *agent) listEarlierFiles() map[streamContent]bool {
+	files := map[streamContent]bool{}
+	for key := range a.earlierContents.Range {
+		content := key.(streamContent)
+		files[streamContent{Path: content.Path, ModifiedAt: content.ModifiedAt}] = true
+	}
+	return files
+}
+
 func (s *earlierStream) hasSettled() bool {
 	select {
 	case <-s.isSettled:
@@ -214,7 +224,7 @@ func (o *outbox) adoptFiles(ctx context.Context, scan *outboxScan) {
 			earlier := candidates[index]
 			file.digest, adopted[earlier.stream] = earlier.digest, append(adopted[earlier.stream], file)
 		} else {
-			file.changeState(fileSending, fileDue)
+			file.changeState(fileSending, fileIdle) // The next scan checks its lifetime.
 		}
 	}
 	for stream, files := range adopted {

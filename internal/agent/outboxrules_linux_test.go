@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 )
 
 func TestFirstMatchingRuleOverridesTheDirectory(t *testing.T) {
@@ -104,5 +105,46 @@ func TestStreamsAreFullOnceManyAreUnconfirmed(t *testing.T) {
 	counts := []int{len(sendAt(t, o, 0, 9)), len(sendAt(t, o, defaultSettleTime, 9)), len(sendAt(t, o, maxBatchDelay/2, 9)), len(sendAt(t, o, maxBatchDelay, 9))}
 	if expected := []int{0, 2, 0, 1}; !slices.Equal(counts, expected) {
 		t.Errorf("the scans opened %v streams, expected %v", counts, expected)
+	}
+}
+
+func TestRestartedAgentExpiresOnlyFilesThatTheGatewaysLack(t *testing.T) {
+	const name = "outbox/scene"
+	for _, byteCount := range []int{10, partBytes + 1} {
+		for _, state := range []receipt.State{receipt.StateConfirmed, receipt.StateUnknown} {
+			o := newTestOutbox(t)
+			o.OutboxRules = []OutboxRule{{Glob: "*", Lifetime: time.Hour}}
+			requireSuccess(t, o.root.WriteFile(name, make([]byte, byteCount), 0o600), o.root.Chtimes(name, time.Time{}, time.Now().Add(-time.Minute)))
+			sendAfter := func(elapsed time.Duration) *outboxScan {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				scan := o.scanFiles(time.Now().Add(elapsed))
+				if o.sendFiles(ctx, scan); state != receipt.StateConfirmed || elapsed < time.Hour {
+					cancel() // It ends the retry delay.
+				}
+				o.confirmations.Wait()
+				return scan
+			}
+			o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+				return &recordedConnection{readErr: net.ErrClosed}, nil
+			}
+			sendAfter(0)
+			file := sendAfter(time.Minute).files[name]
+			earlier := &earlierStream{isSettled: make(chan struct{})}
+			o.settleStream(earlier, receipt.Receipt{State: state})
+			for offset := 0; offset < byteCount; offset += partBytes {
+				o.earlierContents.Store(file.describeContent(file.transferID, int64(offset)), []earlierContent{{earlier, file.digest}})
+			}
+
+			o = newOutbox(o.agent, o.priority)
+			var expiredCount int
+			for hourCount := range time.Duration(3) {
+				expiredCount += len(sendAfter((2 + hourCount) * time.Hour).expired)
+			}
+			if isExpired := state != receipt.StateConfirmed; expiredCount > 0 != isExpired {
+				t.Errorf("with %d bytes and the receipt's state %d, %d scans found the file expired", byteCount, state, expiredCount)
+			}
+			requirePresence(t, o, name, state != receipt.StateConfirmed)
+		}
 	}
 }

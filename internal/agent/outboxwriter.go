@@ -102,6 +102,7 @@ func (o *outbox) claimFile(ctx context.Context, file *outboxFile, scan *outboxSc
 	if ctx.Err() != nil || !file.changeState(fileDue, fileSending) {
 		return false
 	}
+	file.hasEarlierStream = false
 	isOpen, err := o.isOpenForWriting(file.name)
 	_, isUnreadable := errors.AsType[*fs.PathError](err)
 	switch {

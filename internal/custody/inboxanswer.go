@@ -4,8 +4,9 @@ package custody
 // The ground would otherwise close it without saying whether it has saved every byte.
 
 // AwaitsInboxAnswer reports, on board, whether a stream to the inbox is complete, and may yet be confirmed.
+// That holds beyond its deadline if it was transmitted, because the ground may have saved it in time.
 func (s *Stream) AwaitsInboxAnswer() bool {
-	return s.Spec.IsToInbox() && s.Out.End == EndFIN && s.Out.Cut == "" && s.In.IsReceiving()
+	return s.Spec.IsToInbox() && s.Out.End == EndFIN && (s.Out.Cut == "" || s.Out.ExpiredEnd != 0) && s.In.IsReceiving()
 }
 
 // IsConfirmedByInbox reports, on board, whether the inbox's FIN has arrived.

@@ -43,3 +43,46 @@ func TestDetachedInboxStreamGetsTheGroundsAnswerAsItsReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestTransmittedInboxStreamWaitsForTheGroundBeyondItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		detachDelay   time.Duration
+		report        custody.Report
+		expectedState receipt.State
+	}{
+		"detached in time":      {0, custody.Report{Durable: 4, Delivered: 4, End: custody.EndFIN}, receipt.StateConfirmed},
+		"detached when overdue": {2 * time.Minute, custody.Report{Durable: 4, Delivered: 4, End: custody.EndFIN}, receipt.StateConfirmed},
+		"not received":          {2 * time.Minute, custody.Report{Stop: custody.StopCut, IsCut: true}, receipt.StateUnknown},
+	} {
+		now := fleet.FromTime(time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC))
+		l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
+		q, payload, stream := l.replicas[1].queues[1], netip.MustParseAddrPort("10.128.1.2:40000"), (*custody.Stream)(nil)
+		q.store.StartSession(custody.PeerBoot{})
+		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Minute}
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+			stream = result.Stream
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+		})
+		advanceTime := func(duration time.Duration) {
+			now = now.Add(duration)
+			l.RunFor(duration + time.Second)
+		}
+		getState := func() receipt.State {
+			receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)})
+			return receipts[0].State
+		}
+		advanceTime(0)
+		advanceTime(test.detachDelay)
+		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
+		advanceTime(0)
+		if advanceTime(2 * time.Minute); stream.Out.ExpiredEnd != 4 || getState() != receipt.StateWaiting {
+			t.Errorf("%s: ExpiredEnd is %d and the receipt's state is %d, expected 4 and StateWaiting", name, stream.Out.ExpiredEnd, getState())
+		}
+		test.report.Number = stream.ID.Number
+		q.store.SaveReports([]custody.Report{test.report})
+		if advanceTime(5 * time.Second); getState() != test.expectedState {
+			t.Errorf("%s: the receipt's state is %d after the report, expected %d", name, getState(), test.expectedState)
+		}
+	}
+}
