@@ -74,3 +74,13 @@ and the ground sees no difference. The first test also failed because two record
 
 `TestRestartedAgentRepeatsNoFileThatTheSpacecraftHasSaved` has two restarts of the agent and a kill of the spacecraft. The later agents open 1 stream, for a changed file, and 8 without the records.
 A repeat remains if the spacecraft restarts between a confirmation and the agent's return, and for the up to two streams of each priority that were being written.
+
+### A lifetime across that restart
+
+A model tester's files with a lifetime came down in a receive-only or recorded pass, and were stored. If the agent restarted before the next two-way pass, and the lifetime ended meanwhile,
+all 6 got `file_expired` and stayed on board; without the restart, none did. **Invariant.** A file expires only after its streams have ended without a confirmation.
+
+Two places broke it. The spacecraft dropped the receipt at the stream's deadline, although that cut is conditional until the ground reports. And the new agent checked the lifetime before it looked for an earlier stream.
+
+A payload's disk that is wholly full takes no stream record, so a restart then repeats those streams (160 MB of 160 MB in that test). The records could use the agent's reserve of 1 MiB,
+but 256 of them would exhaust it, and `file delete` needs it to free that disk.

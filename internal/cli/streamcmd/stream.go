@@ -46,6 +46,14 @@ func formatState(stream api.Stream) string {
 	return string(stream.State) + session.SelectText(stream.Reason != "", " ("+stream.Reason+")", "")
 }
 
+// formatOpener names no receiver for a stream without an engineer, such as one to the inbox.
+func formatOpener(stream api.Stream) string {
+	if !stream.IsFromPayload {
+		return stream.Engineer
+	}
+	return "the payload" + session.SelectText(stream.Engineer != "", ", to "+stream.Engineer, "")
+}
+
 func getEstimatedDelivery(stream api.Stream) time.Time {
 	return *cmp.Or(stream.EstimatedDelivery, &time.Time{})
 }
@@ -129,7 +137,7 @@ func printStream(s *session.Session, stream api.Stream, err error) error {
 		output.AddRow("state", formatState(stream))
 		output.AddRow("payload", stream.Payload+" ("+stream.PayloadAddress.String()+") on "+stream.Spacecraft)
 		output.AddRow("port", stream.Port)
-		output.AddRow("opened by", session.SelectText(stream.IsFromPayload, "the payload, to ", "")+stream.Engineer)
+		output.AddRow("opened by", formatOpener(stream))
 		output.AddRow("label", stream.Label)
 		output.AddRow("priority", stream.Priority)
 		output.AddRow("saved bytes", humanize.Comma(int64(stream.SavedBytes))+session.SelectText(stream.IsComplete, " (complete)", ""))
