@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -81,12 +82,12 @@ func (h *Host) hasReclaimableSegment() bool {
 func (h *Host) sumUsedBytes() map[uint32]int64 {
 	usedBytes := map[uint32]int64{}
 	for _, g := range h.groups {
-		for segment, byteCount := range g.storage.Payloads.segmentBytes {
+		for segment, byteCount := range g.storage.Payloads.SegmentBytes {
 			usedBytes[segment] += byteCount
 		}
 		for index, location := range g.listStagedPayloads() {
-			if g.storage.Payloads.getLocation(index) != location {
-				usedBytes[location.Segment] += int64(location.Length) + copyOverheadBytes
+			if g.storage.Payloads.GetLocation(index) != location {
+				usedBytes[location.Segment] += int64(location.Length) + payloadstore.CopyOverheadBytes
 			}
 		}
 	}
@@ -108,7 +109,7 @@ func (h *Host) startCheckpoint() {
 		return
 	}
 	if state.writtenBytes < int64(h.config.SegmentBytes) {
-		h.cache.evictAll()
+		h.cache.EvictAll()
 	}
 	if len(h.log.GetSegmentSizes()) == 0 && state.writtenBytes < int64(h.config.SegmentBytes) {
 		return
@@ -148,7 +149,7 @@ func (h *Host) captureGroups(done func(encoders []func() []byte, getSizeBytes fu
 	addPart(0, func() *checkpoint { return &checkpoint{PeerNames: peerNames} })
 	for index, g := range groups {
 		g.captureImage(func(buildImage func() *image) {
-			if len(g.storage.freed) > 0 {
+			if len(g.storage.ListFreed()) > 0 {
 				h.checkpoints.timer.Reset(checkpointDelay) // Their space returns after the Raft log is trimmed, even if no write follows.
 			}
 			addPart(index+1, func() *checkpoint { return &checkpoint{Groups: map[fleet.GroupID]*image{g.id: buildImage()}} })
@@ -188,12 +189,12 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 				keys = append(keys, payloadKey{g, index, location.Segment})
 			}
 		}
-		for index, location := range g.storage.Payloads.iterateLocations() {
+		for index, location := range g.storage.Payloads.IterateLocations() {
 			addIfSparse(index, location)
 		}
 		staged := g.listStagedPayloads()
 		for _, index := range slices.Sorted(maps.Keys(staged)) {
-			if g.storage.Payloads.getLocation(index) != staged[index] {
+			if g.storage.Payloads.GetLocation(index) != staged[index] {
 				addIfSparse(index, staged[index])
 			}
 		}
@@ -229,15 +230,15 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 
 // copyPayload moves a retained or staged payload out of segment, and calls done later. It returns the payload's length.
 func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
-	host, source := g.host, g.storage.Payloads.getLocation(index)
+	host, source := g.host, g.storage.Payloads.GetLocation(index)
 	writeCopy := func(payload []byte, err error) {
 		if err != nil {
 			done()
 			return
 		}
 		host.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
-			if g.storage.Payloads.getLocation(index) == source {
-				g.storage.Payloads.setLocation(index, target)
+			if g.storage.Payloads.GetLocation(index) == source {
+				g.storage.Payloads.SetLocation(index, target)
 			}
 			// An image that is being written has the old location, whose segment must stay.
 			if staged := g.listStagedPayloads(); staged[index] == source && (g.download == nil || !g.download.isInstalling) {
@@ -249,7 +250,7 @@ func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
 	}
 	if staged := g.listStagedPayloads()[index]; staged.Segment == segment && staged != source {
 		source = staged
-		host.reads.addRead(source, writeCopy)
+		host.reads.AddRead(source, writeCopy)
 	} else {
 		g.ReadPayload(index, writeCopy)
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -67,8 +68,8 @@ func saveCounter(file vfs.AtomicFile, value counterValue) error {
 }
 
 // checkLog returns nil if stored has every counted entry.
-func (v counterValue) checkLog(stored *storage) error {
-	switch lastIndex := stored.getLast().Index; {
+func (v counterValue) checkLog(stored *raftlog.Storage) error {
+	switch lastIndex := stored.GetLast().Index; {
 	case v.NextWriter != 0 && stored.Writer == v.NextWriter:
 		return nil
 	case stored.Writer != v.Writer:
@@ -115,7 +116,7 @@ func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, err
 			value.Lineage, value.LostMark = value.Lineage+1, value.Mark
 		}
 	}
-	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.getLast().Index, h.incarnation
+	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.GetLast().Index, h.incarnation
 	counter := &Counter{Discontinuity: err, group: g, file: file, value: value}
 	if isLoaded {
 		err, waitErr = h.retryCounterOperation(func() error { return saveCounter(file, value) })
@@ -153,7 +154,7 @@ func (c *Counter) Propose(command, payload []byte, done func(any, error)) {
 
 // holdResponses reports whether the responses to a write must wait for the file.
 func (c *Counter) holdResponses(responses []*raftpb.Message) bool {
-	if len(c.uncoveredIndexes) == 0 || c.uncoveredIndexes[0] > c.group.storage.getLast().Index {
+	if len(c.uncoveredIndexes) == 0 || c.uncoveredIndexes[0] > c.group.storage.GetLast().Index {
 		return false
 	}
 	if c.heldResponses = append(c.heldResponses, responses...); !c.isSaving {
@@ -169,7 +170,7 @@ func (c *Counter) IsDiskFull() bool { return c.isDiskFull }
 func (c *Counter) saveLastIndex() {
 	g, coveredCount := c.group, len(c.heldResponses)
 	value := c.value
-	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.getLast().Index, 0
+	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.GetLast().Index, 0
 	var err error
 	c.isSaving = true
 	g.host.config.Loop.RunInBackground(func() { err = saveCounter(c.file, value) }, func() {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // A restarted voter of three must hear both others, so with one of them dead, a restart would block the group.
@@ -23,12 +25,12 @@ const (
 )
 
 // isSealedPair reports whether there are two voters, and no entry can have committed without both.
-func (m members) isSealedPair() bool {
+func isSealedPair(m raftlog.Members) bool {
 	return len(m.Voters) == 2 && len(m.Learners) > 0 && m.FormerVoter == raft.None
 }
 
 // findUnsealedLearner returns the member whose demotion is the latest change, or raft.None.
-func (m members) findUnsealedLearner() uint64 {
+func findUnsealedLearner(m raftlog.Members) uint64 {
 	if slices.Contains(m.Learners, m.FormerVoter) {
 		return m.FormerVoter
 	}
@@ -51,7 +53,7 @@ func (g *group) reconcileSilentVoter() {
 	if g.isAnyVoterLeaving() || g.isCrashedVoterSilent() {
 		delayTicks = min(delayTicks, g.host.countTicks(earlyDemotionTicks*tickInterval))
 	}
-	member := g.storage.Members.findUnsealedLearner()
+	member := findUnsealedLearner(g.storage.Members)
 	if silent := g.findSilentVoter(); silent != raft.None && min(g.countUnresponsiveTicks(silent), g.election.leadingTicks) >= delayTicks {
 		member, state.demotedVoter = silent, silent
 	}
@@ -90,7 +92,7 @@ func (g *group) isPromotable(learner uint64) bool {
 
 // mayCompletePair reports whether learner could be the third voter.
 func (g *group) mayCompletePair(learner uint64) bool {
-	return g.storage.Members.isSealedPair() && g.isReachable(learner) && g.host.isWritable(learner) && slices.Contains(g.listPlacedIDs(), learner)
+	return isSealedPair(g.storage.Members) && g.isReachable(learner) && g.host.isWritable(learner) && slices.Contains(g.listPlacedIDs(), learner)
 }
 
 func (g *group) isAnyVoterLeaving() bool {
@@ -109,7 +111,7 @@ func (g *group) isLeaving(member uint64) bool {
 }
 
 func (g *group) isDemotionPending() bool {
-	return g.findSilentVoter() != raft.None || g.storage.Members.findUnsealedLearner() != raft.None ||
+	return g.findSilentVoter() != raft.None || findUnsealedLearner(g.storage.Members) != raft.None ||
 		slices.ContainsFunc(g.storage.Members.Learners, g.mayCompletePair)
 }
 

@@ -18,7 +18,7 @@ func (c *testCluster) waitForDemotion(node *testNode) {
 	c.t.Helper()
 	c.waitUntil("a sealed demotion", defaultDemotionDelay+5*time.Second, func() bool {
 		leader := c.findLeader()
-		return leader != nil && leader.host.groups[0].storage.Members.isSealedPair() && slices.Equal(leader.getStatus(0).Learners, []string{node.name})
+		return leader != nil && isSealedPair(leader.host.groups[0].storage.Members) && slices.Equal(leader.getStatus(0).Learners, []string{node.name})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -22,8 +23,8 @@ const copyStream = ^uint64(0)
 // record is the metadata of a log record. With nothing but Group set, the record only holds a payload.
 type record struct {
 	Group fleet.GroupID
-	Vote  *vote     `cbor:",omitempty"`
-	Entry *logEntry `cbor:",omitempty"`
+	Vote  *raftlog.Vote  `cbor:",omitempty"`
+	Entry *raftlog.Entry `cbor:",omitempty"`
 	// Writer, if not 0, accompanies Vote, and is a new storage.Writer.
 	Writer uint64 `cbor:",omitempty"`
 	// Commit, if not 0, is an index that is committed and in the log.
@@ -37,7 +38,7 @@ type record struct {
 
 // image is a replica: its state machine as of Storage.Base, and the entries after it.
 type image struct {
-	Storage *storage
+	Storage *raftlog.Storage
 	Machine []byte
 	// MemberNames are those of Storage.Members.
 	MemberNames []string `cbor:",omitempty"`
@@ -52,20 +53,21 @@ type checkpoint struct {
 // captureImage passes done a function that builds, off the loop, the image of the replica as it is now.
 func (g *group) captureImage(done func(buildImage func() *image)) {
 	saved := *g.storage
-	saved.Payloads, saved.freed = saved.Payloads.cloneTree(), slices.Clone(saved.freed)
-	saved.trimLog(saved.appliedIndex)
+	saved.DetachPayloads()
+	saved.TrimLog(saved.GetAppliedIndex())
 	saved.Log = slices.Clone(saved.Log)
-	names := g.host.listNames(saved.Members.listAll())
+	names := g.host.listNames(saved.Members.ListAll())
 	g.runner.captureState(&saved, func(encodeMachine func() []byte) {
-		saved.trimLog(saved.appliedIndex)
+		saved.TrimLog(saved.GetAppliedIndex())
 		done(func() *image { return &image{Storage: &saved, Machine: encodeMachine(), MemberNames: names} })
 	})
 }
 
 // buildInitialImage returns the replica of a new group.
 func buildInitialImage(voters []uint64) *image {
-	initial := newStorage()
-	initial.Base, initial.appliedIndex, initial.Members.Voters = bootstrapPosition, bootstrapPosition.Index, voters
+	initial := raftlog.NewStorage()
+	initial.Base, initial.Members.Voters = bootstrapPosition, voters
+	initial.SetAppliedIndex(bootstrapPosition.Index)
 	return &image{Storage: initial}
 }
 
@@ -74,7 +76,7 @@ func (i *image) completeDecoding() bool {
 	if i == nil || i.Storage == nil || i.Storage.Payloads == nil {
 		return false
 	}
-	i.Storage.appliedIndex = i.Storage.Base.Index
+	i.Storage.SetAppliedIndex(i.Storage.Base.Index)
 	return true
 }
 
@@ -127,7 +129,7 @@ func (h *Host) loadFromDisk() error {
 // checkStoredCommands finds an unknown command before the replica votes or writes.
 func (g *group) checkStoredCommands() error {
 	for _, entry := range g.storage.Log {
-		if _, command := entry.splitData(); len(command) > 0 {
+		if _, command := entry.SplitData(); len(command) > 0 {
 			if err := g.runner.machine.CheckCommand(command); err != nil {
 				return fmt.Errorf("entry %d of group %d: %w", entry.Position.Index, g.id, err)
 			}
@@ -145,7 +147,7 @@ func (h *Host) addImagePeers(stored *image) {
 		if entry.Type != raftpb.EntryConfChange {
 			continue
 		}
-		if name := entry.decodeChange().GetContext(); len(name) > 0 {
+		if name := entry.DecodeChange().GetContext(); len(name) > 0 {
 			h.addPeer(string(name))
 		}
 	}
@@ -197,7 +199,7 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		return err
 	}
 	if state.Groups[next.Group] == nil && next != (record{Group: next.Group}) {
-		state.Groups[next.Group] = &image{Storage: newStorage()}
+		state.Groups[next.Group] = &image{Storage: raftlog.NewStorage()}
 	}
 	if next.Commit > 0 {
 		stored := state.Groups[next.Group].Storage
@@ -208,11 +210,11 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		delete(state.Groups, next.Group)
 	case next.Vote != nil:
 		current.Storage.Vote, current.Storage.Writer = *next.Vote, cmp.Or(next.Writer, current.Storage.Writer)
-	case next.Entry != nil && !current.Storage.appendEntry(*next.Entry, stored.Payload):
+	case next.Entry != nil && !current.Storage.AppendEntry(*next.Entry, stored.Payload):
 		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
 	case next.Repaired != 0:
-		if damaged := current.Storage.Payloads.getLocation(next.Repaired); damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
-			current.Storage.Payloads.setLocation(next.Repaired, stored.Payload)
+		if damaged := current.Storage.Payloads.GetLocation(next.Repaired); damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
+			current.Storage.Payloads.SetLocation(next.Repaired, stored.Payload)
 		}
 	case next.IsImage:
 		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // An override continues a group without the commits of a lost gateway, which may return. Raft assumes that a
@@ -14,12 +16,14 @@ import (
 
 func getEpoch(term uint64) uint64 { return term >> epochShift }
 
-func (g *group) getCommitPosition() position { return g.storage.getPosition(g.storage.getCommit()) }
+func (g *group) getCommitPosition() raftlog.Position {
+	return g.storage.GetPosition(g.storage.GetCommit())
+}
 
 // mayFollow reports whether the leader of term is known to have this replica's commits. If not, tickRecovery asks it.
 func (g *group) mayFollow(leader, term uint64) bool {
 	state := &g.recovery
-	if getEpoch(term) <= max(getEpoch(g.writtenLast.Term), state.comparedEpoch) || !bootstrapPosition.isBefore(g.getCommitPosition()) {
+	if getEpoch(term) <= max(getEpoch(g.writtenLast.Term), state.comparedEpoch) || !bootstrapPosition.IsBefore(g.getCommitPosition()) {
 		state.uncomparedLeader = raft.None
 		return true
 	}
@@ -28,15 +32,15 @@ func (g *group) mayFollow(leader, term uint64) bool {
 }
 
 // lacksCommit reports whether a leader's log shows that it does not have the entry at commit.
-func (s *storage) lacksCommit(commit position) bool {
-	own := s.getPosition(commit.Index)
-	return commit.Index > s.getLast().Index || own.Term != 0 && own != commit
+func lacksCommit(s *raftlog.Storage, commit raftlog.Position) bool {
+	own := s.GetPosition(commit.Index)
+	return commit.Index > s.GetLast().Index || own.Term != 0 && own != commit
 }
 
 // compareWithLeader handles the answer of a leader. It returns false if this replica must not continue.
 func (g *group) compareWithLeader(reply *answer) bool {
 	state := &g.recovery
-	if getEpoch(reply.Term) <= getEpoch(g.storage.getLast().Term) || reply.ComparedCommit != g.getCommitPosition() {
+	if getEpoch(reply.Term) <= getEpoch(g.storage.GetLast().Term) || reply.ComparedCommit != g.getCommitPosition() {
 		return true
 	}
 	if !reply.LacksCommit {
@@ -46,7 +50,7 @@ func (g *group) compareWithLeader(reply *answer) bool {
 	if g.lastWrite == nil { // Otherwise a later answer deletes it.
 		g.host.config.Logger.Error("discarding a replica whose commits an override has replaced", "group", g.id, "commit_index", reply.ComparedCommit.Index)
 		if g.deleteReplica(); slices.Contains(g.listPlacedIDs(), g.host.id) {
-			g.host.addGroup(g.id, newStorage())
+			g.host.addGroup(g.id, raftlog.NewStorage())
 		}
 	}
 	return false

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -111,7 +112,7 @@ func (g *group) findCandidateRank() (rank int) {
 }
 
 func (g *group) mayCampaign() bool {
-	return slices.Contains(g.storage.Members.Voters, g.host.id) && !g.writtenLast.isBefore(g.recovery.minLog)
+	return slices.Contains(g.storage.Members.Voters, g.host.id) && !g.writtenLast.IsBefore(g.recovery.minLog)
 }
 
 func (g *group) mayLead() bool {
@@ -144,11 +145,11 @@ func (h *Host) handleDisconnect(from transport.Peer) {
 }
 
 // admitPreVote orders the candidates by log and then by rank, because between distant gateways their campaigns overlap.
-func (g *group) admitPreVote(from uint64, last position) bool {
+func (g *group) admitPreVote(from uint64, last raftlog.Position) bool {
 	status, placed := g.node.BasicStatus(), g.listPlacedIDs()
 	switch {
 	case status.Lead != raft.None:
-	case last.isBefore(g.writtenLast):
+	case last.IsBefore(g.writtenLast):
 		if status.RaftState == raft.StateFollower && status.GetTerm() == g.election.lastTerm && g.election.silentTicks >= leaderLeaseTicks {
 			g.election.silentTicks = leaderLeaseTicks / 2
 			g.startCampaign()
@@ -168,8 +169,8 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 			// After an override, the candidate can learn the new term from nobody else.
 			g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgPreVoteResp, Term: g.writtenVote.Term, IsRejected: true}})
 		}
-		last := position{Term: received.LogTerm, Index: received.Index}
-		return received.Term > g.recovery.maxTerm && !last.isBefore(g.recovery.minLog) && (received.Type == raftpb.MsgVote || g.admitPreVote(from, last))
+		last := raftlog.Position{Term: received.LogTerm, Index: received.Index}
+		return received.Term > g.recovery.maxTerm && !last.IsBefore(g.recovery.minLog) && (received.Type == raftpb.MsgVote || g.admitPreVote(from, last))
 	case raftpb.MsgTimeoutNow:
 		return g.mayCampaign() && g.mayLead()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -100,8 +101,8 @@ func readMessage(reader *wire.Reader) *message {
 		RefusesLeadership: flags&flagRefusesLeadership != 0, IsRequired: flags&flagRequired != 0, IsBlocked: flags&flagBlocked != 0, IsComplete: flags&flagComplete != 0,
 	}
 	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
-		received.Raft.Entries = append(received.Raft.Entries, logEntry{
-			Position: position{Term: readNumber(), Index: readNumber()},
+		received.Raft.Entries = append(received.Raft.Entries, raftlog.Entry{
+			Position: raftlog.Position{Term: readNumber(), Index: readNumber()},
 			Type:     raftpb.EntryType(reader.ReadVarint(math.MaxInt32)), Data: bytes.Clone(reader.ReadBytes()),
 		})
 	}
@@ -111,8 +112,8 @@ func readMessage(reader *wire.Reader) *message {
 	return received
 }
 
-func hasAllPayloads(entries []logEntry, payloads [][]byte) bool {
-	return slices.EqualFunc(entries, payloads, func(entry logEntry, payload []byte) bool { return entry.countPayloadBytes() == len(payload) })
+func hasAllPayloads(entries []raftlog.Entry, payloads [][]byte) bool {
+	return slices.EqualFunc(entries, payloads, func(entry raftlog.Entry, payload []byte) bool { return entry.CountPayloadBytes() == len(payload) })
 }
 
 func decodeEnvelope(data []byte) (*envelope, bool) {

@@ -5,15 +5,17 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 	raft := &raftMessage{
 		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 7, RejectHint: 8, IsRejected: true, IsIsolated: true, RefusesLeadership: true, Context: []byte("context"),
 		IsRequired: true, IsBlocked: true, IsComplete: true,
-		Entries: []logEntry{
-			{Position: position{Term: 9, Index: 10}, Data: []byte{3, 'c'}},
-			{Position: position{Term: 9, Index: 11}, Type: raftpb.EntryConfChange},
+		Entries: []raftlog.Entry{
+			{Position: raftlog.Position{Term: 9, Index: 10}, Data: []byte{3, 'c'}},
+			{Position: raftlog.Position{Term: 9, Index: 11}, Type: raftpb.EntryConfChange},
 		},
 	}
 	for field, value := range reflect.ValueOf(*raft).Fields() {

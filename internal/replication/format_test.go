@@ -7,17 +7,19 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 	"github.com/kovarra-orbital/passvpn/internal/wire/wiretest"
 )
 
 func TestGoldenEncodings(t *testing.T) {
-	payloads := newPayloadIndex()
-	payloads.setLocation(1, wal.Location{Segment: 2, Offset: 3, Length: 4, Checksum: 5})
+	payloads := payloadstore.NewIndex()
+	payloads.SetLocation(1, wal.Location{Segment: 2, Offset: 3, Length: 4, Checksum: 5})
 	wiretest.RequireGoldenEncoding(t, "record", &record{})
 	wiretest.RequireGoldenEncoding(t, "counter", &counterValue{})
-	wiretest.RequireGoldenEncoding(t, "image", &image{Storage: &storage{Payloads: payloads}})
+	wiretest.RequireGoldenEncoding(t, "image", &image{Storage: &raftlog.Storage{Payloads: payloads}})
 	wiretest.RequireGoldenEncoding(t, "checkpoint", &checkpoint{Groups: map[fleet.GroupID]*image{1: {}}})
 }
 

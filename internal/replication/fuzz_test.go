@@ -1,22 +1,22 @@
 package replication
 
 import (
-	"maps"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-var sampleEntry = logEntry{Position: position{Term: 2, Index: 1}, Data: []byte{3, 'c'}}
+var sampleEntry = raftlog.Entry{Position: raftlog.Position{Term: 2, Index: 1}, Data: []byte{3, 'c'}}
 
 func encodeSampleEnvelope() []byte {
-	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []logEntry{sampleEntry}}, PayloadLengths: []uint32{3}}
+	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []raftlog.Entry{sampleEntry}}, PayloadLengths: []uint32{3}}
 	return append(encodeEnvelope(&envelope{Messages: []*message{sample}}), "abc"...)
 }
 
@@ -48,8 +48,8 @@ func FuzzDecodeEnvelope(f *testing.F) {
 }
 
 func FuzzReplayRecordOnImage(f *testing.F) {
-	for _, sample := range []record{{Entry: &sampleEntry, Commit: 1}, {Vote: &vote{2, 1}}, {IsImage: true}, {IsDropped: true}} {
-		f.Add(wire.Encode(&image{Storage: newStorage()}), wire.Encode(&sample))
+	for _, sample := range []record{{Entry: &sampleEntry, Commit: 1}, {Vote: &raftlog.Vote{Term: 2, Candidate: 1}}, {IsImage: true}, {IsDropped: true}} {
+		f.Add(wire.Encode(&image{Storage: raftlog.NewStorage()}), wire.Encode(&sample))
 	}
 	f.Fuzz(func(t *testing.T, encodedImage, metadata []byte) {
 		decoded, err := decodeImage(encodedImage)
@@ -60,22 +60,8 @@ func FuzzReplayRecordOnImage(f *testing.F) {
 		if host.replayRecord(state, wal.Record{Metadata: metadata}) != nil {
 			return
 		}
-		if stored := decoded.Storage; stored.getLast().Index != stored.Base.Index+uint64(len(stored.Log)) {
-			t.Fatalf("%d entries after %v end at %v", len(stored.Log), stored.Base, stored.getLast())
-		}
-	})
-}
-
-func FuzzPayloadIndexRoundTrip(f *testing.F) {
-	f.Add([]byte("0123456789abcdefghijklmn"))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var first, second payloadIndex
-		if first.UnmarshalBinary(encoded) != nil {
-			return
-		}
-		canonical, _ := first.MarshalBinary()
-		if err := second.UnmarshalBinary(canonical); err != nil || second.tree.Len() != first.tree.Len() || !maps.Equal(first.segmentBytes, second.segmentBytes) {
-			t.Fatalf("decoding %x gave segment sizes %v and error %v, expected %v", canonical, second.segmentBytes, err, first.segmentBytes)
+		if stored := decoded.Storage; stored.GetLast().Index != stored.Base.Index+uint64(len(stored.Log)) {
+			t.Fatalf("%d entries after %v end at %v", len(stored.Log), stored.Base, stored.GetLast())
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -26,22 +27,22 @@ const (
 type group struct {
 	host    *Host
 	id      fleet.GroupID
-	storage *storage
+	storage *raftlog.Storage
 	runner  *machineRunner
 	// node is nil while the replica recovers.
 	node      *raft.RawNode
 	isDropped bool
 
 	// arrived holds payloads until Raft has their entries written, and unstable until those are durable.
-	arrived  map[position][]byte
-	unstable map[position]*unstablePayload
+	arrived  map[raftlog.Position][]byte
+	unstable map[raftlog.Position]*unstablePayload
 	damaged  map[uint64]*damagedPayload
 	// writtenVote and writtenLast include the writes that are not yet durable.
-	writtenVote vote
-	writtenLast position
+	writtenVote raftlog.Vote
+	writtenLast raftlog.Position
 	lastWrite   *pendingWrite
 	// reportedIndexes has, for each peer, the last commit index or acknowledgement sent to it.
-	reportedIndexes  map[uint64]position
+	reportedIndexes  map[uint64]raftlog.Position
 	lastPayloadIndex uint64
 	streak           writeStreak
 
@@ -83,10 +84,10 @@ type pendingWrite struct {
 	callbacks []func()
 }
 
-func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
+func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 	g := &group{
-		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]position{},
-		unstable: map[position]*unstablePayload{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
+		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]raftlog.Position{},
+		unstable: map[raftlog.Position]*unstablePayload{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 		lag:      lagState{followers: map[uint64]followerLag{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
 	}
@@ -95,9 +96,9 @@ func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 }
 
 func (g *group) startRaft() {
-	g.writtenVote, g.writtenLast = g.storage.Vote, g.storage.getLast()
+	g.writtenVote, g.writtenLast = g.storage.Vote, g.storage.GetLast()
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: g.host.id, Storage: g.storage, Applied: g.storage.appliedIndex,
+		ID: g.host.id, Storage: g.storage, Applied: g.storage.GetAppliedIndex(),
 		ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 16 * maxMessageBytes, MaxInflightMsgs: maxInflightCount,
@@ -154,7 +155,7 @@ func (g *group) submitProposals() bool {
 		return false
 	}
 	for index := range unsent {
-		at := position{Term: g.leadingTerm, Index: g.writtenLast.Index + 1 + uint64(index)}
+		at := raftlog.Position{Term: g.leadingTerm, Index: g.writtenLast.Index + 1 + uint64(index)}
 		if g.arrived[at] = unsent[index].payload; unsent[index].isCounted {
 			g.counter.uncoveredIndexes = append(g.counter.uncoveredIndexes, at.Index)
 		}
@@ -182,7 +183,7 @@ func (g *group) processReady() {
 		}
 		// Applying comes last, so that a snapshot sent above has the state that Raft was told of.
 		for _, entry := range committed.GetEntries() {
-			if g.applyEntry(convertEntry(entry)); g.host.isHalted.Load() {
+			if g.applyEntry(raftlog.ConvertEntry(entry)); g.host.isHalted.Load() {
 				return
 			}
 		}
@@ -191,7 +192,7 @@ func (g *group) processReady() {
 		}
 	}
 	if clear(g.arrived); g.host.config.Network == nil {
-		g.storage.trimLog(g.storage.appliedIndex)
+		g.storage.TrimLog(g.storage.GetAppliedIndex())
 	}
 	g.updateLag()
 }
@@ -208,7 +209,7 @@ func (g *group) deliverResponses(responses []*raftpb.Message) {
 
 func (g *group) writeEntries(request *raftpb.Message) {
 	commit := g.node.BasicStatus().GetCommit()
-	if next := (vote{request.GetTerm(), request.GetVote()}); next.Term != 0 && next != g.writtenVote {
+	if next := (raftlog.Vote{Term: request.GetTerm(), Candidate: request.GetVote()}); next.Term != 0 && next != g.writtenVote {
 		g.writtenVote = next
 		g.writeInOrder(record{Vote: &next}, nil, func(wal.Location) { g.storage.Vote = next })
 	}
@@ -216,10 +217,10 @@ func (g *group) writeEntries(request *raftpb.Message) {
 		g.installDownload()
 	}
 	for _, raftEntry := range request.GetEntries() {
-		entry := convertEntry(raftEntry)
+		entry := raftlog.ConvertEntry(raftEntry)
 		payload := g.findUnstablePayload(entry.Position)
-		if len(payload) != entry.countPayloadBytes() {
-			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.countPayloadBytes()))
+		if len(payload) != entry.CountPayloadBytes() {
+			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.CountPayloadBytes()))
 		}
 		unstable := &unstablePayload{payload}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
@@ -227,14 +228,14 @@ func (g *group) writeEntries(request *raftpb.Message) {
 			g.lastPayloadIndex = entry.Position.Index
 		}
 		g.writeInOrder(record{Entry: &entry, Commit: min(commit, entry.Position.Index)}, payload, func(location wal.Location) {
-			if !g.storage.appendEntry(entry, location) {
-				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))
+			if !g.storage.AppendEntry(entry, location) {
+				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.GetLast()))
 			}
 			if g.unstable[entry.Position] == unstable {
 				delete(g.unstable, entry.Position)
 			}
 			if len(payload) > 0 {
-				g.host.cache.addPayload(location, payload, g.leadingTerm != 0)
+				g.host.cache.AddPayload(location, payload, g.leadingTerm != 0)
 			}
 		})
 	}
@@ -245,7 +246,7 @@ func (g *group) writeEntries(request *raftpb.Message) {
 	}
 }
 
-func (g *group) findUnstablePayload(at position) []byte {
+func (g *group) findUnstablePayload(at raftlog.Position) []byte {
 	if unstable := g.unstable[at]; unstable != nil {
 		return unstable.data
 	}
@@ -274,15 +275,15 @@ func (g *group) finishWrite(responses []*raftpb.Message) {
 	}
 }
 
-func (g *group) applyEntry(entry logEntry) {
-	g.storage.appliedIndex = entry.Position.Index
+func (g *group) applyEntry(entry raftlog.Entry) {
+	g.storage.SetAppliedIndex(entry.Position.Index)
 	if entry.Type == raftpb.EntryConfChange {
-		change := entry.decodeChange()
+		change := entry.DecodeChange()
 		g.node.ApplyConfChange(change)
 		if index := entry.Position.Index; g.storage.Commit < index {
 			g.writeInOrder(record{Commit: index}, nil, func(wal.Location) {})
 		}
-		g.storage.Members = g.storage.Members.applyChange(change)
+		g.storage.Members = g.storage.Members.ApplyChange(change)
 		g.maintenance.isChanging = false
 		g.host.config.Logger.Info("membership changed", "group", g.id, "voters", g.host.listNames(g.storage.Members.Voters),
 			"learners", g.host.listNames(g.storage.Members.Learners))
@@ -291,7 +292,7 @@ func (g *group) applyEntry(entry logEntry) {
 	if len(entry.Data) == 0 {
 		return
 	}
-	payloadBytes, command := entry.splitData()
+	payloadBytes, command := entry.SplitData()
 	g.lag.addPayload(entry.Position.Index, payloadBytes)
 	var done func(any, error)
 	if entry.Position.Term == g.leadingTerm {
@@ -307,7 +308,7 @@ func (g *group) updateLeadership() {
 	if !isLeader || term != g.leadingTerm {
 		g.stopLeading()
 	}
-	if isLeader && g.leadingTerm == 0 && g.storage.getPosition(g.storage.appliedIndex).Term == term {
+	if isLeader && g.leadingTerm == 0 && g.storage.GetPosition(g.storage.GetAppliedIndex()).Term == term {
 		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex, heardAtTick: g.maintenance.heardAtTick}
 		g.host.config.Logger.Info("leading", "group", g.id, "term", term)
 		g.runner.startLeading(term)

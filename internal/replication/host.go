@@ -22,6 +22,8 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
@@ -82,8 +84,8 @@ type Host struct {
 	config     Config
 	id         uint64
 	log        *wal.Log
-	cache      payloadCache
-	reads      *readQueue
+	cache      payloadstore.Cache
+	reads      *payloadstore.ReadQueue
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
 	peers      map[uint64]*peer
@@ -130,7 +132,7 @@ func Open(config Config) (*Host, error) {
 	}
 	host := &Host{
 		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(),
-		cache:  payloadCache{capacityBytes: int(config.SegmentBytes), payloads: map[wal.Location][]byte{}},
+		cache:  payloadstore.NewCache(int(config.SegmentBytes)),
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
@@ -162,7 +164,7 @@ func (h *Host) SetPlacements(placements []fleet.Placement, isCurrent bool) {
 			h.addPeer(name)
 		}
 		if h.groups[placement.Group] == nil && slices.Contains(placement.Replicas, h.config.Name) {
-			if g := h.addGroup(placement.Group, newStorage()); placement.Epoch == 1 {
+			if g := h.addGroup(placement.Group, raftlog.NewStorage()); placement.Epoch == 1 {
 				g.recovery.initialVoters = g.listPlacedIDs()
 			}
 		}
@@ -290,8 +292,8 @@ func (h *Host) GetStatus() []GroupStatus {
 	for _, g := range h.listGroups() {
 		members := g.storage.Members
 		status := GroupStatus{
-			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: g.storage.Payloads.tree.Len(),
-			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.getLast().Index == 0,
+			Group: g.id, State: StateFollower, AppliedIndex: g.storage.GetAppliedIndex(), PayloadCount: g.storage.Payloads.CountLocations(),
+			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.GetLast().Index == 0,
 			Diverged: h.listNames(g.listDivergedPeers()),
 		}
 		switch {
@@ -299,7 +301,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
 			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
 		case g.leadingTerm != 0:
-			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isAvailable))
+			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))
 		case g.isOtherVoterLost():
 			status.State, status.Awaited = StateRecovering, h.listNames([]uint64{g.findOnlyOtherVoter()})
 		case !g.mayCampaign() || !g.isComplete():

@@ -21,7 +21,7 @@ func (g *group) mayJoin() bool {
 
 // mustJoin reports whether this replica may not vote yet. One with a log has joined in an earlier process.
 func (g *group) mustJoin() bool {
-	return g.mayJoin() && !g.recovery.hasJoined && g.storage.getLast().Index == 0
+	return g.mayJoin() && !g.recovery.hasJoined && g.storage.GetLast().Index == 0
 }
 
 func (g *group) hasAnswerOfPlacedPeer() bool {
@@ -66,7 +66,7 @@ func (h *Host) tickJoins() {
 
 // finishJoin ignores a record that this replica's log contradicts, as that of a control group that was seeded again.
 func (g *group) finishJoin(unjoined []string) {
-	if g.recovery.hasJoined = true; g.storage.getLast().Index == 0 || !slices.Contains(unjoined, g.host.config.Name) {
+	if g.recovery.hasJoined = true; g.storage.GetLast().Index == 0 || !slices.Contains(unjoined, g.host.config.Name) {
 		for _, name := range unjoined {
 			g.recovery.unjoinedIDs = append(g.recovery.unjoinedIDs, computeRaftID(name))
 		}

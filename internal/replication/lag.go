@@ -60,12 +60,12 @@ type peerLag struct {
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
 // The peers share 16 MiB by default, so those payloads fit the cache. Likewise, each of a follower's leaders gets only a share of its rate.
 func (h *Host) getLagLimitBytes() int64 {
-	return int64(h.cache.capacityBytes) / 2 / int64(min(max(len(h.peers)-1, 2), maxLagShareCount))
+	return int64(h.cache.CapacityBytes) / 2 / int64(min(max(len(h.peers)-1, 2), maxLagShareCount))
 }
 
 // isLagAbove reports whether remote lags by over shareCount limits and its bytes in transit, or by over the limit of a small cluster.
 func (h *Host) isLagAbove(remote *peer, shareCount int64) bool {
-	limitBytes := min(max(shareCount*h.getLagLimitBytes(), int64(remote.pipeBytes)/2), int64(h.cache.capacityBytes)/4)
+	limitBytes := min(max(shareCount*h.getLagLimitBytes(), int64(remote.pipeBytes)/2), int64(h.cache.CapacityBytes)/4)
 	return remote.lag.lagBytes-remote.lag.excusedBytes > limitBytes
 }
 
@@ -163,7 +163,7 @@ func (g *group) removeFollowerLag(member uint64) (removed followerLag, wasTracke
 // ListSlowFollowers returns the followers that throttling has not kept current. If another replica fails, their groups stall until they have caught up.
 func (h *Host) ListSlowFollowers() (names []string) {
 	for _, remote := range h.listPeers() {
-		if lag := &remote.lag; lag.exemptTicks > 0 || lag.lagBytes > int64(h.cache.capacityBytes) {
+		if lag := &remote.lag; lag.exemptTicks > 0 || lag.lagBytes > int64(h.cache.CapacityBytes) {
 			names = append(names, remote.name)
 		}
 	}

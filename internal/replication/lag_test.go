@@ -143,7 +143,7 @@ func TestNewLeaderHasTheLogThatALaggingFollowerNeeds(t *testing.T) {
 	c := startSaturatedGroup(t)
 	c.limitFollowerRate(0.01 * c.measureRate(2*time.Second))
 	c.RunFor(10 * time.Second)
-	if base, last := c.nodes[1].host.groups[0].storage.Base, c.follower.host.groups[0].storage.getLast(); base.Index == 0 || base.Index > last.Index {
+	if base, last := c.nodes[1].host.groups[0].storage.Base, c.follower.host.groups[0].storage.GetLast(); base.Index == 0 || base.Index > last.Index {
 		c.failTest("the faster follower has trimmed its log up to %d, expected 1 to %d, the end of the slower one's", base.Index, last.Index)
 	}
 }

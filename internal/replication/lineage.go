@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // Two overrides that share no gateway each continue the group, and only clocks order their epochs. The higher epoch may be
@@ -79,7 +81,7 @@ func (g *group) listDivergedPeers() []uint64 {
 }
 
 // hasEpoch reports whether the log or its base has an entry of epoch.
-func (s *storage) hasEpoch(epoch uint64) bool {
-	_, isFound := slices.BinarySearchFunc(s.Log, epoch, func(entry logEntry, epoch uint64) int { return cmp.Compare(getEpoch(entry.Position.Term), epoch) })
+func hasEpoch(s *raftlog.Storage, epoch uint64) bool {
+	_, isFound := slices.BinarySearchFunc(s.Log, epoch, func(entry raftlog.Entry, epoch uint64) int { return cmp.Compare(getEpoch(entry.Position.Term), epoch) })
 	return isFound || getEpoch(s.Base.Term) == epoch
 }

@@ -88,9 +88,9 @@ func (h *Host) tickTrimming() {
 // trimAppliedEntries drops the entries that were applied before its previous call. Unless needsSpace, it keeps those that a member can use.
 func (g *group) trimAppliedEntries(needsSpace bool) {
 	index := g.maintenance.trimIndex
-	g.maintenance.trimIndex = g.storage.appliedIndex
+	g.maintenance.trimIndex = g.storage.GetAppliedIndex()
 	switch {
-	case index > g.storage.Base.Index+maxRetainedEntries, needsSpace && len(g.storage.freed) > 0:
+	case index > g.storage.Base.Index+maxRetainedEntries, needsSpace && len(g.storage.ListFreed()) > 0:
 		// Raft announces a newer snapshot, and the member keeps the payloads that it has pulled.
 		for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
 			g.abandonUpload(to)
@@ -98,7 +98,7 @@ func (g *group) trimAppliedEntries(needsSpace bool) {
 	case slices.ContainsFunc(slices.Collect(maps.Keys(g.uploads)), g.mayCatchUp):
 		return
 	case g.leadingTerm != 0:
-		for _, member := range g.storage.Members.listAll() {
+		for _, member := range g.storage.Members.ListAll() {
 			if g.isReachable(member) && g.mayCatchUp(member) {
 				index = min(index, g.getProgress(member).Match)
 			}
@@ -107,7 +107,7 @@ func (g *group) trimAppliedEntries(needsSpace bool) {
 		// As the next leader, this replica would otherwise have only a snapshot for a follower that lags by seconds.
 		index = min(index, g.maintenance.leaderBaseIndex)
 	}
-	g.storage.trimLog(index)
+	g.storage.TrimLog(index)
 }
 
 func (g *group) mayCatchUp(member uint64) bool {
@@ -120,7 +120,7 @@ func (g *group) tickMaintenance() {
 		return
 	}
 	if g.host.tickCount%catchUpTicks == 0 {
-		state.recentIndexes = [2]uint64{state.recentIndexes[1], g.storage.appliedIndex}
+		state.recentIndexes = [2]uint64{state.recentIndexes[1], g.storage.GetAppliedIndex()}
 		g.reconcileSilentVoter()
 		g.reconcileMembers()
 	}
@@ -176,7 +176,7 @@ func (g *group) reconcileMembers() {
 		isComplete = false
 	}
 	isComplete = isComplete && len(slices.DeleteFunc(slices.Clone(placed), g.isCaughtUp)) <= (len(placed)-1)/2
-	for _, member := range current.listAll() {
+	for _, member := range current.ListAll() {
 		if isComplete && member != g.host.id && !slices.Contains(placed, member) {
 			g.proposeChange(raftpb.ConfChangeRemoveNode, member)
 		}

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // envelope carries the messages of all groups to one peer, followed by their payloads.
@@ -42,7 +43,7 @@ type raftMessage struct {
 	Term, LogTerm, Index, Commit, RejectHint uint64
 	IsRejected                               bool
 	Context                                  []byte
-	Entries                                  []logEntry
+	Entries                                  []raftlog.Entry
 	// IsIsolated marks an append or heartbeat of a leader that hears no quorum.
 	IsIsolated bool
 	// RefusesLeadership marks a heartbeat response of a member that would ignore a transfer, which blocks proposals until its timeout.
@@ -63,7 +64,7 @@ func (m *message) countBytes() (byteCount int) {
 		return byteCount
 	}
 	for _, entry := range m.Raft.Entries {
-		byteCount += len(entry.Data) + entry.countPayloadBytes()
+		byteCount += len(entry.Data) + entry.CountPayloadBytes()
 	}
 	return byteCount
 }

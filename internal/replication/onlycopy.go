@@ -47,7 +47,7 @@ func (g *group) isOnlyReplica() bool {
 
 // hasOtherCopy reports whether another voter is known to have every commit. A promotion alone does not show that.
 func (g *group) hasOtherCopy() bool {
-	if g.storage.getLast().Index == 0 {
+	if g.storage.GetLast().Index == 0 {
 		return true
 	} else if g.node == nil || g.isOnlyReplica() {
 		return false

@@ -8,16 +8,18 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // receiveAppend gives g one entry from a leader of leaderTerm, and starts its write.
-func receiveAppend(g *group, leaderTerm uint64, previous position, entryTerm uint64, payload []byte) logEntry {
-	entry := logEntry{
-		Position: position{Term: entryTerm, Index: previous.Index + 1},
+func receiveAppend(g *group, leaderTerm uint64, previous raftlog.Position, entryTerm uint64, payload []byte) raftlog.Entry {
+	entry := raftlog.Entry{
+		Position: raftlog.Position{Term: entryTerm, Index: previous.Index + 1},
 		Data:     append(binary.AppendUvarint(nil, uint64(len(payload))), encodeCommand(entryTerm, 0)...),
 	}
 	g.receiveMessage(computeRaftID("gateway-0"), &message{
-		Raft:     &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []logEntry{entry}},
+		Raft:     &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []raftlog.Entry{entry}},
 		payloads: [][]byte{payload},
 	})
 	g.processReady()
@@ -30,7 +32,7 @@ func TestCheckpointDuringDeletionOfAReplicaKeepsOtherGroups(t *testing.T) {
 	c.requireConvergence()
 	node := c.nodes[2]
 	node.isIsolated = true
-	host, g, expectedLast := node.host, node.host.groups[0], node.host.groups[1].storage.getLast()
+	host, g, expectedLast := node.host, node.host.groups[0], node.host.groups[1].storage.GetLast()
 	c.setReplicas(0, 0, 1)
 	exclusion := &answer{Nonce: g.recovery.nonce, IsLeader: true, Term: g.writtenVote.Term, PlacementEpoch: c.placements[0].Epoch}
 
@@ -45,7 +47,7 @@ func TestCheckpointDuringDeletionOfAReplicaKeepsOtherGroups(t *testing.T) {
 	c.crashNodes(node)
 	c.startNodes(node)
 
-	if last := node.host.groups[1].storage.getLast(); last != expectedLast || node.host.groups[0] != nil {
+	if last := node.host.groups[1].storage.GetLast(); last != expectedLast || node.host.groups[0] != nil {
 		c.failTest("group 1 ends at %v, expected %v and no replica of group 0", last, expectedLast)
 	}
 }
@@ -60,7 +62,7 @@ func TestRestoredEntryIsSentWithItsOwnPayload(t *testing.T) {
 
 	entry := receiveAppend(g, term, previous, term, expectedPayload)
 	receiveAppend(g, term+1, previous, term+1, buildPayload(2, 100))
-	outbound := &message{Raft: &raftMessage{Index: previous.Index, Entries: []logEntry{entry}}}
+	outbound := &message{Raft: &raftMessage{Index: previous.Index, Entries: []raftlog.Entry{entry}}}
 	g.lastWrite.callbacks = append(g.lastWrite.callbacks, func() {
 		g.attachPayloads(node.host.addPeer("gateway-1"), &appendQueue{messages: []*message{outbound}})
 	})
@@ -79,7 +81,7 @@ func TestSnapshotOmitsPayloadsOfUncommittedEntries(t *testing.T) {
 	leader.isIsolated = true
 	c.proposeCommand(0, 1000, false)
 	g := leader.host.groups[0]
-	c.waitUntil("an uncommitted payload", time.Second, func() bool { return g.storage.Payloads.tree.Len() == 4 })
+	c.waitUntil("an uncommitted payload", time.Second, func() bool { return g.storage.Payloads.CountLocations() == 4 })
 
 	follower := c.nodes[(slices.Index(c.nodes, leader)+1)%len(c.nodes)]
 	started := g.startUpload(computeRaftID(follower.name), g.writtenVote.Term)
@@ -89,7 +91,7 @@ func TestSnapshotOmitsPayloadsOfUncommittedEntries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if imageCount, leaderCount := decoded.Storage.Payloads.tree.Len(), g.storage.Payloads.tree.Len(); imageCount != 3 || leaderCount != 4 {
+	if imageCount, leaderCount := decoded.Storage.Payloads.CountLocations(), g.storage.Payloads.CountLocations(); imageCount != 3 || leaderCount != 4 {
 		c.failTest("the image has %d payloads and the leader has %d, expected 3 and 4", imageCount, leaderCount)
 	}
 }

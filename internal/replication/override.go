@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -73,7 +74,7 @@ func (g *group) findRemovableVoter() uint64 {
 	}
 	// Two forced removals would be different commits at one index, so of equal logs only that of the lowest ID gets one.
 	for id, other := range g.recovery.answers {
-		if slices.Contains(voters, id) && (stored.Last.isBefore(other.Last) || other.Last == stored.Last && id < g.host.id) {
+		if slices.Contains(voters, id) && (stored.Last.IsBefore(other.Last) || other.Last == stored.Last && id < g.host.id) {
 			return raft.None
 		}
 	}
@@ -96,9 +97,9 @@ func (g *group) forceRemoval(voter uint64) {
 		g.Halt(err)
 		return
 	}
-	entry := logEntry{Position: position{Term: g.storage.Vote.Term, Index: g.storage.getLast().Index + 1}, Type: entryType, Data: data}
+	entry := raftlog.Entry{Position: raftlog.Position{Term: g.storage.Vote.Term, Index: g.storage.GetLast().Index + 1}, Type: entryType, Data: data}
 	g.writeInOrder(record{Entry: &entry, Commit: entry.Position.Index}, nil, func(wal.Location) {
-		g.storage.appendEntry(entry, wal.Location{})
+		g.storage.AppendEntry(entry, wal.Location{})
 		g.election = electionState{}
 		g.startRaft()
 	})

@@ -4,58 +4,21 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
-
-// payloadCache holds the payloads written last, which are the likeliest to be read.
-type payloadCache struct {
-	capacityBytes int
-	payloads      map[wal.Location][]byte
-	// small has a leader's small writes, which it soon reads one by one for a merge. Bulk traffic does not evict them.
-	small, other evictionQueue
-}
-
-type evictionQueue struct {
-	locations []wal.Location
-	sizeBytes int
-}
-
-const (
-	// entryOverheadBytes is roughly what the cache spends on a payload besides its bytes.
-	entryOverheadBytes = 256
-	maxSmallWriteBytes = 2 << 10
-	// Small writes get 1/smallCapacityDivisor of the capacity, in addition.
-	smallCapacityDivisor = 4
-)
-
-func (c *payloadCache) addPayload(location wal.Location, payload []byte, isLeading bool) {
-	queue, capacityBytes := &c.other, c.capacityBytes
-	if isLeading && len(payload) <= maxSmallWriteBytes {
-		queue, capacityBytes = &c.small, capacityBytes/smallCapacityDivisor
-	}
-	c.payloads[location], queue.locations = payload, append(queue.locations, location)
-	for queue.sizeBytes += len(payload) + entryOverheadBytes; queue.sizeBytes > capacityBytes; queue.locations = queue.locations[1:] {
-		delete(c.payloads, queue.locations[0])
-		queue.sizeBytes -= int(queue.locations[0].Length) + entryOverheadBytes
-	}
-}
-
-// evictAll empties the cache, so that an idle node holds no payloads.
-func (c *payloadCache) evictAll() {
-	*c = payloadCache{capacityBytes: c.capacityBytes, payloads: map[wal.Location][]byte{}}
-}
 
 const readErrorLogInterval = 10 * time.Second
 
 // ReadPayload is as in Group, on the host's loop.
 func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 	host := g.host
-	location := g.storage.Payloads.getLocation(index)
+	location := g.storage.Payloads.GetLocation(index)
 	if location.Length == 0 || g.isDropped {
 		host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
 		return
 	}
-	payload := host.cache.payloads[location]
+	payload := host.cache.GetPayload(location)
 	if payload != nil {
 		host.config.Loop.Post(func() { done(payload, nil) })
 		return
@@ -64,11 +27,11 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		g.repairPayload(index, nil, done)
 		return
 	}
-	host.reads.addRead(location, func(payload []byte, err error) {
+	host.reads.AddRead(location, func(payload []byte, err error) {
 		switch {
 		case err == nil:
 			done(payload, nil)
-		case g.isDropped || g.storage.Payloads.getLocation(index) != location:
+		case g.isDropped || g.storage.Payloads.GetLocation(index) != location:
 			g.ReadPayload(index, done) // it was moved or freed, and its segment deleted
 		default:
 			// Without a peer, the reader repeats the read for as long as it fails.
@@ -81,17 +44,14 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 	})
 }
 
-func (h *Host) newReadQueue() *readQueue {
-	return &readQueue{
-		loop: h.config.Loop, reads: map[wal.Location]*payloadRead{},
-		readPayload: func(location wal.Location) ([]byte, error) { return wal.ReadPayload(h.config.FS, location) },
-		// An entry holds the small writes of many streams, whose other readers follow.
-		onSharedRead: func(location wal.Location, payload []byte) {
-			if h.cache.payloads[location] == nil {
-				h.cache.addPayload(location, payload, false)
-			}
-		},
-	}
+func (h *Host) newReadQueue() *payloadstore.ReadQueue {
+	readPayload := func(location wal.Location) ([]byte, error) { return wal.ReadPayload(h.config.FS, location) }
+	// An entry holds the small writes of many streams, whose other readers follow.
+	return payloadstore.NewReadQueue(h.config.Loop, readPayload, func(location wal.Location, payload []byte) {
+		if h.cache.GetPayload(location) == nil {
+			h.cache.AddPayload(location, payload, false)
+		}
+	})
 }
 
 // ReadPayloads passes done the payloads of one or more entries, with nil for one that cannot be read.

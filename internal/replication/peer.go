@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -140,7 +141,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		g.sendMessage(output.GetTo(), &message{Raft: new(part), isDeferrable: g.isDeferrable(output.GetTo(), &part)})
 		return
 	}
-	g.reportedIndexes[output.GetTo()] = position{Term: part.Term, Index: part.Commit}
+	g.reportedIndexes[output.GetTo()] = raftlog.Position{Term: part.Term, Index: part.Commit}
 	partBytes := 0
 	for _, raftEntry := range output.GetEntries() {
 		if partBytes >= maxMessageBytes {
@@ -148,8 +149,8 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 			last := part.Entries[len(part.Entries)-1].Position
 			part.LogTerm, part.Index, part.Entries, partBytes = last.Term, last.Index, nil, 0
 		}
-		entry := convertEntry(raftEntry)
-		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.countPayloadBytes()
+		entry := raftlog.ConvertEntry(raftEntry)
+		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.CountPayloadBytes()
 	}
 	g.sendMessage(output.GetTo(), &message{Raft: &part})
 }
@@ -180,7 +181,7 @@ func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index &&
 		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
 	if isOmitted {
-		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Commit}
+		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Commit}
 	}
 	return isOmitted
 }
@@ -191,10 +192,10 @@ func (g *group) isDeferrable(to uint64, sent *raftMessage) bool {
 	previous := g.reportedIndexes[to]
 	switch {
 	case sent.Type == raftpb.MsgAppResp && !sent.IsRejected:
-		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Index}
+		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Index}
 		return g.reportedIndexes[to] == previous
 	case sent.Type == raftpb.MsgApp:
-		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Commit}
+		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Commit}
 		return g.id != fleet.ControlGroup && previous.Term == sent.Term && previous.Index >= g.lastPayloadIndex
 	default:
 		return false
@@ -229,9 +230,9 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 	var missing []uint64
 	for index, entry := range next.Raft.Entries {
 		if next.payloads[index] = g.findUnstablePayload(entry.Position); next.payloads[index] == nil {
-			next.payloads[index] = g.host.cache.payloads[g.storage.Payloads.getLocation(entry.Position.Index)]
+			next.payloads[index] = g.host.cache.GetPayload(g.storage.Payloads.GetLocation(entry.Position.Index))
 		}
-		if len(next.payloads[index]) != entry.countPayloadBytes() {
+		if len(next.payloads[index]) != entry.CountPayloadBytes() {
 			missing = append(missing, entry.Position.Index)
 		}
 	}
@@ -394,7 +395,7 @@ func (g *group) stepRaft(from uint64, input *raftMessage, payloads [][]byte) {
 		Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,
 	}
 	for index, entry := range input.Entries {
-		converted.Entries, g.arrived[entry.Position] = append(converted.Entries, entry.toRaft()), payloads[index]
+		converted.Entries, g.arrived[entry.Position] = append(converted.Entries, entry.ToRaft()), payloads[index]
 	}
 	_ = g.node.Step(converted) // fails only for a response from a node that is not a member
 }

@@ -15,8 +15,8 @@ func (g *group) previewCommittedCommands() error {
 		return nil
 	}
 	var commands [][]byte
-	for _, entry := range g.storage.Log[:g.storage.getCommit()-g.storage.Base.Index] {
-		if _, command := entry.splitData(); len(command) > 0 {
+	for _, entry := range g.storage.Log[:g.storage.GetCommit()-g.storage.Base.Index] {
+		if _, command := entry.SplitData(); len(command) > 0 {
 			commands = append(commands, command)
 		}
 	}
@@ -25,10 +25,10 @@ func (g *group) previewCommittedCommands() error {
 
 // saveCommitForPreview logs the commit index of a Previewer on the host's loop, which otherwise only the next entry would carry.
 func (g *group) saveCommitForPreview() {
-	if g.runner.machineLoop != g.runner.hostLoop || g.storage.Commit >= g.storage.appliedIndex {
+	if g.runner.machineLoop != g.runner.hostLoop || g.storage.Commit >= g.storage.GetAppliedIndex() {
 		return
 	}
 	if _, isPreviewer := g.runner.machine.(Previewer); isPreviewer {
-		g.writeInOrder(record{Commit: g.storage.appliedIndex}, nil, func(wal.Location) {})
+		g.writeInOrder(record{Commit: g.storage.GetAppliedIndex()}, nil, func(wal.Location) {})
 	}
 }

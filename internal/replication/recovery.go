@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 // their terms, and only for a log at least as current as all of theirs.
 
 // bootstrapPosition is the base of a new group's log. Since it is above 0, a replica without state gets a snapshot.
-var bootstrapPosition = position{Term: 1, Index: 1}
+var bootstrapPosition = raftlog.Position{Term: 1, Index: 1}
 
 // creationDelayTicks lets every running gateway answer before a group is created without it.
 const creationDelayTicks = 60
@@ -31,7 +32,7 @@ type recoveryState struct {
 	// hasLostEntries says that the leader counts on entries that this replica does not have.
 	hasLostEntries     bool
 	maxTerm, maxCommit uint64
-	minLog             position
+	minLog             raftlog.Position
 	// relayedIndex is the last entry that was copied from a replica that cannot be elected.
 	relayedIndex uint64
 	// initialVoters is the first placement, if this process started the replica empty for it.
@@ -51,15 +52,15 @@ type query struct {
 	// VoterEpoch, if not 0, is the placement epoch of an asker that cannot be elected without the receiver's vote.
 	VoterEpoch uint64 `cbor:",omitempty"`
 	// Commit is the asker's last committed entry.
-	Commit position `cbor:",omitzero"`
+	Commit raftlog.Position `cbor:",omitzero"`
 }
 
 // answer describes a replica. It is sent once everything that it describes is durable, or the disk has stalled.
 type answer struct {
 	Nonce, Term, Commit, PlacementEpoch uint64
-	Last                                position
+	Last                                raftlog.Position
 	// Members is the configuration at Commit, and LastVoters are the voters at Last.
-	Members    members
+	Members    raftlog.Members
 	LastVoters []uint64
 	// PlacedIDs is the placement of PlacementEpoch.
 	PlacedIDs []uint64
@@ -67,14 +68,14 @@ type answer struct {
 	Names    []string
 	IsLeader bool
 	// Match is, on a leader, the last entry that the asking replica has acknowledged.
-	Match position
+	Match raftlog.Position
 	// IsDemotionPending says, on a leader, that a voter is silent or its demotion is not sealed.
 	IsDemotionPending bool `cbor:",omitempty"`
 	// HasFullHistory is the result of group.hasFullHistory.
 	HasFullHistory bool `cbor:",omitempty"`
 	// LacksCommit says, on a leader, that its log does not have ComparedCommit, which is query.Commit.
-	ComparedCommit position `cbor:",omitzero"`
-	LacksCommit    bool     `cbor:",omitempty"`
+	ComparedCommit raftlog.Position `cbor:",omitzero"`
+	LacksCommit    bool             `cbor:",omitempty"`
 	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
 	HasComparedEpoch bool `cbor:",omitempty"`
 }
@@ -92,8 +93,8 @@ func (h *Host) listPlacedIDs(id fleet.GroupID) []uint64 {
 func (g *group) describeStorage() *answer {
 	stored := g.storage
 	return &answer{
-		Term: stored.Vote.Term, Commit: stored.getCommit(), Last: stored.getLast(),
-		Members: stored.computeMembers(stored.getCommit()), LastVoters: stored.computeMembers(stored.getLast().Index).Voters,
+		Term: stored.Vote.Term, Commit: stored.GetCommit(), Last: stored.GetLast(),
+		Members: stored.ComputeMembers(stored.GetCommit()), LastVoters: stored.ComputeMembers(stored.GetLast().Index).Voters,
 	}
 }
 
@@ -102,7 +103,7 @@ func (g *group) findNewestLog() (newest *answer, hasLeader bool) {
 	newest = g.describeStorage()
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
 		other := g.recovery.answers[id]
-		if hasLeader = hasLeader || other.IsLeader; newest.Last.isBefore(other.Last) || newest.Last == other.Last && newest.Commit < other.Commit {
+		if hasLeader = hasLeader || other.IsLeader; newest.Last.IsBefore(other.Last) || newest.Last == other.Last && newest.Commit < other.Commit {
 			newest = other
 		}
 	}
@@ -131,10 +132,10 @@ func (g *group) listVoterSets() [][]uint64 {
 func (g *group) isCurrentPair(newest *answer) bool {
 	isUnconfirmed := func(id uint64) bool {
 		other := g.recovery.answers[id]
-		return id != g.host.id && (other == nil || !bootstrapPosition.isBefore(other.Last))
+		return id != g.host.id && (other == nil || !bootstrapPosition.IsBefore(other.Last))
 	}
 	voters := newest.Members.Voters
-	return newest.Members.isSealedPair() && slices.Equal(voters, newest.LastVoters) && !slices.ContainsFunc(voters, isUnconfirmed)
+	return isSealedPair(newest.Members) && slices.Equal(voters, newest.LastVoters) && !slices.ContainsFunc(voters, isUnconfirmed)
 }
 
 // listAwaitedVoters returns the silent voters of each configuration that has too many of them.
@@ -170,7 +171,7 @@ func (g *group) isLogMissing() bool {
 // tickRecovery also asks while the replica is no longer placed here, to learn when
 // it may be deleted; while minLog may have to be lowered; while an override may follow; and during a shutdown.
 func (g *group) tickRecovery() {
-	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost() &&
+	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.IsBefore(g.recovery.minLog) && !g.isOtherVoterLost() &&
 		g.recovery.uncomparedLeader == raft.None
 	intervalTicks := heartbeatTicks
 	if g.download != nil && !g.host.isLeaving { // The answers share the path with the snapshot, which takes longer than this.
@@ -194,7 +195,7 @@ func (g *group) findVoterEpoch(member uint64) uint64 {
 	if !g.isOtherVoterLost() || member != g.findOnlyOtherVoter() || len(g.listAwaitedVoters()) > 0 {
 		return 0
 	}
-	if newest, _ := g.findNewestLog(); g.writtenLast.isBefore(newest.Last) {
+	if newest, _ := g.findNewestLog(); g.writtenLast.IsBefore(newest.Last) {
 		return 0
 	}
 	return g.host.placements[g.id].Epoch
@@ -204,12 +205,12 @@ func (h *Host) answerQuery(from *peer, request *message) {
 	g, reply := h.groups[request.Group], &answer{}
 	if epoch := h.placements[request.Group].Epoch; g == nil && epoch > 0 && request.Query.VoterEpoch >= epoch {
 		// This node lost its disk while the group was moving away from it.
-		g = h.addGroup(request.Group, newStorage())
+		g = h.addGroup(request.Group, raftlog.NewStorage())
 	}
 	if g != nil {
 		commit := request.Query.Commit
 		reply = g.buildAnswer(from.id)
-		reply.ComparedCommit, reply.LacksCommit, reply.HasComparedEpoch = commit, reply.IsLeader && g.storage.lacksCommit(commit), g.storage.hasEpoch(getEpoch(commit.Term))
+		reply.ComparedCommit, reply.LacksCommit, reply.HasComparedEpoch = commit, reply.IsLeader && lacksCommit(g.storage, commit), hasEpoch(g.storage, getEpoch(commit.Term))
 		if request.Query.IsLeaving {
 			g.observeLeavingMember(from.id)
 		}
@@ -218,7 +219,7 @@ func (h *Host) answerQuery(from *peer, request *message) {
 		}
 	}
 	reply.Nonce, reply.PlacementEpoch, reply.PlacedIDs = request.Query.Nonce, h.placements[request.Group].Epoch, h.listPlacedIDs(request.Group)
-	reply.Names = h.listNames(slices.Concat(reply.Members.listAll(), reply.LastVoters, reply.PlacedIDs))
+	reply.Names = h.listNames(slices.Concat(reply.Members.ListAll(), reply.LastVoters, reply.PlacedIDs))
 	sendReply := func() {
 		from.urgent = append(from.urgent, &message{Group: request.Group, Answer: reply})
 		h.scheduleFlush()
@@ -241,7 +242,7 @@ func (g *group) buildAnswer(asker uint64) *answer {
 		reply.IsLeader = g.node.BasicStatus().RaftState == raft.StateLeader
 	}
 	if reply.IsLeader {
-		reply.Match, reply.IsDemotionPending = g.storage.getPosition(g.getProgress(asker).Match), g.isDemotionPending()
+		reply.Match, reply.IsDemotionPending = g.storage.GetPosition(g.getProgress(asker).Match), g.isDemotionPending()
 	}
 	return reply
 }
@@ -257,7 +258,7 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 		return
 	}
 	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)
-	isExcluded := !slices.Contains(reply.Members.listAll(), g.host.id) && !slices.Contains(g.listPlacedIDs(), g.host.id)
+	isExcluded := !slices.Contains(reply.Members.ListAll(), g.host.id) && !slices.Contains(g.listPlacedIDs(), g.host.id)
 	if reply.IsLeader && isExcluded && reply.Term >= g.storage.Vote.Term && reply.PlacementEpoch == g.host.placements[g.id].Epoch {
 		if g.lastWrite == nil { // Otherwise a later answer deletes it.
 			g.deleteReplica()
@@ -265,8 +266,8 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 		return
 	}
 	if match := reply.Match; reply.IsLeader {
-		own := g.storage.getPosition(match.Index)
-		g.recovery.hasLostEntries = match.Index > g.storage.getLast().Index || own.Term != 0 && match.Term != 0 && own != match
+		own := g.storage.GetPosition(match.Index)
+		g.recovery.hasLostEntries = match.Index > g.storage.GetLast().Index || own.Term != 0 && match.Term != 0 && own != match
 	}
 	if previous := g.recovery.answers[from]; previous != nil && previous.IsLeader && !reply.IsLeader {
 		g.recovery.hasLostEntries = false
@@ -282,28 +283,28 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 func (g *group) lowerMinLog() {
 	newest, _ := g.findNewestLog()
 	state, required := &g.recovery, g.recovery.computeMinLog(newest, g.host.id)
-	if ownLast := g.storage.getLast(); required.isBefore(ownLast) {
+	if ownLast := g.storage.GetLast(); required.IsBefore(ownLast) {
 		required = ownLast
 	}
-	if required.isBefore(state.minLog) && required.Index >= state.maxCommit {
+	if required.IsBefore(state.minLog) && required.Index >= state.maxCommit {
 		state.minLog = required
 	}
 }
 
 // computeMinLog returns the end of the most current answer that may be the only one with a committed entry.
 // A replica that does not vote in newest cannot be elected, so waiting for its other entries would never end.
-func (s *recoveryState) computeMinLog(newest *answer, ownID uint64) position {
+func (s *recoveryState) computeMinLog(newest *answer, ownID uint64) raftlog.Position {
 	voters := newest.Members.Voters
 	// Any quorum that had a removed voter then also had one of the voters that answered.
 	coversRemovedVoters := len(voters) >= 3 && !slices.ContainsFunc(voters, func(id uint64) bool { return id != ownID && s.answers[id] == nil })
-	var ofAll, ofVoters position
+	var ofAll, ofVoters raftlog.Position
 	for id, other := range s.answers {
-		if ofAll.isBefore(other.Last) {
+		if ofAll.IsBefore(other.Last) {
 			ofAll = other.Last
 		}
 		isVoter := slices.Contains(voters, id) || slices.Contains(newest.LastVoters, id)
 		isCovered := coversRemovedVoters || slices.Contains(newest.Members.Learners, id) && id != newest.Members.FormerVoter
-		if (isVoter || !isCovered) && ofVoters.isBefore(other.Last) {
+		if (isVoter || !isCovered) && ofVoters.IsBefore(other.Last) {
 			ofVoters = other.Last
 		}
 	}
@@ -322,11 +323,11 @@ func (g *group) hasFullHistory() bool {
 // then need not wait for a gateway that has never started, which would otherwise last beyond that one's replacement.
 func (g *group) isKnownUncreated() bool {
 	state, witnessCount := &g.recovery, 1
-	if !g.hasFullHistory() || state.isOverridden || g.storage.getLast().Index > 0 || g.host.tickCount < creationDelayTicks {
+	if !g.hasFullHistory() || state.isOverridden || g.storage.GetLast().Index > 0 || g.host.tickCount < creationDelayTicks {
 		return false
 	}
 	for id, other := range state.answers {
-		if bootstrapPosition.isBefore(other.Last) || other.Last.Index > 0 && !slices.Equal(other.Members.Voters, state.initialVoters) {
+		if bootstrapPosition.IsBefore(other.Last) || other.Last.Index > 0 && !slices.Equal(other.Members.Voters, state.initialVoters) {
 			return false
 		}
 		if other.HasFullHistory && slices.Contains(state.initialVoters, id) {
@@ -347,14 +348,14 @@ func (g *group) tryFinishRecovery() {
 	}
 	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.
 	isForced := state.isOverridden && g.listPlacedIDs()[0] == g.host.id && len(g.listAwaitedVoters()) == 0
-	isNewGroup := g.storage.getLast().Index == 0 && (g.host.placements[g.id].Epoch <= 1 || isForced)
+	isNewGroup := g.storage.GetLast().Index == 0 && (g.host.placements[g.id].Epoch <= 1 || isForced)
 	newest, _ := g.findNewestLog()
-	if required := state.computeMinLog(newest, g.host.id); state.minLog.isBefore(required) {
+	if required := state.computeMinLog(newest, g.host.id); state.minLog.IsBefore(required) {
 		state.minLog = required
 	}
 	for _, other := range state.answers {
 		state.maxTerm = max(state.maxTerm, other.Term)
-		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
+		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.IsBefore(other.Last)
 	}
 	if mayCreate := g.host.config.MayCreateGroup; isNewGroup && mayCreate != nil && !mayCreate(g.id) {
 		return
@@ -370,7 +371,7 @@ func (g *group) tryFinishRecovery() {
 		state.maxTerm = max(getEpoch(max(state.maxTerm, next.Term))+1, state.minEpoch) << epochShift
 	}
 	if term := max(state.maxTerm, bootstrapPosition.Term); next.Term < term {
-		next = vote{Term: term}
+		next = raftlog.Vote{Term: term}
 	}
 	start := record{Vote: &next}
 	if g.host.config.Network == nil {
@@ -378,7 +379,7 @@ func (g *group) tryFinishRecovery() {
 	}
 	g.writeRecord(start, nil, func(wal.Location) {
 		g.storage.Vote, g.storage.Writer = next, start.Writer
-		other, isCurrent := g.findRemovableVoter(), !g.storage.getLast().isBefore(state.minLog)
+		other, isCurrent := g.findRemovableVoter(), !g.storage.GetLast().IsBefore(state.minLog)
 		if state.isOverridden && isCurrent && other != raft.None && state.answers[other] == nil {
 			g.forceRemoval(other)
 		} else {

@@ -252,7 +252,7 @@ func TestTruncatedSegmentIsRepairedWithoutBeingRead(t *testing.T) {
 	if c.RunFor(2 * time.Second); !strings.Contains(c.logOutput.String(), "missing or truncated") {
 		c.failTest("the truncation of %s was not reported", names[0])
 	}
-	for index, location := range damaged.host.groups[0].storage.Payloads.iterateLocations() {
+	for index, location := range damaged.host.groups[0].storage.Payloads.IterateLocations() {
 		if _, err := wal.ReadPayload(damaged.disk, location); err != nil {
 			c.failTest("payload %d: %v", index, err)
 		}
@@ -328,7 +328,7 @@ func TestPayloadIsLostOnlyIfEveryMemberReportsDamage(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		var err error
 		reader := c.nodes[0].host.groups[0]
-		for index := range reader.storage.Payloads.iterateLocations() {
+		for index := range reader.storage.Payloads.IterateLocations() {
 			reader.ReadPayload(index, func(_ []byte, readErr error) { err = readErr })
 		}
 		if c.RunFor(10 * time.Second); !errors.Is(err, ErrPayloadUnavailable) || errors.Is(err, ErrPayloadLost) == isIsolated {

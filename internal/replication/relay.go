@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // Recovery can require entries whose only holder cannot be elected: a learner that has not heard that its
@@ -16,14 +18,14 @@ const relayRequestTicks = 5
 
 // relay asks for the entries after Previous.Index, or has them. Last and Term are those of its sender.
 type relay struct {
-	Previous, Last position
+	Previous, Last raftlog.Position
 	Term           uint64
-	Entries        []logEntry
+	Entries        []raftlog.Entry
 }
 
 // needsRelay includes a replica whose only other voter does not answer, since that one may require the entries.
 func (g *group) needsRelay() bool {
-	return g.node != nil && (g.writtenLast.isBefore(g.recovery.minLog) || g.isOtherVoterLost()) && g.node.BasicStatus().Lead == raft.None
+	return g.node != nil && (g.writtenLast.IsBefore(g.recovery.minLog) || g.isOtherVoterLost()) && g.node.BasicStatus().Lead == raft.None
 }
 
 func (g *group) tickRelay() {
@@ -31,8 +33,8 @@ func (g *group) tickRelay() {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
-		if holder := g.recovery.answers[id]; g.writtenLast.isBefore(holder.Last) && !slices.Contains(holder.Members.Voters, id) {
-			g.sendMessage(id, &message{Relay: &relay{Previous: position{Index: max(g.recovery.relayedIndex, g.storage.getCommit())}, Last: g.writtenLast, Term: g.writtenVote.Term}})
+		if holder := g.recovery.answers[id]; g.writtenLast.IsBefore(holder.Last) && !slices.Contains(holder.Members.Voters, id) {
+			g.sendMessage(id, &message{Relay: &relay{Previous: raftlog.Position{Index: max(g.recovery.relayedIndex, g.storage.GetCommit())}, Last: g.writtenLast, Term: g.writtenVote.Term}})
 			return
 		}
 	}
@@ -40,33 +42,33 @@ func (g *group) tickRelay() {
 
 func (g *group) answerRelay(to uint64, request *relay) {
 	stored := g.storage
-	if request.Last.isBefore(stored.Base) {
+	if request.Last.IsBefore(stored.Base) {
 		if g.node != nil && g.uploads[to] == nil {
 			g.startUpload(to, request.Term).manifest.IsRelay = true
 		}
 		return
 	}
-	reply := &relay{Previous: stored.getPosition(max(request.Previous.Index, stored.Base.Index)), Last: stored.getLast()}
+	reply := &relay{Previous: stored.GetPosition(max(request.Previous.Index, stored.Base.Index)), Last: stored.GetLast()}
 	if reply.Previous.Index >= reply.Last.Index {
 		return
 	}
 	entries, _ := stored.Entries(reply.Previous.Index+1, reply.Last.Index+1, maxMessageBytes) // The range is in the log.
 	var indexes []uint64
 	for _, entry := range entries {
-		reply.Entries, indexes = append(reply.Entries, convertEntry(entry)), append(indexes, entry.GetIndex())
+		reply.Entries, indexes = append(reply.Entries, raftlog.ConvertEntry(entry)), append(indexes, entry.GetIndex())
 	}
 	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
-		if stored.getLast() == reply.Last {
+		if stored.GetLast() == reply.Last {
 			g.sendMessage(to, &message{Relay: reply, payloads: payloads})
 		}
 	})
 }
 
 func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
-	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.isBefore(received.Last) || !hasAllPayloads(received.Entries, payloads) {
+	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !hasAllPayloads(received.Entries, payloads) {
 		return
 	}
-	if g.storage.getPosition(received.Previous.Index) != received.Previous {
+	if g.storage.GetPosition(received.Previous.Index) != received.Previous {
 		g.recovery.relayedIndex = 0
 		return
 	}

@@ -53,7 +53,7 @@ func (d *damagedPayload) finishReads(payload []byte, err error) {
 	}
 }
 
-func (g *group) hasPeers() bool { return len(g.storage.Members.listAll()) > 1 }
+func (g *group) hasPeers() bool { return len(g.storage.Members.ListAll()) > 1 }
 
 // isPermanentDamage reports whether a read's error counts towards ErrPayloadLost, which makes the reader discard the payload.
 // An I/O error may end, so it does not count.
@@ -64,7 +64,7 @@ func isPermanentDamage(err error) bool {
 // lacksEntry reports whether this member has received the entry at index neither in its log nor in a snapshot.
 func (g *group) lacksEntry(index uint64) bool {
 	_, isStaged := g.listStagedPayloads()[index]
-	return index > g.storage.getLast().Index && !isStaged && (g.download == nil || !g.download.isWriting)
+	return index > g.storage.GetLast().Index && !isStaged && (g.download == nil || !g.download.isWriting)
 }
 
 // checkStoredPayloads runs at start, and blocks. It finds the payloads of missing and
@@ -75,15 +75,15 @@ func (g *group) checkStoredPayloads() {
 	if !g.hasPeers() {
 		return
 	}
-	for index := stored.getCommit() + 1; index <= stored.getLast().Index; index++ {
-		if location := stored.Payloads.getLocation(index); location.Length > 0 {
+	for index := stored.GetCommit() + 1; index <= stored.GetLast().Index; index++ {
+		if location := stored.Payloads.GetLocation(index); location.Length > 0 {
 			if _, err := wal.ReadPayload(g.host.config.FS, location); errors.Is(err, wal.ErrCorrupt) {
 				g.host.config.Logger.Error("cutting the log at a damaged payload", "group", g.id, "index", index, "error", err)
-				stored.truncateLog(index)
+				stored.TruncateLog(index)
 			}
 		}
 	}
-	for index, location := range stored.Payloads.iterateLocations() {
+	for index, location := range stored.Payloads.IterateLocations() {
 		if !g.host.log.ContainsLocation(location) {
 			g.damaged[index] = &damagedPayload{location: location, isCorrupt: true}
 		}
@@ -108,14 +108,14 @@ func (g *group) repairPayload(index uint64, cause error, done func([]byte, error
 		g.damaged[index] = &damagedPayload{isCorrupt: isCorrupt}
 	}
 	damaged := g.damaged[index]
-	if damaged.location, damaged.readers = g.storage.Payloads.getLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
+	if damaged.location, damaged.readers = g.storage.Payloads.GetLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
 		damaged.ageTicks = 1
 		g.requestRepair(index)
 	}
 }
 
 func (g *group) requestRepair(index uint64) {
-	for _, id := range g.storage.Members.listAll() {
+	for _, id := range g.storage.Members.ListAll() {
 		g.sendMessage(id, &message{Repair: &repair{Index: index}})
 	}
 }
@@ -127,7 +127,7 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
 	}
 	damaged.isReading = true
 	location := damaged.location
-	g.host.reads.addRead(location, func(payload []byte, err error) {
+	g.host.reads.AddRead(location, func(payload []byte, err error) {
 		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
 			return
 		}
@@ -146,7 +146,7 @@ func (g *group) tickRepairs() {
 	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
 		damaged := g.damaged[index]
 		switch {
-		case g.isDropped || g.storage.Payloads.getLocation(index) != damaged.location:
+		case g.isDropped || g.storage.Payloads.GetLocation(index) != damaged.location:
 			delete(g.damaged, index)
 			for _, done := range damaged.readers {
 				g.ReadPayload(index, done)
@@ -156,7 +156,7 @@ func (g *group) tickRepairs() {
 		case damaged.ageTicks >= repairTimeoutTicks:
 			// The peers may have freed it. A lagging member then needs a snapshot instead of the entry.
 			if index > g.storage.Base.Index {
-				g.storage.trimLog(index)
+				g.storage.TrimLog(index)
 			}
 			err := ErrPayloadUnavailable
 			if damaged.isLost = g.isDamagedOnAllMembers(damaged); damaged.isLost {
@@ -176,7 +176,7 @@ func (g *group) tickRepairs() {
 }
 
 func (g *group) isDamagedOnAllMembers(damaged *damagedPayload) bool {
-	return damaged.isCorrupt && !slices.ContainsFunc(g.storage.Members.listAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
+	return damaged.isCorrupt && !slices.ContainsFunc(g.storage.Members.ListAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
 }
 
 // sendRepairCopy ignores a repeated request while the answer is on its way, because more copies would delay it.
@@ -209,8 +209,8 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 		source := damaged.location
 		damaged.isWriting = true
 		g.writeRecord(record{Repaired: index}, payloads[0], func(target wal.Location) {
-			if damaged.isWriting = false; g.storage.Payloads.getLocation(index) == source {
-				g.storage.Payloads.setLocation(index, target)
+			if damaged.isWriting = false; g.storage.Payloads.GetLocation(index) == source {
+				g.storage.Payloads.SetLocation(index, target)
 				if g.damaged[index] == damaged {
 					delete(g.damaged, index)
 				}

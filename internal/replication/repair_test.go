@@ -53,7 +53,7 @@ func TestSnapshotTransfersALostPayloadAsDamaged(t *testing.T) {
 	for range 2 { // The second iteration reads after a restart.
 		c.RunFor(40 * time.Second)
 		intactCount, lostCount, reader := 0, 0, lagging.host.groups[0]
-		for index := range reader.storage.Payloads.iterateLocations() {
+		for index := range reader.storage.Payloads.IterateLocations() {
 			reader.ReadPayload(index, func(_ []byte, err error) {
 				if err == nil {
 					intactCount++

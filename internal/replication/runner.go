@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 const (
@@ -24,7 +25,7 @@ type machineRunner struct {
 	isThrottled, isPreferredThrottled atomic.Bool
 
 	// captures, on the host's loop, has the storage of each image whose state the machine has not yet captured.
-	captures []*storage
+	captures []*raftlog.Storage
 
 	// The remaining fields belong to the machine's loop.
 	machine     StateMachine
@@ -119,7 +120,7 @@ func (r *machineRunner) restoreInBackground(decoder SnapshotDecoder, snapshot []
 
 // captureState passes done the snapshot that follows the entries applied so far, after it has added
 // the payloads that they free to saved. It never calls done if one of them halts the host.
-func (r *machineRunner) captureState(saved *storage, done func(encode func() []byte)) {
+func (r *machineRunner) captureState(saved *raftlog.Storage, done func(encode func() []byte)) {
 	r.captures = append(r.captures, saved)
 	r.runOnMachineLoop(func() {
 		if r.group.host.isHalted.Load() {
@@ -193,9 +194,9 @@ func (r *machineRunner) reportFreedPayloads() {
 	freed := r.freed
 	r.freed = nil
 	r.runOnHostLoop(func() {
-		r.group.storage.freed = append(r.group.storage.freed, freed...)
+		r.group.storage.AddFreed(freed...)
 		for _, saved := range r.captures {
-			saved.freed = append(saved.freed, freed...)
+			saved.AddFreed(freed...)
 		}
 	})
 }

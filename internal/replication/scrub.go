@@ -24,7 +24,7 @@ type scrubState struct {
 
 func (s *scrubState) setGroups(groups []*group) {
 	if s.groups, s.indexes, s.pausedTicks = groups, nil, 0; len(groups) > 0 {
-		for index := range groups[0].storage.Payloads.iterateLocations() {
+		for index := range groups[0].storage.Payloads.IterateLocations() {
 			s.indexes = append(s.indexes, index)
 		}
 	}
@@ -43,7 +43,7 @@ func (h *Host) tickScrub() {
 		return
 	}
 	for g := state.groups[0]; len(state.indexes) > 0 && state.chargedBytes < scrubBytesPerTick; state.indexes = state.indexes[1:] {
-		if location := g.storage.Payloads.getLocation(state.indexes[0]); location.Length > 0 && state.indexes[0] <= g.storage.appliedIndex {
+		if location := g.storage.Payloads.GetLocation(state.indexes[0]); location.Length > 0 && state.indexes[0] <= g.storage.GetAppliedIndex() {
 			state.chargedBytes, state.pendingCount = state.chargedBytes+max(int(location.Length), minScrubReadBytes), state.pendingCount+1
 			g.ReadPayload(state.indexes[0], func([]byte, error) { state.pendingCount-- })
 		}

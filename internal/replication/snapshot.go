@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -101,7 +103,7 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 // startUpload may capture a later state than Raft asked for, which Raft accepts.
 func (g *group) startUpload(to, term uint64) *upload {
 	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0 || g.isFullMemberRequired(to)}}
-	g.uploads[to], started.index = started, g.storage.appliedIndex
+	g.uploads[to], started.index = started, g.storage.GetAppliedIndex()
 	g.discardAppends(to)
 	g.captureImage(func(buildImage func() *image) {
 		started.isEncoding = true
@@ -128,7 +130,7 @@ func (g *group) encodeUpload(to uint64, started *upload, buildImage func() *imag
 	g.host.config.Loop.RunInBackground(func() {
 		captured := buildImage()
 		// A later leader may replace the entries after Base, so the receiver must not store their payloads.
-		captured.Storage.truncateLog(captured.Storage.Base.Index + 1)
+		captured.Storage.TruncateLog(captured.Storage.Base.Index + 1)
 		captured.Storage.Log = nil
 		encoded = wire.Encode(captured)
 	}, func() {
@@ -159,7 +161,7 @@ func (g *group) tickTransfers() {
 			g.sendMessage(to, &message{Manifest: &current.manifest})
 		}
 	}
-	if g.storage.appliedIndex > g.interrupted.appliedIndex {
+	if g.storage.GetAppliedIndex() > g.interrupted.appliedIndex {
 		g.interrupted = stagedPayloads{}
 	}
 	if g.download != nil && g.download.needsSpace {
@@ -171,7 +173,7 @@ func (g *group) tickTransfers() {
 	if current := g.download; current != nil && current.request != nil {
 		_, retryFactor := current.manifest.getPartFactor()
 		if current.idleTicks++; current.idleTicks > transferTimeoutTicks {
-			g.download, g.interrupted = nil, stagedPayloads{current.staged, g.storage.appliedIndex}
+			g.download, g.interrupted = nil, stagedPayloads{current.staged, g.storage.GetAppliedIndex()}
 		} else if current.idleTicks%(retryFactor*pullRetryTicks) == 0 {
 			g.sendMessage(current.from, &message{Pull: current.request})
 		}
@@ -224,7 +226,7 @@ func (g *group) readSnapshotPayloads(indexes []uint64, done func([][]byte)) {
 			if payloads[position] != nil {
 				continue
 			}
-			length := g.storage.Payloads.getLocation(index).Length
+			length := g.storage.Payloads.GetLocation(index).Length
 			if mayRetry || length == 0 {
 				done(nil)
 				return
@@ -276,7 +278,7 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 	for position, index := range part.Indexes {
 		g.writeRecord(record{}, payloads[position], func(location wal.Location) {
 			// With the original's checksum, the zeros that replace a lost payload are a damaged copy of it.
-			location.Checksum = current.image.Storage.Payloads.getLocation(index).Checksum
+			location.Checksum = current.image.Storage.Payloads.GetLocation(index).Checksum
 			if current.staged[index] = location; position == len(payloads)-1 && g.download == current {
 				current.isWriting = false
 				g.pullPayloads()
@@ -302,12 +304,12 @@ func (g *group) extendImage(part []byte) {
 	}
 	// After an override, the index may be that of another payload.
 	isOtherPayload := func(index uint64, own wal.Location) bool {
-		expected := current.image.Storage.Payloads.getLocation(index)
+		expected := current.image.Storage.Payloads.GetLocation(index)
 		return expected.Length != own.Length || expected.Checksum != own.Checksum
 	}
 	maps.DeleteFunc(current.staged, isOtherPayload)
-	for index := range current.image.Storage.Payloads.iterateLocations() {
-		if own := g.storage.Payloads.getLocation(index); !isOtherPayload(index, own) && index <= g.storage.appliedIndex {
+	for index := range current.image.Storage.Payloads.IterateLocations() {
+		if own := g.storage.Payloads.GetLocation(index); !isOtherPayload(index, own) && index <= g.storage.GetAppliedIndex() {
 			current.staged[index] = own
 		} else if _, isStaged := current.staged[index]; !isStaged {
 			current.missing = append(current.missing, index)
@@ -329,7 +331,7 @@ func (g *group) pullPayloads() {
 	sizeFactor, _ := current.manifest.getPartFactor()
 	maxBytes := min(uint64(sizeFactor*partBytes), g.host.getDisk(g.host.id).FreeBytes/fullSegmentCount)
 	for byteCount := uint32(0); count < min(len(current.missing), sizeFactor*partPayloadCount) && uint64(byteCount) < maxBytes; count++ {
-		byteCount += current.image.Storage.Payloads.getLocation(current.missing[count]).Length
+		byteCount += current.image.Storage.Payloads.GetLocation(current.missing[count]).Length
 	}
 	if count > 0 {
 		g.requestPart(&pull{Indexes: current.missing[:count]})
@@ -339,7 +341,7 @@ func (g *group) pullPayloads() {
 	received := current.image.Storage
 	_ = g.node.Step(&raftpb.Message{ // Raft ignores a snapshot that it no longer needs
 		Type: raftpb.MsgSnap.Enum(), From: new(current.from), To: new(g.host.id), Term: new(current.manifest.Term),
-		Snapshot: buildRaftSnapshot(received.Base, received.Members),
+		Snapshot: raftlog.BuildRaftSnapshot(received.Base, received.Members),
 	})
 	if g.processReady(); !current.isInstalling {
 		g.download = nil
@@ -348,9 +350,9 @@ func (g *group) pullPayloads() {
 
 // installDownload runs when Raft has accepted the downloaded snapshot.
 func (g *group) installDownload() {
-	current, payloads := g.download, newPayloadIndex()
-	for index := range current.image.Storage.Payloads.iterateLocations() {
-		payloads.setLocation(index, current.staged[index])
+	current, payloads := g.download, payloadstore.NewIndex()
+	for index := range current.image.Storage.Payloads.IterateLocations() {
+		payloads.SetLocation(index, current.staged[index])
 	}
 	current.image.Storage.Payloads = payloads
 	current.isInstalling, g.writtenLast = true, current.image.Storage.Base

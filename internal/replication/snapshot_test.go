@@ -120,7 +120,7 @@ func TestRepairOnASlowPathSendsEachCopyOnce(t *testing.T) {
 	repaired := c.nodes[2]
 	sentBytes, g := c.limitInboundRate(repaired, payloadBytes/5), repaired.host.groups[0]
 	repaired.openError = syscall.EMFILE
-	for index, location := range g.storage.Payloads.iterateLocations() {
+	for index, location := range g.storage.Payloads.IterateLocations() {
 		g.damaged[index] = &damagedPayload{location: location}
 	}
 	c.waitUntil("the repair", 10*time.Second, g.isComplete)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -80,7 +81,7 @@ func (h *Host) mayStorePayloads(isRequired bool) bool {
 
 func (m *raftMessage) countPayloadBytes() (byteCount int) {
 	for _, entry := range m.Entries {
-		byteCount += entry.countPayloadBytes()
+		byteCount += entry.CountPayloadBytes()
 	}
 	return byteCount
 }
@@ -128,9 +129,9 @@ func (g *group) computeQuorumFreeBytes() uint64 {
 func (h *Host) isRetentionTooLarge() bool {
 	var retainedBytes uint64
 	for _, g := range h.groups {
-		for _, index := range g.storage.freed {
+		for _, index := range g.storage.ListFreed() {
 			if index <= g.maintenance.trimIndex {
-				retainedBytes += uint64(g.storage.Payloads.getLocation(index).Length)
+				retainedBytes += uint64(g.storage.Payloads.GetLocation(index).Length)
 			}
 		}
 	}
@@ -139,15 +140,15 @@ func (h *Host) isRetentionTooLarge() bool {
 
 // discardFreedPayloads frees the payloads that a later committed state no longer has, without waiting for its installation.
 // A replica that lacks the entries that freed them cannot be elected, and its readers fall back to the leader.
-func (g *group) discardFreedPayloads(later *storage) {
+func (g *group) discardFreedPayloads(later *raftlog.Storage) {
 	stored := g.storage
-	if later.Base.Index < stored.appliedIndex {
+	if later.Base.Index < stored.GetAppliedIndex() {
 		return
 	}
-	for index := range stored.Payloads.iterateLocations() {
-		if index <= stored.appliedIndex && later.Payloads.getLocation(index).Length == 0 {
-			stored.freed = append(stored.freed, index)
+	for index := range stored.Payloads.IterateLocations() {
+		if index <= stored.GetAppliedIndex() && later.Payloads.GetLocation(index).Length == 0 {
+			stored.AddFreed(index)
 		}
 	}
-	stored.trimLog(stored.appliedIndex)
+	stored.TrimLog(stored.GetAppliedIndex())
 }

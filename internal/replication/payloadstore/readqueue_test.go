@@ -1,4 +1,4 @@
-package replication
+package payloadstore
 
 import (
 	"testing"
@@ -28,7 +28,7 @@ func TestBurstOfReadsTakesFewJobsAndReadsEachPayloadOnce(t *testing.T) {
 	scheduler := loop.NewScheduler(1)
 	target := &jobCountingLoop{Loop: scheduler.NewLoop()}
 	var diskReadCount, sharedCount, correctCount int
-	queue := &readQueue{
+	queue := &ReadQueue{
 		loop: target, reads: map[wal.Location]*payloadRead{}, onSharedRead: func(wal.Location, []byte) { sharedCount++ },
 		readPayload: func(location wal.Location) ([]byte, error) {
 			diskReadCount++
@@ -37,7 +37,7 @@ func TestBurstOfReadsTakesFewJobsAndReadsEachPayloadOnce(t *testing.T) {
 	}
 	for index := range payloadCount * readerCount {
 		length := 1 + index%payloadCount
-		queue.addRead(wal.Location{Length: uint32(length)}, func(payload []byte, _ error) {
+		queue.AddRead(wal.Location{Length: uint32(length)}, func(payload []byte, _ error) {
 			if len(payload) == length {
 				correctCount++
 			}

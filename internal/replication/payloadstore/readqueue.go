@@ -1,4 +1,4 @@
-package replication
+package payloadstore
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -16,8 +16,8 @@ const (
 	maxBusyJobReadBytes = 1 << 20
 )
 
-// readQueue reads payloads in a bounded number of background jobs, and each only once for all of its concurrent readers.
-type readQueue struct {
+// ReadQueue reads payloads in a bounded number of background jobs, and each only once for all of its concurrent readers.
+type ReadQueue struct {
 	loop        loop.Loop
 	readPayload func(wal.Location) ([]byte, error)
 	// onSharedRead gets each payload that had several readers.
@@ -36,8 +36,12 @@ type payloadRead struct {
 	err      error
 }
 
-// addRead calls done later, on the loop. done must not modify the payload.
-func (q *readQueue) addRead(location wal.Location, done func([]byte, error)) {
+func NewReadQueue(target loop.Loop, readPayload func(wal.Location) ([]byte, error), onSharedRead func(wal.Location, []byte)) *ReadQueue {
+	return &ReadQueue{loop: target, readPayload: readPayload, onSharedRead: onSharedRead, reads: map[wal.Location]*payloadRead{}}
+}
+
+// AddRead calls done later, on the loop. done must not modify the payload.
+func (q *ReadQueue) AddRead(location wal.Location, done func([]byte, error)) {
 	read := q.reads[location]
 	if read == nil {
 		read = &payloadRead{location: location}
@@ -47,7 +51,7 @@ func (q *readQueue) addRead(location wal.Location, done func([]byte, error)) {
 	q.startJobs()
 }
 
-func (q *readQueue) startJobs() {
+func (q *ReadQueue) startJobs() {
 	for ; q.jobCount < maxReadJobCount && len(q.waiting) > 0; q.jobCount++ {
 		var batch []*payloadRead
 		limitBytes := uint64(maxJobReadBytes)
@@ -66,7 +70,7 @@ func (q *readQueue) startJobs() {
 	}
 }
 
-func (q *readQueue) finishJob(batch []*payloadRead) {
+func (q *ReadQueue) finishJob(batch []*payloadRead) {
 	for _, read := range batch {
 		if delete(q.reads, read.location); read.err == nil && len(read.readers) > 1 {
 			q.onSharedRead(read.location, read.payload)

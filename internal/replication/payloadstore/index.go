@@ -1,0 +1,99 @@
+package payloadstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/kovarra-orbital/passvpn/internal/wal"
+)
+
+const (
+	indexTreeDegree = 16
+	// An encoded entry is its index, then the segment, offset, length and checksum, all little-endian.
+	indexEntryBytes = 24
+	// CopyOverheadBytes is at least the header and metadata of a copied payload. Without
+	// it, a segment of tiny payloads would be sparse again after each copy.
+	CopyOverheadBytes = 40
+)
+
+// Index maps entry indexes to payload locations. It grows with the backlog,
+// so it is a copy-on-write tree: a checkpoint neither copies nor scans it on the loop.
+type Index struct {
+	tree *btree.BTreeG[indexEntry]
+	// SegmentBytes is what a copy of each segment's payloads would occupy. It is nil in a clone.
+	SegmentBytes map[uint32]int64
+}
+
+type indexEntry struct {
+	index    uint64
+	location wal.Location
+}
+
+func NewIndex() *Index {
+	return &Index{btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), map[uint32]int64{}}
+}
+
+// CloneTree takes constant time. Another goroutine may use the result.
+func (p *Index) CloneTree() *Index { return &Index{tree: p.tree.Clone()} }
+
+func (p *Index) CountLocations() int { return p.tree.Len() }
+
+// GetLocation returns a location of length 0 if index has no payload.
+func (p *Index) GetLocation(index uint64) wal.Location {
+	entry, _ := p.tree.Get(indexEntry{index: index})
+	return entry.location
+}
+
+func (p *Index) SetLocation(index uint64, location wal.Location) {
+	previous, _ := p.tree.ReplaceOrInsert(indexEntry{index, location})
+	p.chargeSegment(location, +1)
+	p.chargeSegment(previous.location, -1)
+}
+
+func (p *Index) DeleteLocation(index uint64) {
+	previous, _ := p.tree.Delete(indexEntry{index: index})
+	p.chargeSegment(previous.location, -1)
+}
+
+func (p *Index) chargeSegment(location wal.Location, sign int64) {
+	if p.SegmentBytes == nil || location.Length == 0 {
+		return
+	}
+	if p.SegmentBytes[location.Segment] += sign * (int64(location.Length) + CopyOverheadBytes); p.SegmentBytes[location.Segment] == 0 {
+		delete(p.SegmentBytes, location.Segment)
+	}
+}
+
+// IterateLocations yields the indexes in ascending order. The index must not be modified meanwhile.
+func (p *Index) IterateLocations() iter.Seq2[uint64, wal.Location] {
+	return func(yield func(uint64, wal.Location) bool) {
+		p.tree.Ascend(func(entry indexEntry) bool { return yield(entry.index, entry.location) })
+	}
+}
+
+func (p *Index) MarshalBinary() ([]byte, error) {
+	encoded := make([]byte, 0, indexEntryBytes*p.tree.Len())
+	for index, location := range p.IterateLocations() {
+		encoded = binary.LittleEndian.AppendUint64(encoded, index)
+		for _, field := range [...]uint32{location.Segment, location.Offset, location.Length, location.Checksum} {
+			encoded = binary.LittleEndian.AppendUint32(encoded, field)
+		}
+	}
+	return encoded, nil
+}
+
+func (p *Index) UnmarshalBinary(encoded []byte) error {
+	if len(encoded)%indexEntryBytes != 0 {
+		return fmt.Errorf("payload index has %d bytes, expected a multiple of %d", len(encoded), indexEntryBytes)
+	}
+	*p = *NewIndex()
+	for entry := range slices.Chunk(encoded, indexEntryBytes) {
+		readField := func(offset int) uint32 { return binary.LittleEndian.Uint32(entry[offset:]) }
+		p.SetLocation(binary.LittleEndian.Uint64(entry), wal.Location{Segment: readField(8), Offset: readField(12), Length: readField(16), Checksum: readField(20)})
+	}
+	return nil
+}
