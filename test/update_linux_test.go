@@ -89,8 +89,7 @@ func getOnlyChild(t *testing.T, processID int) string {
 }
 
 // startClusterWithSavedData saves a stream on board, which the payload cannot take until the returned function checks its delivery.
-func startClusterWithSavedData(t *testing.T) (f *fixture, requireSavedData func()) {
-	var payload *tunnel.Host
+func startClusterWithSavedData(t *testing.T) (f *fixture, payload *tunnel.Host, requireSavedData func()) {
 	var isOff atomic.Bool
 	isOff.Store(true)
 	f = startCluster(t, attachSwitchedPayload(&payload, &isOff))
@@ -106,7 +105,7 @@ func startClusterWithSavedData(t *testing.T) (f *fixture, requireSavedData func(
 			return bytes.Contains(stored, content[len(content)-16:])
 		})
 	})
-	return f, func() {
+	return f, payload, func() {
 		t.Helper()
 		isOff.Store(false)
 		requireRest(t, f.acceptConnection(listener), content, nil)
@@ -157,7 +156,7 @@ func TestUpdateToAnotherBuildKeepsWaitingTraffic(t *testing.T) {
 }
 
 func TestBadUpdatesLeaveSpacecraftReachableWithItsData(t *testing.T) {
-	f, requireSavedData := startClusterWithSavedData(t)
+	f, _, requireSavedData := startClusterWithSavedData(t)
 	version := f.getSpacecraftVersion()
 	foreignHeader := slices.Clone(readFile(t, getExecutable(t))[:64])
 	binary.LittleEndian.PutUint16(foreignHeader[18:], uint16(elf.EM_RISCV))
@@ -260,7 +259,7 @@ func TestUpdateNeedsFreshSignatureForItsSpacecraft(t *testing.T) {
 }
 
 func TestRestartsDuringUpdateReturnToPreviousSlot(t *testing.T) {
-	f, requireSavedData := startClusterWithSavedData(t)
+	f, _, requireSavedData := startClusterWithSavedData(t)
 	marker := filepath.Join(t.TempDir(), "trial")
 	job := f.startScriptUpdate("sat-001", f.writeWrapper(fmt.Sprintf("echo $$ > '%[1]s.new'; mv '%[1]s.new' '%[1]s'; exec sleep 1000", marker)))
 	waitUntil(f.ctx, t, "the trial runs", func() bool {
@@ -278,7 +277,7 @@ func TestRestartsDuringUpdateReturnToPreviousSlot(t *testing.T) {
 }
 
 func TestBuildThatFailsAfterItsTrialLeavesSpacecraftReachable(t *testing.T) {
-	f, requireSavedData := startClusterWithSavedData(t)
+	f, _, requireSavedData := startClusterWithSavedData(t)
 	writeFailingBuild := func(command string) string {
 		return f.writeWrapper(`case "$*" in *"--update-step run"*) ` + command + ";; esac")
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	AllowsOtherUsers bool
 	// TUNName, if set, creates a kernel interface instead of listeners.
 	TUNName string
+	// DrainTimeout limits how long Close waits for the tools' bytes and replies. The default is 30 s.
+	DrainTimeout time.Duration
 	// Notify, if set, gets lines about refusals, expiries, gaps and gateway changes. Calls may be concurrent.
 	// Without it, the Session reads no events, including that of a restore.
 	Notify func(line string)
@@ -110,7 +112,7 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime, listStreams: apiClient.ListStreams, signInEnded: make(chan struct{})}
+	s := &Session{config: config, client: apiClient, drainTimeout: cmp.Or(config.DrainTimeout, maxDrainTime), listStreams: apiClient.ListStreams, signInEnded: make(chan struct{})}
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}

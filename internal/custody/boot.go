@@ -25,6 +25,8 @@ type KnownBoot struct {
 	MinKeySerial uint64 `cbor:",omitempty"`
 	// DataSalt, unless 0, is that of the key of the downlink's data segments. Without it, no earlier segment can be opened.
 	DataSalt uint64 `cbor:",omitempty"`
+	// IsRescue says that the process has not opened the saved data, and takes only updates. The link tells it of no customer's traffic.
+	IsRescue bool `cbor:",omitempty"`
 }
 
 // GetPeer returns the part that custody's rules use.

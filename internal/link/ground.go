@@ -42,6 +42,8 @@ type GroundConfig struct {
 // Ground is a leader's end of one spacecraft's link.
 type Ground struct {
 	config GroundConfig
+	// wholeStore is config.Store, unless the peer is a rescue process.
+	wholeStore Store
 	// peer is the latest boot that any leader has heard. Its ID is 0 before the first.
 	peer custody.KnownBoot
 	// channel is nil until this leader's first handshake. So is inbox, unless a holder has delivered. fetch is nil without a key.
@@ -77,7 +79,8 @@ type routeKey struct {
 
 // NewGround returns a link without contacts.
 func NewGround(config GroundConfig) *Ground {
-	g := &Ground{config: config, peer: config.Store.GetLastBoot()}
+	g := &Ground{config: config, wholeStore: config.Store, peer: config.Store.GetLastBoot()}
+	g.selectStore()
 	g.loadInFlight()
 	config.Store.Subscribe(func(number uint64) {
 		if g.inbox != nil || len(g.stagers) > 0 {
@@ -229,8 +232,9 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion, MinKeySerial: g.config.Keys.GetCertifiedMinSerial(),
-		DataSalt: dataSalt,
+		DataSalt: dataSalt, IsRescue: answer.IsRescue,
 	}
+	g.selectStore()
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)
 	g.channel = newChannel(&g.config.Config, established, g.config.Fence, g.config.LastOrder)

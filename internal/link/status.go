@@ -18,6 +18,8 @@ type Status struct {
 	SoftwareVersion string
 	// LacksCounter says that the spacecraft had no rollback counter at that handshake.
 	LacksCounter bool
+	// IsInRescueMode says that it took only updates then.
+	IsInRescueMode bool
 	// MayAcceptOldKeys says that no handshake has told the spacecraft of the latest revocation of link keys.
 	MayAcceptOldKeys bool
 	// IsDiskFull is the spacecraft's latest DiskStore.IsDiskFull in this session.
@@ -28,7 +30,7 @@ type Status struct {
 func (g *Ground) GetStatus() Status {
 	return Status{
 		HasSession: g.channel != nil, RefusingFence: g.refusingFence, RefusingVersion: g.refusingVersion, SoftwareVersion: g.peer.SoftwareVersion,
-		LacksCounter: g.peer.ID != 0 && !g.peer.HasCounter, MayAcceptOldKeys: g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(),
+		LacksCounter: g.peer.ID != 0 && !g.peer.HasCounter && !g.peer.IsRescue, IsInRescueMode: g.peer.IsRescue, MayAcceptOldKeys: g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(),
 		IsDiskFull:  g.channel != nil && g.channel.disk.isPeerFull,
 		IsConfirmed: g.channel != nil && g.channel.isConfirmed && g.carrier != nil && g.carrier.status.Hop.IsAnswered,
 	}

@@ -46,6 +46,8 @@ type CoreConfig struct {
 
 	// isTrial makes a log that seems damaged an error, because the executable may be misreading it.
 	isTrial bool
+	// isRescue keeps custody in memory, without the counter. Of the files, it uses only the revocation of link keys.
+	isRescue bool
 }
 
 // Core is the part of a spacecraft that runs on its loop.
@@ -59,13 +61,16 @@ type Core struct {
 
 // NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
 func NewCore(environment CoreConfig) (*Core, error) {
-	config, nodeLoop := environment.Config, environment.Loop
+	config, nodeLoop, keys := environment.Config, environment.Loop, environment.loadLinkKeys()
+	if environment.isRescue {
+		environment.FS, environment.CounterFile = vfs.NewMemory(), vfs.AtomicFile{}
+	}
 	bootID, onboardClock := max(environment.Random.Uint64(), 1), openClock(&environment)
 	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
 	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
 		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: cmp.Or(environment.SoftwareVersion, fleet.GetSoftwareVersion()),
 		KeyFile: vfs.AtomicFile{FS: environment.FS, Name: "downlink-key"}, Disk: reorder.NewDisk(nodeLoop, environment.FS), Logger: environment.Logger,
-		Keys: environment.loadLinkKeys(),
+		Keys: keys, IsRescue: environment.isRescue,
 	})}
 	counter, err := core.openCustody(&environment, core.Link, bootID, onboardClock)
 	if err != nil {

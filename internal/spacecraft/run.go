@@ -27,6 +27,12 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	startedAt := time.Now()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	running, err := c.describeRunningSlot(config, launch)
+	if err != nil {
+		return false, err
+	} else if launch.Rescued != nil {
+		config.Payloads = nil // Their bytes would be acknowledged, but not saved.
+	}
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
 	if err != nil {
 		return false, err
@@ -43,10 +49,17 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
 	var fatalErr error
+	var activity diskActivity
+	if counterDirectory, isOpen := counterFile.FS.(*vfs.Directory); isOpen {
+		counterFile.FS = trackedDirectory{counterDirectory, &activity}
+	}
+	if c.Step == stepRun {
+		go activity.sendHeartbeats(loopContext)
+	}
 	core, err := NewCore(CoreConfig{
-		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile, MachineBootID: string(machineBootID),
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: trackedDirectory{directory, &activity}, CounterFile: counterFile, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
-		SoftwareVersion: describeVersion(launch),
+		SoftwareVersion: describeVersion(launch), isRescue: launch.Rescued != nil,
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()
@@ -62,7 +75,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	if err != nil {
 		return false, err
 	}
-	updates := updateHost{command: c, config: &config, executable: launch.Executable, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
+	updates := updateHost{command: c, config: &config, running: running, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
 	if devices[fleet.GetUpdateAddress(config.Prefix)], err = updates.startReceiver(ctx); err != nil {
 		return false, err
 	}

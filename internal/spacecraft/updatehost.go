@@ -1,7 +1,6 @@
 package spacecraft
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,19 +35,35 @@ func describeVersion(launch update.Launch) string {
 	if !launch.Executable.IsZero() {
 		version += fmt.Sprintf(" (sha256 %.12s)", launch.Executable)
 	}
-	if launch.FallbackCause != "" {
+	if launch.Rescued != nil {
+		version += ", rescue: " + launch.FallbackCause
+	} else if launch.FallbackCause != "" {
 		version += ", fallback: " + launch.FallbackCause
 	}
 	return version
 }
 
+// describeRunningSlot returns the launch as the receiver sees it: with the slot that an update changes, and the text of its configuration.
+func (c *Command) describeRunningSlot(config Config, launch update.Launch) (_ update.Launch, err error) {
+	if launch.Rescued != nil {
+		if launch.Slot = *launch.Rescued; launch.Config != "" { // This executable may not know all of its settings.
+			return launch, nil
+		} else if config, err = c.loadConfig(launch.Slot); err != nil {
+			return launch, err
+		}
+	}
+	text, err := json.Marshal(config)
+	launch.Config = string(text)
+	return launch, err
+}
+
 // updateHost is the spacecraft's built-in payload.
 type updateHost struct {
-	command    *Command
-	config     *Config
-	executable fleet.Digest
-	core       *Core
-	runtime    *node.Runtime
+	command *Command
+	config  *Config
+	running update.Launch
+	core    *Core
+	runtime *node.Runtime
 	// startDuration is how long this process took to read the data.
 	startDuration time.Duration
 	stop          context.CancelCauseFunc
@@ -61,15 +76,17 @@ func (u *updateHost) startReceiver(ctx context.Context) (tunnel.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, listenErr := host.ListenTCP(protocol.Port)
-	configText, err := json.Marshal(u.config)
-	if err := cmp.Or(listenErr, err); err != nil {
+	listener, err := host.ListenTCP(protocol.Port)
+	if err != nil {
 		return nil, err
 	}
 	receiver := &update.Receiver{
 		Identity: update.Identity{LinkPublicKey: pki.DerivePublicKey(u.config.LinkPrivateKey), AuthorityPublicKey: u.config.LinkAuthorityPublicKey},
-		Running:  update.Slot{Executable: u.executable, Config: string(configText)}, Logger: u.runtime.Logger,
+		Running:  u.running.Slot, Logger: u.runtime.Logger,
 		OpenStore: u.command.openStore, OpenInstalled: u.openInstalled, HashInstalled: u.command.hashInstalledFiles, WaitForPass: u.waitForPass,
+	}
+	if u.running.Rescued != nil {
+		receiver.RescueCause = u.running.FallbackCause
 	}
 	go func() {
 		if receiver.Serve(ctx, listener) == nil {

@@ -28,6 +28,8 @@ type Receiver struct {
 	OpenStore func() (Store, error)
 	// Running has the text of its configuration even if that is the installed one, whose file may be edited before the next start.
 	Running Slot
+	// RescueCause is empty unless Running has failed, and this is a rescue process in its place.
+	RescueCause string
 	// OpenInstalled opens the installed executable.
 	OpenInstalled func() (reader vfs.Reader, size int64, err error)
 	HashInstalled func() InstalledFiles
@@ -125,6 +127,9 @@ func (r *Receiver) settleState(store Store) (State, error) {
 	case err != nil: // A refusal would prevent all further updates.
 		r.Logger.Error("replacing a damaged state", "error", err)
 		return state, nil
+	case state.Phase == phaseConfirmed && r.RescueCause != "":
+		state.settleUpdate("no earlier version can read the saved data, so the spacecraft waits in rescue mode for a further update: " + r.RescueCause)
+		state.Outcomes[len(state.Outcomes)-1].IsKept = true
 	case state.Phase == phaseConfirmed:
 		state.settleUpdate("")
 	case state.Phase == phaseTrial:
@@ -146,6 +151,8 @@ func (s *State) buildReceipt(serial int64) protocol.Receipt {
 		return protocol.BuildFailure(fmt.Errorf("the spacecraft has tried %d later updates, and no longer knows whether it tried this one", maxOutcomeCount))
 	case index < 0:
 		return protocol.Receipt{Status: protocol.StatusSuperseded}
+	case s.Outcomes[index].IsKept:
+		return protocol.Receipt{Status: protocol.StatusFailed, Message: s.Outcomes[index].Failure}
 	case s.Outcomes[index].Failure != "":
 		return protocol.Receipt{Status: protocol.StatusRolledBack, Message: s.Outcomes[index].Failure}
 	default:

@@ -48,6 +48,8 @@ const (
 type outcome struct {
 	Serial  int64
 	Failure string
+	// IsKept says that the update has failed, and could not be rolled back.
+	IsKept bool `cbor:",omitempty"`
 }
 
 // State is the content of the state file. The installed executable must read what every later one writes, so no field may be added.
@@ -66,7 +68,7 @@ type State struct {
 
 func (s *State) settleUpdate(failure string) {
 	s.Phase, s.StartCount = phaseSettled, 0
-	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{s.Serial, protocol.BuildFailure(errors.New(failure)).Message})
+	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{Serial: s.Serial, Failure: protocol.BuildFailure(errors.New(failure)).Message})
 }
 
 // Store is the directory of the slots.

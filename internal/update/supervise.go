@@ -23,6 +23,8 @@ const (
 	maxFailureCount, stableUptime = 3, 10 * time.Minute
 	// It is also replaced after maxSilentHours of uptime without contact. Each start counts as an hour, since the slot may reboot the machine.
 	maxSilentHours = 24
+	// Rescue mode lasts as long as the failures before it, within these limits. The lower one doubles with the timeout.
+	minRescueTime, maxRescueTime = 30 * time.Second, 2 * time.Hour
 )
 
 var errSilence, errDamaged = fmt.Errorf("had no contact in %d hours or starts", maxSilentHours), errors.New("has a damaged executable")
@@ -32,6 +34,8 @@ type Launch struct {
 	Slot
 	// FallbackCause is empty unless Slot runs instead of the current one.
 	FallbackCause string
+	// Rescued, unless nil, is the current slot, and Slot is to run in rescue mode: it opens no saved data, and takes only updates of that slot.
+	Rescued *Slot `cbor:"-"`
 }
 
 // supervision is the content of its file. It is valid for one value of Serial and Installed, and its loss costs only time.
@@ -57,26 +61,28 @@ type Supervisor struct {
 func (s *Supervisor) Run(ctx context.Context, state State) {
 	s.state = state
 	s.loadRecord()
-	timeoutFactor := time.Duration(1)
+	timeoutFactor, failingSince := time.Duration(1), time.Now()
 	for failureCount := 0; ; {
 		timeout := timeoutFactor * max(s.state.TrialTimeout, minHangTimeout)
 		if s.state.Phase != phaseConfirmed { // TrialTimeout may be that of another slot.
 			timeout = max(timeout, timeoutFactor*DefaultTrialTimeout)
 		}
-		uptime, err := s.watchProcess(ctx, timeout)
-		latest, loadErr := s.LoadState()
-		if ctx.Err() != nil || latest.Phase == phaseTrial && latest.Serial != s.state.Serial {
+		uptime, err := s.watchProcess(ctx, s.record.Launch, timeout)
+		if s.reloadState() || ctx.Err() != nil {
 			return
-		} else if loadErr == nil && latest.Serial == s.state.Serial {
-			s.state = latest
 		}
 		s.Logger.Error("the slot has failed", "sha256", s.record.Executable, "cause", err)
 		if uptime >= stableUptime {
-			failureCount, timeoutFactor = 0, 1
+			failureCount, timeoutFactor, failingSince = 0, 1, time.Now()
 		}
 		if failureCount++; failureCount == maxFailureCount || errors.Is(err, errSilence) || errors.Is(err, errDamaged) {
-			if !s.replaceSlot(ctx, err, timeout) && timeout < MaxTrialTimeout {
-				timeoutFactor *= 2 // A slow disk would otherwise prevent every start.
+			if s.replaceSlot(ctx, err, timeout) {
+				if s.runRescue(ctx, err, max(time.Since(failingSince), timeoutFactor*minRescueTime)) {
+					return
+				}
+				if failingSince = time.Now(); timeout < MaxTrialTimeout {
+					timeoutFactor *= 2 // A slow machine would otherwise prevent every start.
+				}
 			}
 			failureCount, s.record.SilentHours = 0, 0
 		}
@@ -84,6 +90,39 @@ func (s *Supervisor) Run(ctx context.Context, state State) {
 			return
 		}
 	}
+}
+
+// reloadState follows the end of a process, whose receiver may have changed the state.
+func (s *Supervisor) reloadState() (isSwitchDue bool) {
+	latest, err := s.LoadState()
+	if err == nil && latest.Serial == s.state.Serial {
+		s.state = latest
+	}
+	return latest.Phase == phaseTrial && latest.Serial != s.state.Serial
+}
+
+// runRescue keeps the spacecraft reachable for a limited time, since the cause of failure may end by itself.
+// It prefers the previous slot, which was the last to carry an update. The installed executable may be too old for the ground.
+func (s *Supervisor) runRescue(ctx context.Context, failure error, duration time.Duration) (isSwitchDue bool) {
+	if duration = min(duration, maxRescueTime); errors.Is(failure, errSilence) {
+		duration = maxRescueTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	slots := s.state.listSlots()
+	for _, slot := range append(slots[1:], slots[0]) {
+		if ctx.Err() != nil {
+			break
+		}
+		s.Logger.Error("running in rescue mode", "sha256", slot.Executable, "duration", duration)
+		s.record.SilentHours = 0 // After a reboot, the slot has its turn.
+		_, err := s.watchProcess(ctx, Launch{Slot: slot, FallbackCause: fmt.Sprint("it ", failure), Rescued: new(s.state.Current)}, DefaultTrialTimeout)
+		if s.reloadState() {
+			return true
+		}
+		s.Logger.Warn("rescue mode has ended", "cause", err)
+	}
+	return false
 }
 
 func (s *Supervisor) loadRecord() {
@@ -104,8 +143,8 @@ func (s *Supervisor) saveSilentHours(hourCount int) {
 }
 
 // watchProcess runs the slot once, and returns the time until its last heartbeat. It counts ticks, so a suspended machine is no hang.
-func (s *Supervisor) watchProcess(ctx context.Context, hangTimeout time.Duration) (uptime time.Duration, _ error) {
-	if !s.hasExecutable(s.record.Executable) {
+func (s *Supervisor) watchProcess(ctx context.Context, launch Launch, hangTimeout time.Duration) (uptime time.Duration, _ error) {
+	if !s.hasExecutable(launch.Executable) {
 		return 0, errDamaged
 	} else if s.record.SilentHours > maxSilentHours {
 		return 0, errSilence
@@ -115,7 +154,7 @@ func (s *Supervisor) watchProcess(ctx context.Context, hangTimeout time.Duration
 	defer stop(nil)
 	killContext, kill := context.WithCancel(context.WithoutCancel(ctx))
 	defer kill()
-	heartbeats, result, launch := make(chan bool, 1), make(chan error, 1), s.record.Launch
+	heartbeats, result := make(chan bool, 1), make(chan error, 1)
 	go func() { result <- s.RunSlot(ctx, killContext, launch, heartbeats) }()
 	ticker := time.NewTicker(HeartbeatInterval)
 	defer ticker.Stop()
@@ -159,10 +198,10 @@ func (s *Supervisor) listReplacements(failure error) []Slot {
 	return slices.Concat(slots[index+1:], slots[:max(index, 0)])
 }
 
-// replaceSlot takes the first replacement that reads the saved data.
-func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout time.Duration) (isReplaced bool) {
-	cause := fmt.Sprint("it ", failure)
-	for _, slot := range s.listReplacements(failure) {
+// replaceSlot takes the first replacement that reads the saved data. It reports whether none does, or each has failed in its turn.
+func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout time.Duration) (needsRescue bool) {
+	cause, isSilence, slots := fmt.Sprint("it ", failure), errors.Is(failure, errSilence), s.listReplacements(failure)
+	for _, slot := range slots {
 		if ctx.Err() != nil || !s.canRun(slot, timeout) {
 			continue
 		}
@@ -171,14 +210,14 @@ func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout tim
 			s.commitChange(&s.state, func(next *State) { s.returnToSlot(next, slot, cause) })
 			s.record.Launch = Launch{Slot: s.state.Current}
 		case slot == s.state.Current:
-			s.record.Launch = Launch{Slot: slot}
+			s.record.Launch, needsRescue = Launch{Slot: slot}, !isSilence
 		default:
 			s.Logger.Error("running a fallback slot", "sha256", slot.Executable, "cause", cause)
-			s.record.Launch = Launch{slot, cause}
+			s.record.Launch = Launch{Slot: slot, FallbackCause: cause}
 		}
-		return true
+		return needsRescue
 	}
-	return false
+	return !isSilence || len(slots) > 0 // With a single executable, silence says nothing about an update.
 }
 
 // listSlots returns the current slot, and then its fallbacks. An earlier configuration may lack a payload, so those come last.

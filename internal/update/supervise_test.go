@@ -71,11 +71,14 @@ func newUpdatedMachine(t *testing.T, isSettled bool) (*machine, *sender) {
 	return m, s
 }
 
+// requireExecutables ignores rescue mode, which opens no saved data.
 func requireExecutables(t *testing.T, launches []Launch, expected ...fleet.Digest) {
 	t.Helper()
 	var actual []fleet.Digest
 	for _, launch := range launches {
-		actual = append(actual, launch.Executable)
+		if launch.Rescued == nil {
+			actual = append(actual, launch.Executable)
+		}
 	}
 	if actual = slices.Compact(actual); !slices.Equal(actual, expected) {
 		t.Fatalf("the executables were %v, expected %v", actual, expected)
@@ -134,8 +137,8 @@ func TestSpacecraftWithoutPassesAlternatesAndKeepsItsConfiguration(t *testing.T)
 		for range 3 * maxSilentHours {
 			launches = append(launches, m.superviseFor(time.Minute, behaviors)...)
 		}
-		if slices.ContainsFunc(launches, func(launch Launch) bool { return launch.Config != launches[0].Config }) {
-			t.Errorf("the launches are %v, expected one configuration", launches)
+		if slices.ContainsFunc(launches, func(launch Launch) bool { return launch.Config != launches[0].Config || isRescue(launch) }) {
+			t.Errorf("the launches are %v, expected one configuration and no rescue mode", launches)
 		}
 		return launches
 	}
@@ -161,7 +164,54 @@ func TestRareCrashesAndSlowStartKeepTheSlot(t *testing.T) {
 	m, _ := newUpdatedMachine(t, true)
 	requireExecutables(t, m.superviseFor(2*time.Hour, map[fleet.Digest]behavior{secondDigest: {crashTime: stableUptime + time.Minute, hasContact: true}}), secondDigest)
 	m.checkErr = errors.New("timeout")
-	if launches := m.superviseFor(3*time.Hour, map[fleet.Digest]behavior{secondDigest: {startTime: 3 * time.Minute, hasContact: true}}); len(launches) != 2*maxFailureCount+1 {
+	if launches := m.superviseFor(3*time.Hour, map[fleet.Digest]behavior{secondDigest: {startTime: 3 * time.Minute, hasContact: true}}); len(slices.DeleteFunc(launches, isRescue)) != 2*maxFailureCount+1 {
 		t.Errorf("there were %d starts, expected that the one with four times the timeout succeeds", len(launches))
 	}
+}
+
+func TestRescueModeAlternatesWithSlotThatHasConvertedTheData(t *testing.T) {
+	for _, test := range []struct {
+		behavior behavior
+		duration time.Duration
+	}{{crashing, time.Minute}, {hanging, 7 * time.Minute}, {silent, 27 * time.Hour}} {
+		for _, isSettled := range []bool{false, true} {
+			m, _ := newUpdatedMachine(t, isSettled)
+			m.checkErr = errors.New("unknown format")
+			launches := m.superviseFor(test.duration, map[fleet.Digest]behavior{secondDigest: test.behavior})
+			index := slices.IndexFunc(launches, isRescue)
+			if index < 0 || index == len(launches)-1 || launches[index].Executable != firstDigest || *launches[index].Rescued != launches[0].Slot || launches[index+1] != launches[0] {
+				t.Errorf("%+v gives the launches %+v, expected the previous executable in rescue mode, and then the slot again", test.behavior, launches)
+			}
+		}
+	}
+}
+
+func isRescue(launch Launch) bool { return launch.Rescued != nil }
+
+func TestRescueModeTakesTheFirstExecutableThatRuns(t *testing.T) {
+	m, _ := newUpdatedMachine(t, true)
+	m.checkErr = errors.New("unknown format")
+	launches := m.superviseFor(20*time.Second, map[fleet.Digest]behavior{secondDigest: crashing, firstDigest: crashing})
+	if last := launches[len(launches)-1]; !isRescue(last) || !last.Executable.IsZero() {
+		t.Errorf("the last launch is %+v, expected the installed executable in rescue mode", last)
+	}
+}
+
+func TestTimeoutDoublesIfEverySlotPassesItsCheckButStartsSlowly(t *testing.T) {
+	m, _ := newUpdatedMachine(t, true)
+	slow := behavior{startTime: 90 * time.Second, hasContact: true}
+	behaviors := map[fleet.Digest]behavior{secondDigest: slow, firstDigest: slow, {}: slow}
+	launches := m.superviseFor(2*time.Hour, behaviors)
+	if last := launches[len(launches)-1]; last != launches[0] || !slices.ContainsFunc(launches, isRescue) || len(launches) > 10*maxFailureCount {
+		t.Errorf("the last of %d launches is %+v, expected one cycle, rescue mode, and then the current slot", len(launches), last)
+	}
+}
+
+func TestUpdateThatEndsInRescueModeIsReportedAsFailed(t *testing.T) {
+	m, s := newUpdatedMachine(t, false)
+	m.receiver.RescueCause = "it crashed"
+	m.requireOutcome(s, protocol.StatusFailed, []byte("two"))
+	m.startProcess(CauseStart)
+	m.requireOutcome(s, protocol.StatusFailed, []byte("two"))
+	m.requireOutcome(newSender(t, 3, []byte("three"), nil, ""), protocol.StatusOK, []byte("three"))
 }

@@ -225,7 +225,7 @@ func TestDamagedFileLeavesSlotThatTakesUpdates(t *testing.T) {
 func TestStateFormatIsFixed(t *testing.T) {
 	state := State{
 		Current: Slot{fleet.Digest{1}, "{}"}, Other: Slot{fleet.Digest{2}, "{ }"}, Phase: phaseConfirmed, Serial: 3, TrialTimeout: time.Minute,
-		Installed: InstalledFiles{fleet.Digest{4}, fleet.Digest{5}}, StartCount: 1, Outcomes: []outcome{{2, "failure"}},
+		Installed: InstalledFiles{fleet.Digest{4}, fleet.Digest{5}}, StartCount: 1, Outcomes: []outcome{{Serial: 2, Failure: "failure"}},
 	}
 	expected, err := os.ReadFile("testdata/state")
 	if actual := wire.EncodeCheckedFile(state); err != nil || !bytes.Equal(actual, expected) {

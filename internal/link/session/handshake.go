@@ -63,7 +63,12 @@ type Boot struct {
 	// Secret is the pre-shared key of its permits.
 	Secret          fleet.Key
 	SoftwareVersion string
+	// IsRescue is as in custody.KnownBoot.
+	IsRescue bool
 }
+
+// The flags of a response.
+const flagTrial, flagRescue = 1, 2
 
 // Answer is the content of a response. A Fence above the initiation's, or a Version outside its range, is a refusal.
 type Answer struct {
@@ -76,7 +81,7 @@ type Answer struct {
 }
 
 // answerHeader is the fixed-width part of a response. The software version follows, then Boot.HighestLostNumber
-// and Answer.IsTrial as varints, and then anything that a later version adds. Final zeros are omitted.
+// and the flags as varints, and then anything that a later version adds. Final zeros are omitted.
 type answerHeader struct {
 	Version, Index uint8
 	Fence          fleet.Fence
@@ -143,12 +148,13 @@ func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 		rest, uplink, downlink, err = readMessage(i.state, frame[1:len(frame)-oldTrailerBytes], &header)
 	}
 	reader := wire.NewUnversionedReader(rest)
-	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes())}, false}
+	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes()), false}, false}
 	if reader.CountUnreadBytes() > 0 {
 		answer.HighestLostNumber = wire.ReadUnsigned[uint64](&reader)
 	}
 	if reader.CountUnreadBytes() > 0 {
-		answer.IsTrial = wire.ReadUnsigned[uint64](&reader) == 1
+		flags := wire.ReadUnsigned[uint64](&reader)
+		answer.IsTrial, answer.IsRescue = flags&flagTrial != 0, flags&flagRescue != 0
 	}
 	if err != nil || i.initiation.Fence.IsBelow(answer.Fence) || !i.versions.ContainsVersion(answer.Version) {
 		return nil, answer, err
@@ -213,7 +219,9 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 	boot := describeBoot()
 	rest := wire.AppendBytes(nil, boot.SoftwareVersion[:min(len(boot.SoftwareVersion), maxSoftwareVersionBytes)])
 	if r.IsTrial {
-		rest = wire.AppendVarints(rest, boot.HighestLostNumber, 1)
+		rest = wire.AppendVarints(rest, boot.HighestLostNumber, flagTrial)
+	} else if boot.IsRescue {
+		rest = wire.AppendVarints(rest, boot.HighestLostNumber, flagRescue)
 	} else if boot.HighestLostNumber != 0 {
 		rest = wire.AppendVarints(rest, boot.HighestLostNumber)
 	}

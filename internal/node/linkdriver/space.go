@@ -29,6 +29,8 @@ type SpaceConfig struct {
 	HighestLostNumber uint64
 	// SoftwareVersion is reported to the ground.
 	SoftwareVersion string
+	// IsRescue is as in custody.KnownBoot.
+	IsRescue bool
 	// Clock is set from the ground's time.
 	Clock *clock.Onboard
 	// KeyFile, if its FS is set, keeps the key of the data segments for the next process of this boot.
@@ -72,7 +74,7 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 		DescribeBoot: func() session.Boot {
 			return session.Boot{
 				ID: config.BootID, HasCounter: config.HasCounter, HighestLostNumber: config.HighestLostNumber,
-				Uptime: config.Loop.Now() - s.bootTime, SoftwareVersion: config.SoftwareVersion,
+				Uptime: config.Loop.Now() - s.bootTime, SoftwareVersion: config.SoftwareVersion, IsRescue: config.IsRescue,
 			}
 		},
 	})}

@@ -18,6 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/agent"
+	"github.com/kovarra-orbital/passvpn/internal/connect"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -69,6 +70,7 @@ type Cluster struct {
 	payloadHosts    sync.Map                     // A *tunnel.Host for each payload name.
 	registry        *fleet.Registry
 	operator        *client.Client
+	proxy           *connect.Session // Nil without the demo engineer.
 	socketDirectory string
 	dashboardURL    string
 	processes       []*process
@@ -127,6 +129,11 @@ func (c *Cluster) Close() {
 	c.closeOnce.Do(func() {
 		c.stopPlanner()
 		c.planner.Wait()
+		if c.proxy != nil { // It needs the gateways to save its tools' last bytes, and to list their replies.
+			if err := c.proxy.Close(); err != nil {
+				c.options.Logger.Warn("the SOCKS proxy had open connections", "error", err)
+			}
+		}
 		var stopping sync.WaitGroup
 		for _, process := range c.processes {
 			stopping.Go(process.terminate)

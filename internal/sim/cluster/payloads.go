@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/connect"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
@@ -89,18 +90,22 @@ func (c *Cluster) startSimulatedPayload(record fleet.Payload, device *tunnel.Soc
 	return c.startFileAgent(started.GetHost(), c.GetPayloadDirectory(record.Name))
 }
 
+// proxyDrainTimeout is short, because a stop may follow faults that keep the gateways from answering.
+const proxyDrainTimeout = 2 * time.Second
+
 func (c *Cluster) startSOCKSProxy() error {
 	if !c.hasDemoEngineer() {
 		return nil
 	}
 	deployment := c.state.Deployment
 	session, err := connect.Start(connect.Config{
+		DrainTimeout: proxyDrainTimeout,
 		Profile:      deployment.BuildProfile(deployment.Credentials[DemoEngineer][socksDeviceIndex]),
 		SOCKSAddress: c.state.Ports.getAddress(socksPortIndex),
 	})
 	if err != nil {
 		return fmt.Errorf("start the SOCKS proxy: %w", err)
 	}
-	c.closers = append(c.closers, session)
+	c.proxy = session
 	return nil
 }

@@ -1,0 +1,25 @@
+package link
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// rescueStore hides the customers' traffic from a spacecraft that has not opened its saved data. That process would report
+// their streams as unknown, which fails them, and would keep their new bytes only in memory.
+// Their streams stay released to the earlier boot, which continues once a process has opened the data.
+type rescueStore struct{ Store }
+
+func (s rescueStore) GetStream(number uint64) (custody.LinkStream, bool) {
+	view, exists := s.Store.GetStream(number)
+	return view, exists && (view.Customer == fleet.OperatorCustomer || view.Report.IsUnknown)
+}
+
+func (rescueStore) ListDatagrams() []custody.DatagramBacklog { return nil }
+
+// selectStore must follow each change of g.peer. A new process gets a new inbox and new stagers, so none keeps the other store.
+func (g *Ground) selectStore() {
+	if g.config.Store = g.wholeStore; g.peer.IsRescue {
+		g.config.Store = rescueStore{g.wholeStore}
+	}
+}
