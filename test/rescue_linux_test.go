@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 )
 
 func (f *fixture) isInRescueMode() bool {
@@ -46,6 +47,17 @@ func TestBuildThatConvertsTheDataAndFailsIsReplacedInRescueMode(t *testing.T) {
 
 	content := generateContent(50_000)
 	listener, waiting := f.listenOnHost(payload, 9001), f.sendStream("sat-001:9001", content)
+	socket, err := f.connectHost(cluster.DemoEngineer, 0).DialUDP(f.getPayloadAddress(9000))
+	requireSuccess(t, err)
+	_, err = socket.Write([]byte("datagram"))
+	requireSuccess(t, err)
+	hasDatagram := func() bool {
+		list, _ := f.operator.ListQueues(f.ctx)
+		return slices.ContainsFunc(list.Queues, func(queue api.Queue) bool {
+			return slices.ContainsFunc(queue.Customers, func(usage api.QueueUsage) bool { return usage.DatagramCount == 1 })
+		})
+	}
+	waitUntil(f.ctx, t, "the datagram is saved", hasDatagram)
 	// A new leader stages traffic before its own handshake.
 	leader := f.findShardLeader()
 	f.applyToNodes(f.KillNode, leader)
@@ -54,6 +66,8 @@ func TestBuildThatConvertsTheDataAndFailsIsReplacedInRescueMode(t *testing.T) {
 	f.requireUpdateState(f.startScriptUpdate("sat-001", f.writeWrapper("")), api.JobRolledBack, "read the saved data")
 	if latest, err := f.operator.GetStream(f.ctx, waiting.ID); err != nil || latest.State != "queued" || !f.isInRescueMode() {
 		t.Fatalf("the customer's stream is %q (%v), expected that it is queued during rescue mode", latest.State, err)
+	} else if !hasDatagram() {
+		t.Fatal("the datagram has left the ground during rescue mode")
 	} else if readDataFiles() != dataFiles {
 		t.Fatal("rescue mode has changed the data directory")
 	}
@@ -73,7 +87,7 @@ func TestStartThatWaitsForItsDiskIsNoHang(t *testing.T) {
 	spacecraftNode, err := f.GetNode("sat-001")
 	requireSuccess(t, err)
 	// The start reads this file, and the open of a FIFO blocks until it has a writer.
-	stall := fmt.Sprintf(`rm -f '%[1]s'; mkfifo '%[1]s'; (sleep 9; : > '%[1]s') &`, filepath.Join(spacecraftNode.DataDirectory, "time"))
+	stall := fmt.Sprintf(`rm -f '%[1]s'; mkfifo '%[1]s'; (sleep 19; : > '%[1]s') &`, filepath.Join(spacecraftNode.DataDirectory, "time"))
 	build := f.writeWrapper(`case "$*" in *"--update-step run"*) ` + stall + " ;; esac")
-	f.requireUpdateState(f.startScriptUpdate("sat-001", build, "--timeout", "5s"), api.JobInstalled, "")
+	f.requireUpdateState(f.startScriptUpdate("sat-001", build, "--timeout", "15s"), api.JobInstalled, "")
 }
