@@ -75,7 +75,7 @@ In virtual time, with the production link, station and radio.
 
 On real processes with an idle uplink (`downlink-3`), the yield rose from 0.20 to 0.97.
 On three seeds, the additional parity alone raised the mean from 0.23 to 0.48. The quicker hellos were then removed, and the median of three seeds stayed at 0.93.
-A saturated uplink of 9.6 kbit/s stays far below the target of 0.9: its frames take 1.25 s, so a request waits for 2.5 s, and one lost frame doubles that.
+A saturated uplink of 9.6 kbit/s stays far below the target of 0.9: its frames take 1.25 s, so a request waits for 2.5 s, and one lost frame doubles that. [Narrow uplink](narrow-uplink.md) continues from there.
 
 A lane delivers in order, so a loss that cannot be repaired before LOS wastes all that follows. That is 0.15 to 0.6 s of each pass.
 
@@ -102,4 +102,4 @@ In the first run the simulated radio lost 26 % of the bytes, probably because it
 The receiver now requests a long run by name. In a test with a fade of 4,000 frames, the repairs fell from 8,517 frames to below 4,400: a span that was wholly lost used up its rows, and was then sent again.
 
 The target of 5 Gbit/s is missed. The payload was still writing in these passes, which took about 2 s of the loop's 8. Sending took 4.7 s for 3.5 GB, of which 1.7 s are two encryptions and 1.4 s two copies.
-Sealing on another core is the next step.
+[Gigabit passes](gigabit-passes.md) continues from there.
