@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape job "passvpn". docs/monitoring.md describes the metrics.
+# Prometheus alert rules for the scrape job "passvpn". docs/internals/reports.md describes the metrics.
 groups:
   - name: passvpn
     rules:

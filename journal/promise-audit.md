@@ -454,7 +454,7 @@ download of 1 to 12 MiB from every payload at most times, 400 connections with s
 | Isolation | No flow reaches another customer, in either direction. Not revocation |
 | Memory in a long gap; 15 passes that end together | Nothing |
 
-The [other tests](../docs/guarantees.md#tests) cover the rest, with the product's own checkers.
+The [other tests](../docs/internals/promise-tests.md) cover the rest, with the product's own checkers.
 
 ## Faults found
 

@@ -1,6 +1,6 @@
 // Package radio is the modem interface: the messages of
 // transport.ProtocolModem, and its clients for a station and a spacecraft.
-// docs/modem.md describes the protocol.
+// docs/internals/modem-interface.md describes the protocol.
 //
 // The two ends share no clock. Every conversion between their monotonic clocks
 // errs toward an earlier deadline, so no delay or pause extends one.

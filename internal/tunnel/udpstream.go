@@ -20,7 +20,7 @@ import (
 
 // A UDP stream is a Host's TCP connection with each packet in one UDP datagram. It replaces a kernel connection
 // under TLS, because a kernel's default sender takes random loss as congestion, and only root can change that.
-// It has no encryption of its own. docs/api.md gives the format, and journal/api-over-udp.md the alternatives.
+// It has no encryption of its own. docs/internals/http-api.md gives the format, and journal/api-over-udp.md the alternatives.
 //
 // The client's inner address is a cookie, which the server derives from the client's UDP address.
 // So the server keeps no state for a forged source, and sends it no more bytes than it received.

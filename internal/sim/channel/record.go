@@ -9,7 +9,7 @@ import (
 // RecordVersion is the version of the record format.
 const RecordVersion = 1
 
-// RecordType says what a Record describes. docs/modem.md lists the fields of each.
+// RecordType says what a Record describes. docs/internals/modem-interface.md lists the fields of each.
 type RecordType string
 
 // The record types.
