@@ -41,8 +41,8 @@ func (q *Queue) GetLastBoot() KnownBoot { return q.lastBoot }
 func (t *transaction) saveBoot(boot KnownBoot) {
 	q := t.queue
 	if boot.Secret != q.lastBoot.Secret {
-		if q.passLog.resetBalances(); q.lastBoot.ID != 0 {
-			q.passLog.markUntalliedBytes(boot.StartedBefore)
+		if q.passLog.ResetBalances(); q.lastBoot.ID != 0 {
+			q.passLog.MarkUntalliedBytes(boot.StartedBefore)
 		}
 		q.oneWayProgress = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -156,7 +157,7 @@ func (t *transaction) removeDatagram(class Class, datagram *Datagram) {
 	if isDue(anchorDeadline(datagram.Deadline, t.latestStart), t.now) {
 		t.reportDiscardedDatagram(class, datagram, reasonLifetime)
 	} else {
-		t.countTraffic(Traffic{Customer: class.Customer, UplinkBytes: uint64(datagram.Length)})
+		t.queue.passLog.CountTraffic(t.now, passlog.Traffic{Customer: class.Customer, UplinkBytes: uint64(datagram.Length)})
 		t.result.TakenDatagrams = append(t.result.TakenDatagrams, datagram.Index)
 	}
 }

@@ -144,8 +144,8 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 		t.addEvent(stream.BuildEvent(EventKind(stream.State)))
 	}
 	t.reportLateArrival(stream, uplinkBefore)
-	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
-	t.countDownlinkBytes(stream, stream.In.Saved-downlinkBefore)
+	t.queue.passLog.CountUplinkBytes(t.now, stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
+	t.queue.passLog.CountDownlinkBytes(t.now, stream.Spec.Customer, stream.In.Carrier, stream.In.Saved-downlinkBefore)
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
 	t.settleStream(stream)
 	if t.markReplyInDoubt(stream); hadConditionalCut {

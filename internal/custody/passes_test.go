@@ -7,22 +7,23 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // newLockedPass returns a contact of 100 s at 1000 bit/s that starts now.
-func (p *testPair) newLockedPass(station string) PassObservation {
-	return PassObservation{IsLocked: true, IsStationReachable: true, UplinkBPS: 1000, Contact: &fleet.Contact{
+func (p *testPair) newLockedPass(station string) passlog.PassObservation {
+	return passlog.PassObservation{IsLocked: true, IsStationReachable: true, UplinkBPS: 1000, Contact: &fleet.Contact{
 		ID: fleet.ContactID(fmt.Sprint(station, p.now)), Station: station, Start: p.now, End: p.now.Add(100 * time.Second),
 		Rates: []fleet.RateSegment{{Start: p.now, UplinkBPS: 1000}},
 	}}
 }
 
-func buildTally(contact *fleet.Contact, byteCount uint64) Tally {
-	return Tally{ContactTag: ComputeContactTag(contact.ID), StationTag: ComputeStationTag(contact.Station), ContactStart: contact.Start, Customer: 1, Bytes: byteCount}
+func buildTally(contact *fleet.Contact, byteCount uint64) passlog.Tally {
+	return passlog.Tally{ContactTag: passlog.ComputeContactTag(contact.ID), StationTag: passlog.ComputeStationTag(contact.Station), ContactStart: contact.Start, Customer: 1, Bytes: byteCount}
 }
 
-func (p *testPair) observePasses(isNewLeader bool, passes ...PassObservation) {
+func (p *testPair) observePasses(isNewLeader bool, passes ...passlog.PassObservation) {
 	p.ground.apply(0, Command{Operation: &ObservePasses{Passes: passes, IsNewLeader: isNewLeader}}, 0)
 }
 
@@ -51,13 +52,13 @@ func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
 	pair.space.release(number, 50)
 	pair.exchangeReports(number)
 
-	expected := []PassRecord{{
+	expected := []passlog.PassRecord{{
 		PassObservation: first, FirstObservedAt: getTime(5), AccountedAt: getTime(100), IsEnded: true,
-		Locks: []Interval{{getTime(5), getTime(100)}}, Traffic: []Traffic{{1, 700, 0}},
+		Locks: []passlog.Interval{{Start: getTime(5), End: getTime(100)}}, Traffic: []passlog.Traffic{{Customer: 1, UplinkBytes: 700, DownlinkBytes: 0}},
 		LeaderChangeCount: 1, LeaderChangeBits: 3000, IdleBits: 92_000,
 	}, {
 		PassObservation: second, FirstObservedAt: getTime(90), AccountedAt: getTime(190), IsEnded: true,
-		Locks: []Interval{{getTime(90), getTime(190)}}, Traffic: []Traffic{{1, 0, 50}},
+		Locks: []passlog.Interval{{Start: getTime(90), End: getTime(190)}}, Traffic: []passlog.Traffic{{Customer: 1, UplinkBytes: 0, DownlinkBytes: 50}},
 		ReducedRateBits: 60_000, StandbyBits: 4000, IdleBits: 36_000,
 	}}
 	if difference := cmp.Diff(expected, pair.ground.GetQueue(1).ListPasses(0, pair.now, pair.now)); difference != "" {
@@ -67,9 +68,9 @@ func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
 
 func TestOnlyANewerPlanReopensAPass(t *testing.T) {
 	pair := newTestPair(t)
-	passes := []PassObservation{pair.newLockedPass("gs-01")}
+	passes := []passlog.PassObservation{pair.newLockedPass("gs-01")}
 	for index, step := range []struct {
-		passes         []PassObservation
+		passes         []passlog.PassObservation
 		planVersion    uint64
 		expectedIsOpen bool
 	}{{passes, 1, true}, {nil, 2, false}, {passes, 1, false}, {passes, 3, true}, {passes, 1, true}} {
@@ -83,8 +84,8 @@ func TestOnlyANewerPlanReopensAPass(t *testing.T) {
 
 func TestPassRecordsAndUsageAreBounded(t *testing.T) {
 	pair := newTestPair(t)
-	for range MaxPassCount + 5 {
-		pair.advanceTime(dayLength)
+	for range passlog.MaxPassCount + 5 {
+		pair.advanceTime(passlog.DayLength)
 		pair.observePasses(false, pair.newLockedPass("gs-01"))
 		number := pair.saveUpload(10)
 		pair.ground.release(number, 10)
@@ -92,15 +93,15 @@ func TestPassRecordsAndUsageAreBounded(t *testing.T) {
 	}
 	queue := pair.ground.GetQueue(1)
 	passes, usage := queue.ListPasses(0, pair.now+1, pair.now), queue.ListUsageRecords()
-	if len(passes) != MaxPassCount || usage[len(usage)-1].Day.Sub(usage[0].Day) != UsageRetention || usage[0].UplinkBytes != 10 {
+	if len(passes) != passlog.MaxPassCount || usage[len(usage)-1].Day.Sub(usage[0].Day) != passlog.UsageRetention || usage[0].UplinkBytes != 10 {
 		t.Errorf("%d passes, and usage %+v", len(passes), usage)
 	}
 }
 
 func TestPassRecordAccountsForASaturatedBackhaul(t *testing.T) {
 	pair := newTestPair(t)
-	pass, saturated := pair.newLockedPass("gs-01"), BackhaulDirection{RateBPS: 400, IsSaturated: true}
-	for _, pass.Backhaul = range []Backhaul{{Uplink: saturated}, {Downlink: saturated}, {Transport: "udp"}, {}} {
+	pass, saturated := pair.newLockedPass("gs-01"), passlog.BackhaulDirection{RateBPS: 400, IsSaturated: true}
+	for _, pass.Backhaul = range []passlog.Backhaul{{Uplink: saturated}, {Downlink: saturated}, {Transport: "udp"}, {}} {
 		pair.observePasses(false, pass)
 		pair.now = pair.now.Add(10 * time.Second)
 	}
@@ -113,7 +114,7 @@ func TestTalliedBytesCountTowardTheirOwnPass(t *testing.T) {
 	pair := newTestPair(t)
 	number, queue := pair.saveUpload(700), pair.ground.GetQueue(1)
 	pair.ground.release(number, 700)
-	cutOff := PassObservation{Contact: pair.newLockedPass("gs-01").Contact, StagedBytes: 700, IsCutOff: true}
+	cutOff := passlog.PassObservation{Contact: pair.newLockedPass("gs-01").Contact, StagedBytes: 700, IsCutOff: true}
 	pair.observePasses(false, cutOff)
 	pair.now = cutOff.Contact.End
 	pair.observePasses(false)
@@ -122,13 +123,13 @@ func TestTalliedBytesCountTowardTheirOwnPass(t *testing.T) {
 	}
 
 	pair.observePasses(false, pair.newLockedPass("gs-02"))
-	day := pair.now - pair.now%fleet.Time(dayLength)
-	queue.passLog.getUsage(day.Add(dayLength), "gs-03", 1)
+	day := pair.now - pair.now%fleet.Time(passlog.DayLength)
+	queue.passLog.GetUsage(day.Add(passlog.DayLength), "gs-03", 1)
 	tally := buildTally(cutOff.Contact, 500)
 	tally.IsAutonomous = true
-	pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{tally, tally, {ContactTag: 1, Customer: 1, Bytes: 9}}}}, 0)
+	pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []passlog.Tally{tally, tally, {ContactTag: 1, Customer: 1, Bytes: 9}}}}, 0)
 	pair.exchangeReports(number)
-	expected := []UsageRecord{{day, "gs-01", Traffic{1, 500, 0}}, {day, "gs-02", Traffic{1, 200, 0}}, {day.Add(dayLength), "gs-03", Traffic{Customer: 1}}}
+	expected := []passlog.UsageRecord{{Day: day, Station: "gs-01", Traffic: passlog.Traffic{Customer: 1, UplinkBytes: 500, DownlinkBytes: 0}}, {Day: day, Station: "gs-02", Traffic: passlog.Traffic{Customer: 1, UplinkBytes: 200, DownlinkBytes: 0}}, {Day: day.Add(passlog.DayLength), Station: "gs-03", Traffic: passlog.Traffic{Customer: 1}}}
 	if difference := cmp.Diff(expected, queue.ListUsageRecords()); difference != "" {
 		t.Errorf("usage (-expected +actual):\n%s", difference)
 	}

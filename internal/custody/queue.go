@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -28,7 +29,7 @@ type Queue struct {
 	savedUptime BootUptime
 	// stoppedBoot, on board, is the ShutdownProof of the streams without a record.
 	stoppedBoot uint64
-	passLog     passLog
+	passLog     passlog.Log
 	// restartSequence is the lastSequence at MarkRestart.
 	restartSequence uint64
 

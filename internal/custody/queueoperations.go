@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -53,7 +54,7 @@ func (o *WithdrawOpen) applyToQueue(t *transaction) { t.withdrawOpen(o) }
 type SaveReports struct {
 	Peer    PeerBoot
 	Reports []PeerReport
-	Tallies []Tally `cbor:",omitempty"`
+	Tallies []passlog.Tally `cbor:",omitempty"`
 }
 
 // PeerReport is a report and, on the ground, the recipient that its Spec addresses.
@@ -68,7 +69,7 @@ type PeerReport struct {
 }
 
 func (o *SaveReports) applyToQueue(t *transaction) {
-	t.queue.passLog.applyTallies(o.Tallies)
+	t.queue.passLog.ApplyTallies(o.Tallies)
 	for _, report := range o.Reports {
 		t.applyReport(&report, o.Peer)
 	}
@@ -131,7 +132,9 @@ type Estimate struct {
 
 func (o *SetEstimates) applyToQueue(t *transaction) { t.setEstimates(o.Estimates) }
 
-func (o *ObservePasses) applyToQueue(t *transaction) { t.observePasses(o) }
+func (o *ObservePasses) applyToQueue(t *transaction) {
+	t.queue.passLog.RecordObservation((*passlog.Observation)(o), t.now)
+}
 
 // Expire ends the streams and datagrams whose deadline has passed.
 type Expire struct {

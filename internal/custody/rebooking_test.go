@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -27,7 +28,7 @@ func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
 		}
 		pair.observePasses(false, second)
 		earlier, later := buildTally(first.Contact, 500), buildTally(second.Contact, 200)
-		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{earlier, later}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []passlog.Tally{earlier, later}}}, 0)
 		pair.exchangeReports(number)
 		var byteCounts []uint64
 		for _, pass := range pair.ground.GetQueue(1).passLog.Passes {
@@ -74,7 +75,7 @@ func TestReplannedPassKeepsItsElapsedVolume(t *testing.T) {
 			pair.now = pair.now.Add(time.Second)
 		}
 		recorded := pair.ground.GetQueue(1).ListReportedPasses(0, pair.now, pair.now)[0].Contact
-		if bitCount := CountPlannedBits(recorded, recorded.Start, recorded.End); bitCount != 64000 || len(recorded.Rates) != 2 {
+		if bitCount := passlog.CountPlannedBits(recorded, recorded.Start, recorded.End); bitCount != 64000 || len(recorded.Rates) != 2 {
 			t.Errorf("with startDelay %s, the record has %d planned bits in %+v, expected 64000 in 2 segments", startDelay, bitCount, recorded.Rates)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -40,7 +41,7 @@ type QueueSnapshot struct {
 	Streams         []*Stream `cbor:"-"`
 	Datagrams       map[Class][]Datagram
 	DatagramMarks   []datagramMark `cbor:",omitempty"`
-	PassLog         passLog
+	PassLog         passlog.Log
 	LastBoot        KnownBoot           `cbor:",omitzero"`
 	SavedUptime     BootUptime          `cbor:",omitzero"`
 	StoppedBoot     uint64              `cbor:",omitempty"`
@@ -59,7 +60,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, QueueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams,
-			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
+			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.Clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
 			queue.oneWayProgress,
 		})
 	}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -133,7 +134,7 @@ type Inbound struct {
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
 	// Carrier, unless zero, gets the bytes that are saved next, instead of the queue's downlink source.
-	Carrier Carrier `cbor:",omitzero"`
+	Carrier passlog.Carrier `cbor:",omitzero"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
 	ReadLimit uint64 `cbor:",omitempty"`
 	// OverdueAt is when the ground last found the oldest byte of an established connection overdue.

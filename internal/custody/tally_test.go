@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -14,7 +15,7 @@ func TestBytesWhoseTalliesARestartLostCountTowardTheEarlierPass(t *testing.T) {
 		number, earlier := pair.saveUpload(700), pair.newLockedPass("gs-01")
 		pair.ground.apply(0, Command{Operation: &SaveBoot{Boot: KnownBoot{ID: pair.boot.ID, Secret: fleet.Key{1}}}}, 0)
 		if pair.ground.release(number, 700); isCutOff {
-			earlier = PassObservation{Contact: earlier.Contact, StagedBytes: 700, IsCutOff: true}
+			earlier = passlog.PassObservation{Contact: earlier.Contact, StagedBytes: 700, IsCutOff: true}
 		}
 		pair.observePasses(false, earlier)
 		pair.now = earlier.Contact.End
@@ -58,7 +59,7 @@ func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
 		pair.observePasses(false, second)
 		shifted, original := buildTally(first.Contact, 300), buildTally(first.Contact, 200)
 		original.ContactStart = first.Contact.Start.Add(-time.Second)
-		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []Tally{original, shifted, shifted}}}, 0)
+		pair.ground.apply(0, Command{Operation: &SaveReports{Tallies: []passlog.Tally{original, shifted, shifted}}}, 0)
 		pair.exchangeReports(number)
 		for index, expectedBytes := range []uint64{500, 200} {
 			if traffic := pair.ground.GetQueue(1).passLog.Passes[index].Traffic; len(traffic) != 1 || traffic[0].UplinkBytes != expectedBytes {
@@ -71,13 +72,13 @@ func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
 func TestRecordedBytesCountTowardTheirOwnStation(t *testing.T) {
 	pair := newTestPair(t)
 	recorded, unobserved, live := pair.saveUpload(1), pair.saveUpload(1), pair.saveUpload(1)
-	passes := []PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
+	passes := []passlog.PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
 	pair.observePasses(false, passes[0])
 	pair.now = pair.now.Add(10 * time.Second)
 	pair.observePasses(false, passes[1])
 	pair.ground.apply(0, Command{Operation: &SetDownlinkSource{Contact: passes[1].Contact.ID}}, 0)
-	pair.ground.apply(recorded, Command{Operation: &SetCarrier{Carrier{"gs-01", passes[0].Contact.ID}}}, 0)
-	pair.ground.apply(unobserved, Command{Operation: &SetCarrier{Carrier{"gs-03", "unknown"}}}, 0)
+	pair.ground.apply(recorded, Command{Operation: &SetCarrier{passlog.Carrier{Station: "gs-01", Contact: passes[0].Contact.ID}}}, 0)
+	pair.ground.apply(unobserved, Command{Operation: &SetCarrier{passlog.Carrier{Station: "gs-03", Contact: "unknown"}}}, 0)
 	for number, byteCount := range map[uint64]int{recorded: 100, live: 200, unobserved: 300} {
 		pair.ground.apply(number, Command{Operation: &Receive{}}, byteCount)
 	}
@@ -105,7 +106,7 @@ func TestDownlinkBytesCountTowardTheContactThatCarriedThem(t *testing.T) {
 		"its radio exceeds the plan":         {0, 40, 0, [2]uint64{500, 0}},
 	} {
 		pair := newTestPair(t)
-		number, passes := pair.saveUpload(700), []PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
+		number, passes := pair.saveUpload(700), []passlog.PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
 		passes[0].Contact.Rates[0].DownlinkBPS, passes[1].Contact.Rates[0].DownlinkBPS = 80, test.receiveOnlyBPS
 		pair.observePasses(false, passes...)
 		if pair.now = pair.now.Add(10*time.Second - test.sinceLOS); test.sinceLOS > 0 {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -157,7 +158,7 @@ type LinkStream struct {
 	// IsReceiving is false once arriving bytes are of no use.
 	IsReceiving bool
 	// Carrier is that of Inbound.
-	Carrier Carrier
+	Carrier passlog.Carrier
 	// Report is this side's current report.
 	Report Report
 }

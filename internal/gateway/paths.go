@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/statusapi"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
@@ -67,10 +67,10 @@ func (c *Core) describePaths(status *api.Status, reports routeReports) {
 }
 
 // describePassLimits names each pass in progress whose radio is faster than the full path between its station and gateway.
-func (c *Core) describePassLimits(status *api.Status, gateway, station string, path custody.Backhaul) {
+func (c *Core) describePassLimits(status *api.Status, gateway, station string, path passlog.Backhaul) {
 	now := c.Clock.Now()
 	for _, contact := range c.Control.GetPlan().ListStationContacts(station, now, now) {
-		checkDirection := func(name string, direction custody.BackhaulDirection, radioBPS uint64) {
+		checkDirection := func(name string, direction passlog.BackhaulDirection, radioBPS uint64) {
 			if direction.IsSaturated && direction.RateBPS < radioBPS {
 				addProblem(status, api.SeverityWarning, "backhaul_limited", "give the station a faster or less congested network",
 					"the backhaul between %s and %s limits the %s of %s to %.1f of %.1f Mbit/s",

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
@@ -57,7 +57,7 @@ func TestRevocationCancelsAStreamThatTheDeviceResumed(t *testing.T) {
 func TestPassReportsOutliveTheirSpacecraft(t *testing.T) {
 	c := newCaller(t)
 	contact := &fleet.Contact{ID: "past", Spacecraft: "sat-002", Station: "gs-01", Start: 1, End: 2}
-	c.cluster.Passes.Store(&[]custody.PassRecord{{PassObservation: custody.PassObservation{Contact: contact}}})
+	c.cluster.Passes.Store(&[]passlog.PassRecord{{PassObservation: passlog.PassObservation{Contact: contact}}})
 	fetchJSON[any](c.withToken(apitest.Operator), 200, "DELETE /v1/fleet/spacecraft/sat-002?force=true", "")
 	for token, expectedCount := range map[string]int{apitest.Operator: 1, apitest.OtherCustomer: 1, apitest.Colleague: 0} {
 		if reports := fetchJSON[api.PassReportList](c.withToken(token), 200, "GET /v1/pass-reports", "").Reports; len(reports) != expectedCount {

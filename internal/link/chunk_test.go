@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -152,7 +153,7 @@ func TestUnknownChunksAndFieldsAreSkipped(t *testing.T) {
 // discardingStore accepts what a faulty peer may send.
 type discardingStore struct{ Store }
 
-func (discardingStore) SaveTallies([]custody.Tally)                  {}
+func (discardingStore) SaveTallies([]passlog.Tally)                  {}
 func (discardingStore) SaveReports([]custody.Report)                 {}
 func (discardingStore) SaveDeadlines(uint64, []custody.DeadlineMark) {}
 func (discardingStore) SaveData(uint64, uint64, []byte)              {}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
@@ -105,7 +106,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 		g.config.Counters.DeferredSegments++
 		return segment.ResultDeferred
 	}
-	data.Carrier = custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}
+	data.Carrier = passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}
 	g.inbox.appendContiguous(s, data)
 	g.inbox.drainReordered(s)
 	f.MarkChanged(s.number)

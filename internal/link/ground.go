@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
@@ -352,7 +353,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if contact.PassBytes == 0 || g.peer.ID == 0 {
 		return nil
 	}
-	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, Start: contact.Start, End: permitEnd, Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station)}, g.getVersion(), g.peer.Secret)
+	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, Start: contact.Start, End: permitEnd, Contact: contact.ID, StationTag: passlog.ComputeStationTag(contact.Station)}, g.getVersion(), g.peer.Secret)
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
@@ -85,7 +86,7 @@ type inboundStream struct {
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
-	carrier         custody.Carrier
+	carrier         passlog.Carrier
 	durable         uint64
 	// knownSaved and knownEnd are, on the ground, the most that a report or a data segment has told custody.
 	knownSaved uint64

@@ -1,7 +1,7 @@
 package link
 
 import (
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
@@ -18,7 +18,7 @@ func (g *Ground) GetKeyTag() uint64 {
 // SealReserve returns an update without segments, with which a station can open a contact's hop if no other reaches it.
 func (g *Ground) SealReserve(contact *fleet.Contact) (*segmentcache.Update, error) {
 	permit, err := g.config.Keys.SealPermit(session.Permit{
-		Fence: g.config.Fence, Start: contact.Start, End: contact.End.Add(permitGrace), Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station),
+		Fence: g.config.Fence, Start: contact.Start, End: contact.End.Add(permitGrace), Contact: contact.ID, StationTag: passlog.ComputeStationTag(contact.Station),
 	}, g.getVersion(), g.peer.Secret)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -57,11 +58,11 @@ type Store interface {
 	// never pass a whole report older than one that it passed before in this session.
 	SaveReports(reports []custody.Report)
 	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
-	SaveTallies(tallies []custody.Tally)
+	SaveTallies(tallies []passlog.Tally)
 	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment of the session. Bytes that are saved later count toward it.
 	SetDownlinkSource(contact fleet.ContactID)
 	// SetCarrier names another for one stream, unless carrier is zero.
-	SetCarrier(number uint64, carrier custody.Carrier)
+	SetCarrier(number uint64, carrier passlog.Carrier)
 	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
 	// data. In a session, calls for a stream are contiguous from Report.Durable
 	// or earlier. The stream must be known, or its Spec already passed to SaveReports.

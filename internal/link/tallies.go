@@ -3,14 +3,14 @@ package link
 import (
 	"slices"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
 type tally struct {
-	custody.Tally
+	passlog.Tally
 	permit *session.Permit
 	// With isSent, the segment segmentNumber had the current value.
 	isSent, isReceived bool
@@ -26,7 +26,7 @@ func (s *tallySet) addBytes(from chunk.Origin, customer fleet.CustomerID, byteCo
 		return t.Customer == customer && t.permit.Contact == from.Permit.Contact && t.StationTag == from.Permit.StationTag && t.ContactStart == from.Permit.Start
 	})
 	if index < 0 {
-		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.Permit.Contact), Customer: customer, StationTag: from.Permit.StationTag, ContactStart: from.Permit.Start}}
+		added := &tally{Tally: passlog.Tally{ContactTag: passlog.ComputeContactTag(from.Permit.Contact), Customer: customer, StationTag: from.Permit.StationTag, ContactStart: from.Permit.Start}}
 		s.tallies = append(s.tallies[max(len(s.tallies)+1-chunk.MaxTallyCount, 0):], added)
 		index = len(s.tallies) - 1
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -41,7 +41,7 @@ func TestTalliesTellApartTheBookingsOfOneContactID(t *testing.T) {
 	var set tallySet
 	var builder chunk.Builder
 	for _, contact := range contacts {
-		set.addBytes(chunk.Origin{Permit: &session.Permit{Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station), Start: contact.Start, End: contact.End.Add(permitGrace)}}, 7, 300)
+		set.addBytes(chunk.Origin{Permit: &session.Permit{Contact: contact.ID, StationTag: passlog.ComputeStationTag(contact.Station), Start: contact.Start, End: contact.End.Add(permitGrace)}}, 7, 300)
 	}
 	set.fillSegment(&builder, 1)
 	decoded, err := chunk.DecodeSegment(builder.Plaintext)

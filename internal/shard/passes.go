@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -26,14 +27,14 @@ type Lock struct {
 }
 
 // SummarizePath returns what reports keep of the path from a gateway to a station.
-func SummarizePath(path transport.Path) custody.Backhaul {
+func SummarizePath(path transport.Path) passlog.Backhaul {
 	if !path.IsConnected {
-		return custody.Backhaul{}
+		return passlog.Backhaul{}
 	}
-	summarizeDirection := func(direction transport.Direction) custody.BackhaulDirection {
-		return custody.BackhaulDirection{LossPPM: uint64(direction.Loss * 1e6), RateBPS: uint64(direction.RateBytesPerSecond * 8), IsSaturated: direction.IsSaturated}
+	summarizeDirection := func(direction transport.Direction) passlog.BackhaulDirection {
+		return passlog.BackhaulDirection{LossPPM: uint64(direction.Loss * 1e6), RateBPS: uint64(direction.RateBytesPerSecond * 8), IsSaturated: direction.IsSaturated}
 	}
-	return custody.Backhaul{
+	return passlog.Backhaul{
 		Transport: string(path.Kind), Relay: path.Relay, RoundTrip: path.RoundTrip.Round(10 * time.Microsecond),
 		Uplink: summarizeDirection(path.GetOutbound()), Downlink: summarizeDirection(path.Inbound),
 	}

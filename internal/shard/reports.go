@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -13,7 +14,7 @@ import (
 // concurrent use. Each call returns what it got together with the error.
 type Reporter interface {
 	// ListPasses returns the records of the contacts that overlap the filter's period, by spacecraft.
-	ListPasses(ctx context.Context, filter ReportFilter) ([]custody.PassRecord, error)
+	ListPasses(ctx context.Context, filter ReportFilter) ([]passlog.PassRecord, error)
 	// ListUsage returns the records of the days that start in the filter's period.
 	ListUsage(ctx context.Context, filter ReportFilter) ([]SpacecraftUsage, error)
 	// ListLatestEvents returns up to filter.Limit events, newest first.
@@ -37,7 +38,7 @@ type ReportFilter struct {
 // SpacecraftUsage is a usage record with its spacecraft.
 type SpacecraftUsage struct {
 	Spacecraft fleet.SpacecraftID
-	custody.UsageRecord
+	passlog.UsageRecord
 }
 
 // BacklogStream is a stream with the first and the last of its bytes that wait for the uplink.

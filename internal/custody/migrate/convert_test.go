@@ -54,7 +54,7 @@ var addedFields = map[string]string{
 	"Inbound.OverdueAt":           "zero asks the edge for its progress at the next expiry",
 	"KnownBoot.MinKeySerial":      "0 reports a revocation as unconfirmed until the next handshake",
 	"Inbound.IsFINUnconfirmed":    "zero keeps the plain outcome of release 0.3",
-	"passLog.UTCOffset":           "zero until the first correction",
+	"Log.UTCOffset":               "zero until the first correction",
 	"Stream.ShutdownProof":        "convertStream",
 	"Stream.OrderSpanStart":       "convertStream; for a released stream, zero spans no other",
 	"Stream.ConnectExpiries":      "convertStream",
@@ -69,7 +69,7 @@ var addedFields = map[string]string{
 	"Outbound.Source":             "release 0.3 has no blob store",
 	"Record.IsOverridden":         "release 0.3 let its jobs continue after an override",
 	"TallyBalance.ContactStart":   "the upgrade's restart of the spacecraft resets all balances",
-	"passLog.DownlinkSource":      "empty means the preferred route, as before",
+	"Log.DownlinkSource":          "empty means the preferred route, as before",
 }
 
 // listFields returns the encoded fields of a struct by name, each as "DeclaringType.Name" and its type.

@@ -28,7 +28,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
@@ -65,7 +65,7 @@ type Cluster struct {
 	// OpenErrors has the errors that the next opens return.
 	OpenErrors chan error
 	// Passes, unless nil, replaces the records of the shards.
-	Passes atomic.Pointer[[]custody.PassRecord]
+	Passes atomic.Pointer[[]passlog.PassRecord]
 	*shardtest.Cluster
 	Gateways []*Gateway
 	Blobs    *blob.Store
@@ -303,7 +303,7 @@ func (s failingService) OpenStream(ctx context.Context, request shard.OpenReques
 	}
 }
 
-func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]custody.PassRecord, error) {
+func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]passlog.PassRecord, error) {
 	if passes := s.cluster.Passes.Load(); passes != nil {
 		return slices.Clone(*passes), nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -80,23 +81,23 @@ func TestLostLinkOrDirectionCutsAPass(t *testing.T) {
 
 type fixedPasses struct {
 	call.Shards
-	records []custody.PassRecord
+	records []passlog.PassRecord
 }
 
-func (f fixedPasses) ListPasses(context.Context, shard.ReportFilter) ([]custody.PassRecord, error) {
+func (f fixedPasses) ListPasses(context.Context, shard.ReportFilter) ([]passlog.PassRecord, error) {
 	return slices.Clone(f.records), nil
 }
 
 func TestEvictedPassesAreNotUnobserved(t *testing.T) {
 	var contacts []fleet.Contact
-	var records []custody.PassRecord
-	for index := range custody.MaxPassCount + 3 {
+	var records []passlog.PassRecord
+	for index := range passlog.MaxPassCount + 3 {
 		contact := buildContact("gs-1", time.Duration(20*index))
 		if contacts = append(contacts, contact); index > 1 && index != 9 {
-			records = append(records, custody.PassRecord{PassObservation: custody.PassObservation{Contact: &contact}})
+			records = append(records, passlog.PassRecord{PassObservation: passlog.PassObservation{Contact: &contact}})
 		}
 	}
-	for recordCount, expectedCount := range map[int]int{custody.MaxPassCount: 1, custody.MaxPassCount - 1: 4} {
+	for recordCount, expectedCount := range map[int]int{passlog.MaxPassCount: 1, passlog.MaxPassCount - 1: 4} {
 		caller := call.Request{Handler: &call.Handler{Config: call.Config{Shards: fixedPasses{records: records[:recordCount]}}}}
 		planned := slices.Clone(buildPlan(t, contacts...).ListContacts(0, plan.MaxTime))
 		unrecorded, err := listUnrecordedContacts(&caller, shard.ReportFilter{To: plan.MaxTime}, planned, records[:recordCount], getPassTime(9000))

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 )
 
 // ConvertPath returns the API's form of a measured path.
-func ConvertPath(path custody.Backhaul) api.Path {
-	convertDirection := func(direction custody.BackhaulDirection) api.PathDirection {
+func ConvertPath(path passlog.Backhaul) api.Path {
+	convertDirection := func(direction passlog.BackhaulDirection) api.PathDirection {
 		return api.PathDirection{Loss: float64(direction.LossPPM) / 1e6, RateBPS: direction.RateBPS, IsSaturated: direction.IsSaturated}
 	}
 	return api.Path{
@@ -20,8 +20,8 @@ func ConvertPath(path custody.Backhaul) api.Path {
 	}
 }
 
-func addBackhaul(report *api.PassReport, record *custody.PassRecord) {
-	if record.Backhaul != (custody.Backhaul{}) {
+func addBackhaul(report *api.PassReport, record *passlog.PassRecord) {
+	if record.Backhaul != (passlog.Backhaul{}) {
 		report.Backhaul = new(ConvertPath(record.Backhaul))
 	}
 	if record.DownlinkLimitedFor > lockTolerance {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -63,13 +64,13 @@ func ListPassReports(r *call.Request) (any, error) {
 		return nil, err
 	}
 	for _, contact := range unrecorded {
-		records = append(records, custody.PassRecord{PassObservation: custody.PassObservation{Contact: contact}})
+		records = append(records, passlog.PassRecord{PassObservation: passlog.PassObservation{Contact: contact}})
 	}
-	records = slices.DeleteFunc(records, func(record custody.PassRecord) bool { return isHidden(record.Contact) })
-	slices.SortFunc(records, func(a, b custody.PassRecord) int {
+	records = slices.DeleteFunc(records, func(record passlog.PassRecord) bool { return isHidden(record.Contact) })
+	slices.SortFunc(records, func(a, b passlog.PassRecord) int {
 		return cmp.Or(cmp.Compare(a.Contact.Start, b.Contact.Start), cmp.Compare(a.Contact.ID, b.Contact.ID))
 	})
-	reports := call.ConvertAll(records[max(0, len(records)-filter.Limit):], func(record custody.PassRecord) api.PassReport {
+	reports := call.ConvertAll(records[max(0, len(records)-filter.Limit):], func(record passlog.PassRecord) api.PassReport {
 		return buildPassReport(r, &record, r.Account.Customer, now)
 	})
 	addPassRecordings(r, reports)
@@ -88,13 +89,13 @@ func findVisibleRemovedSpacecraft(r *call.Request) map[string]bool {
 }
 
 // listUnrecordedContacts returns the planned contacts that are not in records, except those whose record may have been evicted.
-func listUnrecordedContacts(r *call.Request, filter shard.ReportFilter, planned []*fleet.Contact, records []custody.PassRecord, now fleet.Time) ([]*fleet.Contact, error) {
-	recordsByID := map[fleet.ContactID][]*custody.PassRecord{}
+func listUnrecordedContacts(r *call.Request, filter shard.ReportFilter, planned []*fleet.Contact, records []passlog.PassRecord, now fleet.Time) ([]*fleet.Contact, error) {
+	recordsByID := map[fleet.ContactID][]*passlog.PassRecord{}
 	for index := range records {
 		recordsByID[records[index].Contact.ID] = append(recordsByID[records[index].Contact.ID], &records[index])
 	}
 	contacts := slices.DeleteFunc(planned, func(contact *fleet.Contact) bool {
-		return slices.ContainsFunc(recordsByID[contact.ID], func(record *custody.PassRecord) bool { return record.IsOfContact(contact) })
+		return slices.ContainsFunc(recordsByID[contact.ID], func(record *passlog.PassRecord) bool { return record.IsOfContact(contact) })
 	})
 	if !slices.ContainsFunc(contacts, func(contact *fleet.Contact) bool { return contact.End < now }) {
 		return contacts, nil
@@ -107,7 +108,7 @@ func listUnrecordedContacts(r *call.Request, filter shard.ReportFilter, planned 
 		counts[name], firstStarts[name] = counts[name]+1, min(start, cmp.Or(firstStarts[name], start))
 	}
 	return slices.DeleteFunc(contacts, func(contact *fleet.Contact) bool {
-		return counts[contact.Spacecraft] == custody.MaxPassCount && contact.Start <= firstStarts[contact.Spacecraft]
+		return counts[contact.Spacecraft] == passlog.MaxPassCount && contact.Start <= firstStarts[contact.Spacecraft]
 	}), err
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 )
@@ -21,12 +21,12 @@ const (
 
 // buildPassReport describes a contact to a customer, or to an operator for customer 0.
 // A record with an AccountedAt of 0 has only its Contact.
-func buildPassReport(r *call.Request, record *custody.PassRecord, customer fleet.CustomerID, now fleet.Time) api.PassReport {
+func buildPassReport(r *call.Request, record *passlog.PassRecord, customer fleet.CustomerID, now fleet.Time) api.PassReport {
 	contact := record.Contact
 	report := api.PassReport{
 		ContactID: string(contact.ID), Spacecraft: contact.Spacecraft, Station: contact.Station, State: getPassState(record, now),
 		Start: r.ConvertTime(contact.Start), End: r.ConvertTime(contact.End), LeaderChangeCount: record.LeaderChangeCount,
-		PlannedUplinkBytes: custody.CountPlannedBits(contact, contact.Start, contact.End) / 8,
+		PlannedUplinkBytes: passlog.CountPlannedBits(contact, contact.Start, contact.End) / 8,
 		Locks:              call.ConvertAll(record.Locks, call.Bind(r, convertInterval)), AutonomousPeriods: call.ConvertAll(listAutonomousPeriods(record), call.Bind(r, convertInterval)),
 		Shortfalls: []api.Shortfall{},
 	}
@@ -49,18 +49,18 @@ func buildPassReport(r *call.Request, record *custody.PassRecord, customer fleet
 	return report
 }
 
-func convertInterval(r *call.Request, interval custody.Interval) api.Interval {
+func convertInterval(r *call.Request, interval passlog.Interval) api.Interval {
 	return api.Interval{Start: r.ConvertTime(interval.Start), End: r.ConvertTime(interval.End)}
 }
 
-func listAutonomousPeriods(record *custody.PassRecord) []custody.Interval {
+func listAutonomousPeriods(record *passlog.PassRecord) []passlog.Interval {
 	if !record.IsAutonomous {
 		return nil
 	}
 	return record.Outages
 }
 
-func getPassState(record *custody.PassRecord, now fleet.Time) api.PassState {
+func getPassState(record *passlog.PassRecord, now fleet.Time) api.PassState {
 	switch {
 	case record.AccountedAt == 0 && now < record.Contact.Start.Add(lockTolerance):
 		return api.PassPlanned
@@ -78,40 +78,40 @@ func getPassState(record *custody.PassRecord, now fleet.Time) api.PassState {
 }
 
 // hasDownlinkBytes is the only evidence of lock in a pass that a site recorded without its backhaul.
-func hasDownlinkBytes(traffic custody.Traffic) bool { return traffic.DownlinkBytes > 0 }
+func hasDownlinkBytes(traffic passlog.Traffic) bool { return traffic.DownlinkBytes > 0 }
 
 // listLockShortfalls explains the parts of a contact that had no lock.
-func listLockShortfalls(record *custody.PassRecord) []api.Shortfall {
+func listLockShortfalls(record *passlog.PassRecord) []api.Shortfall {
 	contact, locks, shortfalls := record.Contact, slices.Concat(record.Locks, listAutonomousPeriods(record)), []api.Shortfall{}
-	slices.SortFunc(locks, func(a, b custody.Interval) int { return cmp.Compare(a.Start, b.Start) })
-	addShortfall := func(cause, format string, gaps ...custody.Interval) {
+	slices.SortFunc(locks, func(a, b passlog.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	addShortfall := func(cause, format string, gaps ...passlog.Interval) {
 		var duration time.Duration
 		var byteCount uint64
 		for _, gap := range gaps {
 			duration += gap.End.Sub(gap.Start)
-			byteCount += custody.CountPlannedBits(contact, gap.Start, gap.End) / 8
+			byteCount += passlog.CountPlannedBits(contact, gap.Start, gap.End) / 8
 		}
 		if duration > lockTolerance {
 			message := fmt.Sprintf(format, duration.Round(100*time.Millisecond))
 			shortfalls = append(shortfalls, api.Shortfall{Cause: cause, Message: message, UplinkBytes: byteCount, IsFault: true})
 		}
 	}
-	beforeLock := custody.Interval{Start: contact.Start, End: record.AccountedAt}
+	beforeLock := passlog.Interval{Start: contact.Start, End: record.AccountedAt}
 	if record.FirstObservedAt.Sub(contact.Start) > lockTolerance {
 		beforeLock.Start = record.FirstObservedAt
 		addShortfall("late_service", "for the first %s the shard had no leader, or the plan lacked the contact",
-			custody.Interval{Start: contact.Start, End: record.FirstObservedAt})
+			passlog.Interval{Start: contact.Start, End: record.FirstObservedAt})
 	}
 	switch {
 	case len(locks) > 0:
-		var interruptions []custody.Interval
+		var interruptions []passlog.Interval
 		for index := 1; index < len(locks); index++ {
-			interruptions = append(interruptions, custody.Interval{Start: locks[index-1].End, End: locks[index].Start})
+			interruptions = append(interruptions, passlog.Interval{Start: locks[index-1].End, End: locks[index].Start})
 		}
 		beforeLock.End = locks[0].Start
 		addShortfall("late_lock", "lock came %s late", beforeLock)
 		addShortfall("lock_interrupted", "lock was interrupted for %s", interruptions...)
-		afterLock := custody.Interval{Start: locks[len(locks)-1].End, End: record.AccountedAt}
+		afterLock := passlog.Interval{Start: locks[len(locks)-1].End, End: record.AccountedAt}
 		if record.IsStationReachable {
 			addShortfall("early_loss", "lock was missing for the last %s", afterLock)
 		} else {
@@ -123,16 +123,16 @@ func listLockShortfalls(record *custody.PassRecord) []api.Shortfall {
 		addShortfall("station_unreachable", "the station was unreachable for %s", beforeLock)
 	}
 	if record.IsEnded {
-		addShortfall("plan_changed", "a plan change removed the last %s", custody.Interval{Start: record.AccountedAt, End: contact.End})
+		addShortfall("plan_changed", "a plan change removed the last %s", passlog.Interval{Start: record.AccountedAt, End: contact.End})
 	}
 	return shortfalls
 }
 
 // addVolumeShortfalls sets the yield, and explains the volume that was unused during lock.
-func addVolumeShortfalls(report *api.PassReport, record *custody.PassRecord) {
+func addVolumeShortfalls(report *api.PassReport, record *passlog.PassRecord) {
 	plannedBytes := report.PlannedUplinkBytes
 	if !record.IsEnded {
-		plannedBytes = custody.CountPlannedBits(record.Contact, 0, record.AccountedAt) / 8
+		plannedBytes = passlog.CountPlannedBits(record.Contact, 0, record.AccountedAt) / 8
 	}
 	if plannedBytes == 0 {
 		return
@@ -144,7 +144,7 @@ func addVolumeShortfalls(report *api.PassReport, record *custody.PassRecord) {
 	}
 	var autonomousBits uint64
 	for _, period := range listAutonomousPeriods(record) {
-		autonomousBits += custody.CountPlannedBits(record.Contact, period.Start, period.End)
+		autonomousBits += passlog.CountPlannedBits(record.Contact, period.Start, period.End)
 	}
 	for _, candidate := range []struct {
 		cause, message string
@@ -175,7 +175,7 @@ func countUplinkOnlyBits(contact *fleet.Contact) (bitCount uint64) {
 	end := contact.End
 	for _, segment := range slices.Backward(contact.Rates) {
 		if segment.DownlinkBPS == 0 {
-			bitCount += custody.CountPlannedBits(contact, segment.Start, end)
+			bitCount += passlog.CountPlannedBits(contact, segment.Start, end)
 		}
 		end = segment.Start
 	}

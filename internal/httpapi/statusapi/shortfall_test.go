@@ -7,7 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
@@ -18,12 +18,12 @@ func getPassTime(seconds time.Duration) fleet.Time {
 }
 
 // newEndedPass returns a contact with 50 s at 100 B/s, then 50 s at 200 B/s.
-func newEndedPass() *custody.PassRecord {
+func newEndedPass() *passlog.PassRecord {
 	contact := &fleet.Contact{Start: getPassTime(0), End: getPassTime(100), Rates: []fleet.RateSegment{
 		{Start: getPassTime(0), UplinkBPS: 800, DownlinkBPS: 800}, {Start: getPassTime(50), UplinkBPS: 1600, DownlinkBPS: 800},
 	}}
-	return &custody.PassRecord{
-		PassObservation: custody.PassObservation{Contact: contact, IsStationReachable: true},
+	return &passlog.PassRecord{
+		PassObservation: passlog.PassObservation{Contact: contact, IsStationReachable: true},
 		FirstObservedAt: contact.Start, AccountedAt: contact.End, IsEnded: true,
 	}
 }
@@ -41,9 +41,9 @@ func expectShortfalls(t *testing.T, report api.PassReport, state api.PassState, 
 
 func TestShortfallsAddUpToPlannedVolume(t *testing.T) {
 	record := newEndedPass()
-	record.Locks = []custody.Interval{{Start: getPassTime(10), End: getPassTime(45)}, {Start: getPassTime(55), End: getPassTime(80)}}
+	record.Locks = []passlog.Interval{{Start: getPassTime(10), End: getPassTime(45)}, {Start: getPassTime(55), End: getPassTime(80)}}
 	record.AccountedAt, record.IdleBits = getPassTime(95), 8000
-	record.Traffic = []custody.Traffic{{Customer: 1, UplinkBytes: 5000}, {Customer: 2, UplinkBytes: 1000}}
+	record.Traffic = []passlog.Traffic{{Customer: 1, UplinkBytes: 5000}, {Customer: 2, UplinkBytes: 1000}}
 	record.BackhaulBits, record.DownlinkLimitedFor = 4000, time.Minute
 	expected := map[string]uint64{"late_lock": 1000, "lock_interrupted": 1500, "early_loss": 3000, "plan_changed": 1000}
 
@@ -67,7 +67,7 @@ func TestMissedPassNamesItsCause(t *testing.T) {
 
 func TestUplinkOnlyPassIsNoFault(t *testing.T) {
 	record := newEndedPass()
-	record.Locks = []custody.Interval{{Start: getPassTime(0), End: getPassTime(100)}}
+	record.Locks = []passlog.Interval{{Start: getPassTime(0), End: getPassTime(100)}}
 	record.Contact.Rates[0].DownlinkBPS, record.Contact.Rates[1].DownlinkBPS = 0, 0
 	report := buildPassReport((&call.Request{Registry: &fleet.Registry{}}), record, 0, getPassTime(200))
 	if expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"uplink_only": 15000}); report.Shortfalls[0].IsFault {
@@ -77,7 +77,7 @@ func TestUplinkOnlyPassIsNoFault(t *testing.T) {
 
 func TestRecordedPassIsNotMissed(t *testing.T) {
 	record := newEndedPass()
-	record.IsStationReachable, record.Traffic = false, []custody.Traffic{{Customer: 1, DownlinkBytes: 5000}}
+	record.IsStationReachable, record.Traffic = false, []passlog.Traffic{{Customer: 1, DownlinkBytes: 5000}}
 	for _, customer := range []fleet.CustomerID{0, 1, 2} {
 		report := buildPassReport((&call.Request{Registry: &fleet.Registry{}}), record, customer, getPassTime(200))
 		expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"station_unreachable": 15_000})

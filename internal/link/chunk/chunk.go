@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -53,7 +54,7 @@ type StreamData struct {
 	// Origin is zero unless the bytes were staged.
 	Origin Origin
 	// Carrier is zero unless the bytes come from a holder.
-	Carrier custody.Carrier
+	Carrier passlog.Carrier
 	// Deadlines ascends in both fields. It can omit what the stream's reports say.
 	Deadlines []custody.DeadlineMark
 }
@@ -77,7 +78,7 @@ type Content struct {
 	// Order is higher in a segment whose reports were read from custody later.
 	Order             uint64
 	Reports           []custody.Report
-	Tallies           []custody.Tally
+	Tallies           []passlog.Tally
 	Datagrams         []custody.TakenDatagram
 	Data              []StreamData
 	Events            []custody.LocalEvent
@@ -128,7 +129,7 @@ func (b *Builder) AddProbe(sent Probe) {
 }
 
 // AddTally adds the count of one contact and customer.
-func (b *Builder) AddTally(sent custody.Tally) {
+func (b *Builder) AddTally(sent passlog.Tally) {
 	body := wire.AppendVarints(nil, uint64(sent.ContactTag), uint64(sent.Customer), sent.Bytes, wire.PackFlags(&sent.IsAutonomous))
 	b.AddChunk(kindTally, wire.AppendVarints(body, uint64(sent.StationTag), min(uint64(sent.ContactStart)/uint64(time.Millisecond), maxMilliseconds)))
 }
@@ -198,8 +199,8 @@ func (r *chunkReader) readProbe() *Probe {
 	return received
 }
 
-func (r *chunkReader) readTally() custody.Tally {
-	received := custody.Tally{ContactTag: uint32(r.ReadVarint(math.MaxUint32)), Customer: fleet.CustomerID(r.ReadVarint(math.MaxUint32)), Bytes: r.ReadVarint(MaxOffset)}
+func (r *chunkReader) readTally() passlog.Tally {
+	received := passlog.Tally{ContactTag: uint32(r.ReadVarint(math.MaxUint32)), Customer: fleet.CustomerID(r.ReadVarint(math.MaxUint32)), Bytes: r.ReadVarint(MaxOffset)}
 	r.ReadFlags(&received.IsAutonomous)
 	received.StationTag, received.ContactStart = uint32(r.ReadVarint(math.MaxUint32)), fleet.Time(r.readMilliseconds())
 	return received

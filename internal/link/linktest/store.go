@@ -17,6 +17,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -66,7 +67,7 @@ type Store struct {
 	// DataKey is the argument of the last ShareDataKey.
 	DataKey session.DataKey
 	// Tallies has every tally that was saved.
-	Tallies []custody.Tally
+	Tallies []passlog.Tally
 	// DownlinkSource is the latest argument of SetDownlinkSource.
 	DownlinkSource fleet.ContactID
 	// CommitDelay must not be lowered while commits are pending. LoadDelay applies to each MiB that is read.
@@ -408,12 +409,12 @@ func (s *Store) IsBufferFull() bool { return s.HasFullBuffer }
 func (s *Store) SetDownlinkSource(contact fleet.ContactID) { s.DownlinkSource = contact }
 
 // SetCarrier implements link.Store.
-func (s *Store) SetCarrier(number uint64, carrier custody.Carrier) {
+func (s *Store) SetCarrier(number uint64, carrier passlog.Carrier) {
 	s.scheduleChange(s.CommitDelay, func() { s.Streams[number].Carrier = carrier })
 }
 
 // SaveTallies implements link.Store.
-func (s *Store) SaveTallies(tallies []custody.Tally) { s.Tallies = append(s.Tallies, tallies...) }
+func (s *Store) SaveTallies(tallies []passlog.Tally) { s.Tallies = append(s.Tallies, tallies...) }
 
 // ShareDataKey implements link.Store.
 func (s *Store) ShareDataKey(key session.DataKey) { s.DataKey = key }

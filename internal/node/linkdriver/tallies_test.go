@@ -3,7 +3,7 @@ package linkdriver
 import (
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -18,9 +18,9 @@ func TestNewLeaderLearnsWhatACutOffStationDelivered(t *testing.T) {
 	f.changeLeader()
 	f.runUntil(30)
 	var talliedBytes float64
-	isCounted := map[custody.Tally]bool{}
+	isCounted := map[passlog.Tally]bool{}
 	for _, tally := range f.groundStore.Tallies {
-		if isCutOff := tally.ContactTag == custody.ComputeContactTag("contact-2"); isCutOff != tally.IsAutonomous {
+		if isCutOff := tally.ContactTag == passlog.ComputeContactTag("contact-2"); isCutOff != tally.IsAutonomous {
 			t.Fatalf("tally is %+v, expected IsAutonomous only for the cut-off station", tally)
 		} else if isCutOff && !isCounted[tally] {
 			talliedBytes, isCounted[tally] = talliedBytes+float64(tally.Bytes), true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
@@ -149,7 +150,7 @@ func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segme
 	if !buffer.addSegment(received.Offset, received.Data) {
 		return segment.ResultGap
 	}
-	if h, carrier := buffer.handle, (custody.Carrier{Station: delivery.Station, Contact: delivery.Contact}); carrier != buffer.carrier {
+	if h, carrier := buffer.handle, (passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}); carrier != buffer.carrier {
 		buffer.carrier = carrier
 		callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, Operation: &custody.SetCarrier{Carrier: carrier}}, func() {})
 	}

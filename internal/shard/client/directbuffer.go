@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
@@ -35,7 +36,7 @@ type directBuffer struct {
 	segments       []heldSegment
 	endOffset      uint64
 	requestedLimit uint64
-	carrier        custody.Carrier
+	carrier        passlog.Carrier
 	// progressAt is when the last ACK was committed.
 	progressAt time.Duration
 	timer      loop.Timer

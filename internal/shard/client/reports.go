@@ -4,13 +4,14 @@ import (
 	"context"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
 // ListPasses implements Reporter.
-func (s reportService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]custody.PassRecord, error) {
+func (s reportService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]passlog.PassRecord, error) {
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListPasses, filter)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
@@ -13,7 +14,7 @@ import (
 // oneWayPass is an uplink-only pass with lock that no complete two-way pass has followed.
 type oneWayPass struct {
 	contact *fleet.Contact
-	locks   []custody.Interval
+	locks   []passlog.Interval
 }
 
 func (p oneWayPass) getLockEnd() fleet.Time { return p.locks[len(p.locks)-1].End }
@@ -24,7 +25,7 @@ func ListOneWayPasses(queue *custody.Queue, now fleet.Time) (passes oneWayPasses
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
 		contact, pass := record.Contact, oneWayPass{record.Contact, record.Locks}
 		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
-		hasUplink := custody.CountPlannedBits(contact, contact.Start, contact.End) > 0
+		hasUplink := passlog.CountPlannedBits(contact, contact.Start, contact.End) > 0
 		switch {
 		case len(record.Locks) == 0 || !hasUplink:
 		case !hasDownlink:
@@ -44,7 +45,7 @@ type OneWayProgress struct {
 	spacecraft string
 	// plan has the passes, and locks their disjoint intervals with lock since then.
 	plan  *plan.Plan
-	locks []custody.Interval
+	locks []passlog.Interval
 	// AwaitsReport says that a downlink has just begun, so the pending bytes may or may not include those of the passes.
 	AwaitsReport bool
 	// carriedBytes has, by stream number, the part of its position that was carried when the passes had a volume of volumeBytes.
@@ -71,7 +72,7 @@ func (passes oneWayPasses) BuildProgress(queue *custody.Queue, now fleet.Time) (
 		progress.AwaitsReport = progress.AwaitsReport || now.Sub(record.Locks[0].Start) < EstimateInterval
 	}
 	var contacts []fleet.Contact
-	var locks []custody.Interval
+	var locks []passlog.Interval
 	for _, pass := range passes {
 		contacts, locks = append(contacts, *pass.contact), append(locks, pass.locks...)
 	}
@@ -80,10 +81,10 @@ func (passes oneWayPasses) BuildProgress(queue *custody.Queue, now fleet.Time) (
 		return progress
 	}
 	progress.spacecraft, progress.plan = contacts[0].Spacecraft, passPlan
-	slices.SortFunc(locks, func(a, b custody.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(locks, func(a, b passlog.Interval) int { return cmp.Compare(a.Start, b.Start) })
 	for _, lock := range locks {
 		if lock.End > start {
-			progress.locks, start = append(progress.locks, custody.Interval{Start: max(lock.Start, start), End: lock.End}), lock.End
+			progress.locks, start = append(progress.locks, passlog.Interval{Start: max(lock.Start, start), End: lock.End}), lock.End
 		}
 	}
 	return progress

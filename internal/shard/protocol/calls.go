@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -230,7 +231,7 @@ type EventPage struct {
 const MethodListRecords rpc.Method[custody.RecordFilter, []custody.Record] = "list_records"
 
 const (
-	MethodListPasses       rpc.Method[shard.ReportFilter, []custody.PassRecord]    = "shard.list_passes"
+	MethodListPasses       rpc.Method[shard.ReportFilter, []passlog.PassRecord]    = "shard.list_passes"
 	MethodListUsage        rpc.Method[shard.ReportFilter, []shard.SpacecraftUsage] = "shard.list_usage"
 	MethodListLatestEvents rpc.Method[shard.ReportFilter, []custody.Event]         = "shard.list_latest_events"
 	MethodListBacklog      rpc.Method[shard.ReportFilter, []shard.BacklogStream]   = "shard.list_backlog"

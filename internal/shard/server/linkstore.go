@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -32,7 +33,7 @@ type linkStore struct {
 	unknown         recentSet
 	requestedLimits map[uint64]uint64
 	// tallies wait for the next SaveReports.
-	tallies []custody.Tally
+	tallies []passlog.Tally
 }
 
 var _ link.Store = (*linkStore)(nil)
@@ -120,7 +121,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	})
 }
 
-func (s *linkStore) SaveTallies(tallies []custody.Tally) {
+func (s *linkStore) SaveTallies(tallies []passlog.Tally) {
 	for _, tally := range tallies {
 		tally.Unobserved = s.findUnobservedContact(tally)
 		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
@@ -136,7 +137,7 @@ func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
 	}
 }
 
-func (s *linkStore) SetCarrier(number uint64, carrier custody.Carrier) {
+func (s *linkStore) SetCarrier(number uint64, carrier passlog.Carrier) {
 	s.proposeCommand(number, custody.Command{Operation: &custody.SetCarrier{Carrier: carrier}}, nil, nil)
 }
 

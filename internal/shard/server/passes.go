@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -20,7 +21,7 @@ const unlockedPassInterval = 500 * time.Millisecond
 type passObserver struct {
 	*queueContext
 	timer       loop.Timer
-	logged      []custody.PassObservation
+	logged      []passlog.PassObservation
 	hasObserved bool
 }
 
@@ -48,7 +49,7 @@ func (p *passObserver) observePasses() {
 	if len(locks) == 0 && !config.IsPlanCurrent() {
 		return // An old plan would reopen a pass that a later plan ended. UpdateRegistry repeats the call.
 	}
-	passes := make([]custody.PassObservation, len(locks))
+	passes := make([]passlog.PassObservation, len(locks))
 	for _, contact := range config.GetPlan().ListSpacecraftContacts(p.spacecraft.Name, now, next) {
 		if contact.Start > now {
 			next = min(next, contact.Start)
@@ -56,15 +57,15 @@ func (p *passObserver) observePasses() {
 		}
 		next = min(next, contact.End)
 		if index := slices.IndexFunc(locks, func(lock shard.Lock) bool { return lock.Contact == contact.ID }); index >= 0 {
-			passes[index] = custody.PassObservation{Contact: contact, IsLocked: true, IsStationReachable: true, UplinkBPS: locks[index].UplinkBPS}
+			passes[index] = passlog.PassObservation{Contact: contact, IsLocked: true, IsStationReachable: true, UplinkBPS: locks[index].UplinkBPS}
 			passes[index].Backhaul = shard.SummarizePath(p.host.router.GetPath(contact.Station))
 			next = min(next, now.Add(min(max(now.Sub(contact.Start), minBackhaulInterval), maxBackhaulInterval)))
 		} else {
-			passes = append(passes, custody.PassObservation{Contact: contact, IsStationReachable: config.Routes.IsStationReachable(contact.Station)})
+			passes = append(passes, passlog.PassObservation{Contact: contact, IsStationReachable: config.Routes.IsStationReachable(contact.Station)})
 			next = min(next, now.Add(unlockedPassInterval))
 		}
 	}
-	passes = slices.DeleteFunc(passes, func(pass custody.PassObservation) bool { return pass.Contact == nil })
+	passes = slices.DeleteFunc(passes, func(pass passlog.PassObservation) bool { return pass.Contact == nil })
 	p.observeSpools(passes)
 	if !slices.Equal(passes, p.logged) || !p.hasObserved && p.queue.HasOpenPass() {
 		observation := &custody.ObservePasses{Passes: passes, IsNewLeader: !p.hasObserved, PlanVersion: config.GetPlan().GetVersion()}
@@ -75,7 +76,7 @@ func (p *passObserver) observePasses() {
 	p.timer.Reset(next.Sub(now))
 }
 
-func (p *passObserver) observeSpools(passes []custody.PassObservation) {
+func (p *passObserver) observeSpools(passes []passlog.PassObservation) {
 	spools := p.host.config.listSpools(fleet.StreamID{Spacecraft: p.spacecraft.ID})
 	for index := range passes {
 		pass := &passes[index]
@@ -89,7 +90,7 @@ func (p *passObserver) observeSpools(passes []custody.PassObservation) {
 }
 
 // findUnobservedContact returns the contact of tally if it has ended without a pass record, and is still in the plan.
-func (c *queueContext) findUnobservedContact(tally custody.Tally) *fleet.Contact {
+func (c *queueContext) findUnobservedContact(tally passlog.Tally) *fleet.Contact {
 	if c.queue.HasPassRecord(tally) {
 		return nil
 	}

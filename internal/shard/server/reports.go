@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -25,7 +26,7 @@ func listDeadlineRuns(extents []custody.Extent, offset uint64) (runs []shard.Dea
 }
 
 func (h *Host) registerReportHandlers() {
-	handleQueueReport(h, protocol.MethodListPasses, func(q *queueLeader, filter shard.ReportFilter) []custody.PassRecord {
+	handleQueueReport(h, protocol.MethodListPasses, func(q *queueLeader, filter shard.ReportFilter) []passlog.PassRecord {
 		return q.queue.ListReportedPasses(filter.From, filter.To, h.config.Clock.Now())
 	})
 	handleQueueReport(h, protocol.MethodListUsage, (*queueLeader).listUsage)

@@ -1,4 +1,4 @@
-package custody
+package passlog
 
 import (
 	"hash/crc32"
@@ -43,13 +43,8 @@ func ComputeContactTag(id fleet.ContactID) uint32 { return crc32.ChecksumIEEE([]
 // ComputeStationTag abbreviates a station's name for the radio.
 func ComputeStationTag(station string) uint32 { return crc32.ChecksumIEEE([]byte(station)) }
 
-// HasPassRecord reports whether the contact of tally has a record.
-func (q *Queue) HasPassRecord(tally Tally) bool {
-	return q.passLog.findTalliedPass(tally) != nil
-}
-
 // addUnobservedPass records a contact that its station ran while the shard had no leader.
-func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
+func (l *Log) addUnobservedPass(contact *fleet.Contact) {
 	index := len(l.Passes)
 	for index > 0 && l.Passes[index-1].Contact.Start > contact.Start {
 		index--
@@ -61,8 +56,8 @@ func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
 	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
 }
 
-// findTalliedPass returns the first matching pass that had not ended at the tally's ContactStart, or nil. A later booking starts after that pass has ended.
-func (l *passLog) findTalliedPass(tally Tally) *PassRecord {
+// FindTalliedPass returns the first matching pass that had not ended at the tally's ContactStart, or nil. A later booking starts after that pass has ended.
+func (l *Log) FindTalliedPass(tally Tally) *PassRecord {
 	for index := range l.Passes {
 		if pass := &l.Passes[index]; tally.MatchesContact(pass.Contact) && (!pass.IsEnded || tally.ContactStart <= pass.AccountedAt) {
 			return pass
@@ -71,16 +66,16 @@ func (l *passLog) findTalliedPass(tally Tally) *PassRecord {
 	return nil
 }
 
-// applyTallies runs before the reports that came with tallies.
-func (l *passLog) applyTallies(tallies []Tally) {
+// ApplyTallies runs before the reports that came with tallies.
+func (l *Log) ApplyTallies(tallies []Tally) {
 	for index := range l.Passes {
 		l.Passes[index].IsUnheard = false
 	}
 	for _, tally := range tallies {
-		if tally.Unobserved != nil && l.findTalliedPass(tally) == nil {
+		if tally.Unobserved != nil && l.FindTalliedPass(tally) == nil {
 			l.addUnobservedPass(tally.Unobserved)
 		}
-		pass := l.findTalliedPass(tally)
+		pass := l.FindTalliedPass(tally)
 		if pass == nil {
 			continue
 		}
@@ -92,15 +87,15 @@ func (l *passLog) applyTallies(tallies []Tally) {
 	}
 }
 
-// resetBalances follows a restart of the spacecraft, whose tallies start again from 0.
-func (l *passLog) resetBalances() {
+// ResetBalances follows a restart of the spacecraft, whose tallies start again from 0.
+func (l *Log) ResetBalances() {
 	for index := range l.Passes {
 		l.Passes[index].Balances = nil
 	}
 }
 
-// markUntalliedBytes follows resetBalances. Only unheard passes, and the last with lock before the restart, can have bytes that were never reported.
-func (l *passLog) markUntalliedBytes(startedBefore fleet.Time) {
+// MarkUntalliedBytes follows ResetBalances. Only unheard passes, and the last with lock before the restart, can have bytes that were never reported.
+func (l *Log) MarkUntalliedBytes(startedBefore fleet.Time) {
 	hasLastLock := false
 	for index := len(l.Passes) - 1; index >= 0; index-- {
 		pass := &l.Passes[index]
@@ -111,14 +106,13 @@ func (l *passLog) markUntalliedBytes(startedBefore fleet.Time) {
 }
 
 // countUntalliedBytes serves the passes with an outage first, oldest first, and returns the bytes that remain.
-func (t *transaction) countUntalliedBytes(customer fleet.CustomerID, byteCount uint64) uint64 {
-	log := &t.queue.passLog
+func (l *Log) countUntalliedBytes(now fleet.Time, customer fleet.CustomerID, byteCount uint64) uint64 {
 	for _, hasOutage := range [...]bool{true, false} {
-		for index := 0; index < len(log.Passes) && byteCount > 0; index++ {
-			if pass := &log.Passes[index]; pass.UntalliedBytes > 0 && (len(pass.Outages) > 0) == hasOutage {
+		for index := 0; index < len(l.Passes) && byteCount > 0; index++ {
+			if pass := &l.Passes[index]; pass.UntalliedBytes > 0 && (len(pass.Outages) > 0) == hasOutage {
 				passBytes := min(byteCount, pass.UntalliedBytes)
 				pass.UntalliedBytes, byteCount = pass.UntalliedBytes-passBytes, byteCount-passBytes
-				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+				l.addTraffic(pass, min(now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
 			}
 		}
 	}
@@ -134,31 +128,25 @@ func (p *PassRecord) findBalance(tally Tally) *TallyBalance {
 	return nil
 }
 
-// countUplinkBytes serves the latest pass first, so that bytes that were tallied but never saved distort no later one.
-func (t *transaction) countUplinkBytes(customer fleet.CustomerID, byteCount uint64) {
-	log := &t.queue.passLog
-	for index := len(log.Passes) - 1; index >= 0 && byteCount > 0; index-- {
-		pass := &log.Passes[index]
+// CountUplinkBytes serves the latest pass first, so that bytes that were tallied but never saved distort no later one.
+func (l *Log) CountUplinkBytes(now fleet.Time, customer fleet.CustomerID, byteCount uint64) {
+	for index := len(l.Passes) - 1; index >= 0 && byteCount > 0; index-- {
+		pass := &l.Passes[index]
 		for balanceIndex := len(pass.Balances) - 1; balanceIndex >= 0 && byteCount > 0; balanceIndex-- {
 			if balance := &pass.Balances[balanceIndex]; balance.Customer == customer && balance.CountedBytes < balance.TalliedBytes {
 				passBytes := min(byteCount, balance.TalliedBytes-balance.CountedBytes)
 				balance.CountedBytes, byteCount = balance.CountedBytes+passBytes, byteCount-passBytes
-				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+				l.addTraffic(pass, min(now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
 			}
 		}
 	}
-	t.countTraffic(Traffic{Customer: customer, UplinkBytes: t.countUntalliedBytes(customer, byteCount)})
+	l.CountTraffic(now, Traffic{Customer: customer, UplinkBytes: l.countUntalliedBytes(now, customer, byteCount)})
 }
 
-// CountUnheardBytes returns how much the stations of ended passes may have delivered since the spacecraft's last report.
-func (q *Queue) CountUnheardBytes() uint64 {
-	return q.CountUnheardBytesOf(func(*fleet.Contact) bool { return true })
-}
-
-// CountUnheardBytesOf is CountUnheardBytes for the selected contacts.
-func (q *Queue) CountUnheardBytesOf(isSelected func(*fleet.Contact) bool) (byteCount uint64) {
-	for index := range q.passLog.Passes {
-		if pass := &q.passLog.Passes[index]; pass.IsUnheard && pass.IsEnded && isSelected(pass.Contact) {
+// SumUnheardBytes returns how much the stations of the selected, ended passes may have delivered since the last report.
+func (l *Log) SumUnheardBytes(isSelected func(*fleet.Contact) bool) (byteCount uint64) {
+	for index := range l.Passes {
+		if pass := &l.Passes[index]; pass.IsUnheard && pass.IsEnded && isSelected(pass.Contact) {
 			byteCount += pass.countUnheardBytes()
 		}
 	}

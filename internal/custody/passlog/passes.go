@@ -1,32 +1,31 @@
-package custody
+// Package passlog records what happened in each contact of one spacecraft, and its customers' daily usage.
+// Both derive from the custody commands that move bytes, so every replica has the same figures,
+// and a change of leader neither loses nor repeats a byte.
+package passlog
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// Pass records and usage derive from the commands that move bytes, so every
-// replica has the same figures, and a change of leader neither loses nor repeats a byte.
-
 const (
 	// MaxPassCount limits the pass records of one spacecraft.
 	MaxPassCount = 64
 	// UsageRetention is how long a UsageRecord is kept after the start of its day.
-	UsageRetention = 62 * dayLength
+	UsageRetention = 62 * DayLength
 
-	dayLength = 24 * time.Hour
+	DayLength = 24 * time.Hour
 	// maxLockCount limits PassRecord.Locks and Outages. Further ones extend the last interval.
 	maxLockCount = 32
 	// maxSaveDelay is how long downlink bytes can wait in a leader's memory.
 	maxSaveDelay = 3 * time.Second
 )
 
-// ObservePasses gives a spacecraft's planned contacts in progress, preferred route first.
-type ObservePasses struct {
+// Observation gives a spacecraft's planned contacts in progress, preferred route first.
+type Observation struct {
 	Passes []PassObservation
 	// IsNewLeader says that the routes were not observed since the previous command.
 	IsNewLeader bool   `cbor:",omitempty"`
@@ -128,8 +127,8 @@ type UsageRecord struct {
 	Traffic
 }
 
-// passLog holds one spacecraft's records, oldest first.
-type passLog struct {
+// Log holds one spacecraft's records, oldest first.
+type Log struct {
 	Passes []PassRecord  `cbor:",omitempty"`
 	Usage  []UsageRecord `cbor:",omitempty"`
 	// Selected is the latest preferred route. Commits that follow its LOS still count toward it.
@@ -137,15 +136,15 @@ type passLog struct {
 	OpenCount int             `cbor:",omitempty"`
 	// DownlinkSource is the contact that forwarded the latest new segment from the spacecraft.
 	DownlinkSource fleet.ContactID `cbor:",omitempty"`
-	// UTCOffset is that of the latest ObservePasses.
+	// UTCOffset is that of the latest Observation.
 	UTCOffset time.Duration `cbor:",omitempty"`
 }
 
-func (l *passLog) clone() passLog {
-	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount, l.DownlinkSource, l.UTCOffset}
+func (l *Log) Clone() Log {
+	return Log{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount, l.DownlinkSource, l.UTCOffset}
 }
 
-func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
+func (l *Log) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
 	for _, pass := range l.Passes {
 		if isSelected(pass.Contact) {
 			pass.Locks, pass.Traffic = slices.Clone(pass.Locks), slices.Clone(pass.Traffic)
@@ -156,8 +155,8 @@ func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []Pas
 	return passes
 }
 
-// findPass returns the latest record with id, or nil.
-func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
+// FindPass returns the latest record with id, or nil.
+func (l *Log) FindPass(id fleet.ContactID) *PassRecord {
 	for index := len(l.Passes) - 1; index >= 0; index-- {
 		if l.Passes[index].Contact.ID == id {
 			return &l.Passes[index]
@@ -166,59 +165,33 @@ func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
 	return nil
 }
 
-// HasOpenPass reports whether the latest ObservePasses had a contact.
-func (q *Queue) HasOpenPass() bool { return q.passLog.OpenCount > 0 }
-
-// ListPasses returns copies of the records with End > from and Start < to, accounted up to now.
-func (q *Queue) ListPasses(from, to, now fleet.Time) []PassRecord {
-	passes := q.passLog.listPasses(func(contact *fleet.Contact) bool { return contact.End > from && contact.Start < to })
+// ListAccountedPasses returns copies of the records with End > from and Start < to, accounted up to now.
+func (l *Log) ListAccountedPasses(from, to, now fleet.Time, hasPendingBytes func() bool) []PassRecord {
+	passes := l.listPasses(func(contact *fleet.Contact) bool { return contact.End > from && contact.Start < to })
 	for index := range passes {
-		q.advancePass(&passes[index], now, false)
+		l.advancePass(&passes[index], now, false, hasPendingBytes)
 	}
 	return passes
 }
 
-// ListReportedPasses is ListPasses with each record's ReportedContact as its Contact.
-func (q *Queue) ListReportedPasses(from, to, now fleet.Time) []PassRecord {
-	passes := q.ListPasses(from, math.MaxInt64, now)
-	for index := range passes {
-		pass := &passes[index]
-		pass.Contact, pass.ReportedContact = cmp.Or(pass.ReportedContact, pass.Contact), nil
-	}
-	return slices.DeleteFunc(passes, func(pass PassRecord) bool { return pass.Contact.Start >= to })
-}
-
-// GetLastLockTime returns when the ground last saw lock in a contact, or else its start.
-func (q *Queue) GetLastLockTime(contact *fleet.Contact) fleet.Time {
-	if pass := q.passLog.findPass(contact.ID); pass != nil && len(pass.Locks) > 0 {
-		return pass.Locks[len(pass.Locks)-1].End
-	}
-	return contact.Start
-}
-
-// ListUsageRecords returns the usage records by day, read-only.
-func (q *Queue) ListUsageRecords() []UsageRecord { return q.passLog.Usage }
-
-// advancePasses runs before each command, while the queue is as it was since the previous one.
-func (q *Queue) advancePasses(command *Command) {
-	observation := GetOperation[ObservePasses](command)
-	isNewLeader := observation != nil && observation.IsNewLeader
-	for index, openCount := len(q.passLog.Passes)-1, q.passLog.OpenCount; index >= 0 && openCount > 0; index-- {
-		if pass := &q.passLog.Passes[index]; !pass.IsEnded {
-			q.advancePass(pass, command.Now, isNewLeader)
+// AdvanceOpenPasses accounts the time up to now. hasPendingBytes describes the queue since the previous call.
+func (l *Log) AdvanceOpenPasses(now fleet.Time, isNewLeader bool, hasPendingBytes func() bool) {
+	for index, openCount := len(l.Passes)-1, l.OpenCount; index >= 0 && openCount > 0; index-- {
+		if pass := &l.Passes[index]; !pass.IsEnded {
+			l.advancePass(pass, now, isNewLeader, hasPendingBytes)
 			openCount--
 		}
 	}
 }
 
-func (q *Queue) advancePass(pass *PassRecord, now fleet.Time, isNewLeader bool) {
+func (l *Log) advancePass(pass *PassRecord, now fleet.Time, isNewLeader bool, hasPendingBytes func() bool) {
 	from, to := pass.AccountedAt, min(now, pass.Contact.End)
 	if pass.IsEnded || to <= from {
 		return
 	}
 	if pass.IsCutOff {
 		pass.addOutage(from, to)
-		if selected := q.passLog.findPass(q.passLog.Selected); selected != nil && selected.IsLocked && !selected.IsEnded {
+		if selected := l.FindPass(l.Selected); selected != nil && selected.IsLocked && !selected.IsEnded {
 			pass.StandbyBits += CountPlannedBits(pass.Contact, from, to)
 		}
 	}
@@ -231,9 +204,9 @@ func (q *Queue) advancePass(pass *PassRecord, now fleet.Time, isNewLeader bool) 
 	pass.ReducedRateBits += plannedBits - availableBits
 	availableBits = pass.accountBackhaul(to.Sub(from), availableBits)
 	switch {
-	case pass.Contact.ID != q.passLog.Selected:
+	case pass.Contact.ID != l.Selected:
 		pass.StandbyBits += availableBits
-	case !q.hasPendingBytes():
+	case !hasPendingBytes():
 		pass.IdleBits += availableBits
 	case isNewLeader:
 		pass.LeaderChangeBits += availableBits
@@ -245,15 +218,6 @@ func (p *PassRecord) addOutage(from, to fleet.Time) {
 		p.Outages = append(p.Outages, Interval{Start: from})
 	}
 	p.Outages[len(p.Outages)-1].End = to
-}
-
-func (q *Queue) hasPendingBytes() bool {
-	for _, usage := range q.usage {
-		if usage.SumPending() > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func countBits(rateBPS uint64, duration time.Duration) uint64 {
@@ -274,30 +238,30 @@ func countRateBits(contact *fleet.Contact, from, to fleet.Time, getRate func(fle
 	return bitCount
 }
 
-func (t *transaction) observePasses(command *ObservePasses) {
-	log := &t.queue.passLog
+// RecordObservation ends the open passes that command omits, and opens or updates the others.
+func (l *Log) RecordObservation(command *Observation, now fleet.Time) {
 	wasOpen := map[fleet.ContactID]bool{}
-	for index := range log.Passes {
-		if pass := &log.Passes[index]; !pass.IsEnded {
+	for index := range l.Passes {
+		if pass := &l.Passes[index]; !pass.IsEnded {
 			wasOpen[pass.Contact.ID] = true
 			if pass.IsEnded, pass.PlanVersion = true, command.PlanVersion; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
 		}
 	}
-	log.OpenCount, log.UTCOffset = 0, command.UTCOffset
+	l.OpenCount, l.UTCOffset = 0, command.UTCOffset
 	for _, observation := range slices.Backward(command.Passes) {
 		if observation.Contact == nil {
 			continue
 		}
-		pass := log.findPass(observation.Contact.ID)
+		pass := l.FindPass(observation.Contact.ID)
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue
 		}
-		if log.OpenCount++; pass == nil || !pass.overlapsContact(observation.Contact) ||
+		if l.OpenCount++; pass == nil || !pass.overlapsContact(observation.Contact) ||
 			!wasOpen[pass.Contact.ID] && pass.endedBeforeRebooking(observation.Contact) {
-			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
-			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
+			l.Passes = append(l.Passes, PassRecord{FirstObservedAt: now})
+			if pass = &l.Passes[len(l.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
 		}
@@ -306,22 +270,22 @@ func (t *transaction) observePasses(command *ObservePasses) {
 		}
 		pass.IsUnheard = pass.IsUnheard || observation.IsCutOff && observation.StagedBytes > 0
 		// AccountedAt is behind if the plan dropped the contact and then restored it.
-		wasLocked := pass.IsLocked && pass.AccountedAt >= t.now
+		wasLocked := pass.IsLocked && pass.AccountedAt >= now
 		observation.Backhaul, observation.StagedBytes = cmp.Or(observation.Backhaul, pass.Backhaul), max(observation.StagedBytes, pass.StagedBytes)
-		pass.PassObservation, pass.AccountedAt, pass.IsEnded = observation, max(pass.AccountedAt, t.now), false
+		pass.PassObservation, pass.AccountedAt, pass.IsEnded = observation, max(pass.AccountedAt, now), false
 		if observation.IsLocked {
-			if log.Selected = observation.Contact.ID; !wasLocked && len(pass.Locks) < maxLockCount {
+			if l.Selected = observation.Contact.ID; !wasLocked && len(pass.Locks) < maxLockCount {
 				pass.Locks = append(pass.Locks, Interval{pass.AccountedAt, pass.AccountedAt})
 			}
 		}
 	}
-	log.Passes = log.Passes[max(0, len(log.Passes)-MaxPassCount):]
+	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
 }
 
-// countTraffic adds to the pass of the preferred route.
-func (t *transaction) countTraffic(added Traffic) {
-	if log := &t.queue.passLog; added.UplinkBytes+added.DownlinkBytes > 0 {
-		log.addTraffic(log.findPass(log.Selected), t.now, added)
+// CountTraffic adds to the pass of the preferred route.
+func (l *Log) CountTraffic(now fleet.Time, added Traffic) {
+	if added.UplinkBytes+added.DownlinkBytes > 0 {
+		l.addTraffic(l.FindPass(l.Selected), now, added)
 	}
 }
 
@@ -331,34 +295,24 @@ type Carrier struct {
 	Contact fleet.ContactID
 }
 
-// SetCarrier sets Inbound.Carrier.
-type SetCarrier struct{ Carrier Carrier }
-
-func (o *SetCarrier) applyToStream(t *transaction, stream *Stream) {
-	if stream.In.IsReceiving() {
-		t.updateStream(stream, func() { stream.In.Carrier = o.Carrier })
-	}
-}
-
-// countDownlinkBytes adds to the pass that forwarded them. The spacecraft transmits at the rate of the fastest contact
+// CountDownlinkBytes adds to the pass that forwarded them. The spacecraft transmits at the rate of the fastest contact
 // with lock, which a slower station may receive too. What exceeds the slower one's planned volume counts toward the faster.
-func (t *transaction) countDownlinkBytes(stream *Stream, byteCount uint64) {
+func (l *Log) CountDownlinkBytes(now fleet.Time, customer fleet.CustomerID, carrier Carrier, byteCount uint64) {
 	if byteCount == 0 {
 		return
 	}
-	log, customer, carrier := &t.queue.passLog, stream.Spec.Customer, stream.In.Carrier
-	source := log.findPass(cmp.Or(carrier.Contact, log.DownlinkSource))
+	source := l.FindPass(cmp.Or(carrier.Contact, l.DownlinkSource))
 	if carrier.Station != "" && (source == nil || source.Contact.Station != carrier.Station) {
-		log.getUsage(t.now.Add(log.UTCOffset), carrier.Station, customer).DownlinkBytes += byteCount
+		l.GetUsage(now.Add(l.UTCOffset), carrier.Station, customer).DownlinkBytes += byteCount
 		return
 	}
 	if source == nil {
-		t.countTraffic(Traffic{Customer: customer, DownlinkBytes: byteCount})
+		l.CountTraffic(now, Traffic{Customer: customer, DownlinkBytes: byteCount})
 		return
 	}
-	ownBytes := min(byteCount, source.countUnusedDownlinkBytes(t.now))
-	if log.addTraffic(source, t.now, Traffic{Customer: customer, DownlinkBytes: ownBytes}); ownBytes < byteCount {
-		log.addTraffic(log.findFastestDownlink(source, t.now), t.now, Traffic{Customer: customer, DownlinkBytes: byteCount - ownBytes})
+	ownBytes := min(byteCount, source.countUnusedDownlinkBytes(now))
+	if l.addTraffic(source, now, Traffic{Customer: customer, DownlinkBytes: ownBytes}); ownBytes < byteCount {
+		l.addTraffic(l.findFastestDownlink(source, now), now, Traffic{Customer: customer, DownlinkBytes: byteCount - ownBytes})
 	}
 }
 
@@ -373,7 +327,7 @@ func (p *PassRecord) countUnusedDownlinkBytes(now fleet.Time) uint64 {
 }
 
 // findFastestDownlink returns fastest, unless a pass with a higher downlink rate has had lock within maxSaveDelay before now.
-func (l *passLog) findFastestDownlink(fastest *PassRecord, now fleet.Time) *PassRecord {
+func (l *Log) findFastestDownlink(fastest *PassRecord, now fleet.Time) *PassRecord {
 	getRate := func(pass *PassRecord) uint64 { return pass.Contact.GetRate(min(now, pass.Contact.End-1)).DownlinkBPS }
 	for index := range l.Passes {
 		if pass := &l.Passes[index]; len(pass.Locks) > 0 && now.Sub(pass.Locks[len(pass.Locks)-1].End) <= maxSaveDelay && getRate(pass) > getRate(fastest) {
@@ -384,7 +338,7 @@ func (l *passLog) findFastestDownlink(fastest *PassRecord, now fleet.Time) *Pass
 }
 
 // addTraffic does nothing if pass is nil, or added has no bytes.
-func (l *passLog) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traffic) {
+func (l *Log) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traffic) {
 	if pass == nil || added.UplinkBytes+added.DownlinkBytes == 0 {
 		return
 	}
@@ -392,15 +346,15 @@ func (l *passLog) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traff
 	if index < 0 {
 		index, pass.Traffic = len(pass.Traffic), append(pass.Traffic, Traffic{Customer: added.Customer})
 	}
-	for _, total := range [...]*Traffic{&pass.Traffic[index], l.getUsage(carriedAt.Add(l.UTCOffset), pass.Contact.Station, added.Customer)} {
+	for _, total := range [...]*Traffic{&pass.Traffic[index], l.GetUsage(carriedAt.Add(l.UTCOffset), pass.Contact.Station, added.Customer)} {
 		total.UplinkBytes += added.UplinkBytes
 		total.DownlinkBytes += added.DownlinkBytes
 	}
 }
 
-// getUsage returns the counters of the day of now, in UTC, which it creates if needed.
-func (l *passLog) getUsage(now fleet.Time, station string, customer fleet.CustomerID) *Traffic {
-	day := now - now%fleet.Time(dayLength)
+// GetUsage returns the counters of the day of now, in UTC, which it creates if needed.
+func (l *Log) GetUsage(now fleet.Time, station string, customer fleet.CustomerID) *Traffic {
+	day := now - now%fleet.Time(DayLength)
 	for index := len(l.Usage) - 1; index >= 0 && l.Usage[index].Day >= day; index-- {
 		if record := &l.Usage[index]; record.Day == day && record.Customer == customer && record.Station == station {
 			return &record.Traffic
