@@ -31,7 +31,8 @@ func listAnchors(t *testing.T, name string) (anchors []string) {
 }
 
 func TestMarkdownLinksAndAnchorsResolve(t *testing.T) {
-	repository := os.DirFS("..")
+	t.Parallel()
+	repository, anchorsByName := os.DirFS(".."), map[string][]string{}
 	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md"} {
 		names, err := fs.Glob(repository, pattern)
 		requireSuccess(t, err)
@@ -46,7 +47,12 @@ func TestMarkdownLinksAndAnchorsResolve(t *testing.T) {
 				}
 				if _, err := fs.Stat(repository, target); err != nil {
 					t.Errorf("%s links to %s, which does not exist", name, target)
-				} else if anchor != "" && !slices.Contains(listAnchors(t, target), anchor) {
+					continue
+				}
+				if anchor != "" && anchorsByName[target] == nil {
+					anchorsByName[target] = listAnchors(t, target)
+				}
+				if anchor != "" && !slices.Contains(anchorsByName[target], anchor) {
 					t.Errorf("%s links to %s, which has no heading for #%s", name, target, anchor)
 				}
 			}
