@@ -282,3 +282,5 @@ Lost ACKs then make direct downloads time out, their leaders store them, and the
 
 With one edge loop for each socket, no single loop binds. An execution trace of four fleets on four gateways has 6.4 of 8 processors running and 14 goroutines runnable, for 3.7 cores of CPU time.
 So threads lose their cores to the emulation while they hold a loop, and commits take 0.6 to 1 s, with refusals. On these machines one gateway does not carry one fleet, and ten fleets need more than ten.
+
+**Next question.** Does the new write path keep its promises at this scale, through all five gateway faults and the drain? Release 0.2 broke P3 and P5 on 16 gateways, so the full run uses 16.
