@@ -95,3 +95,11 @@ A gateway that takes over 2.2 of 8 cores has all of them, so this lowers the cos
 
 With one fleet, whose heaps grew to 1.5 GB, clearing new huge pages then took 30 % of the gateways' time, where small faults had taken 4 %. This virtual machine's host seems to back free memory lazily,
 so that one fault of the guest is 512 of the host. Such hosts are common, and the cost comes just when the load rises. `30c0b8c4` removed it.
+
+## A lock on every path
+
+An execution trace of a gateway with one fleet, on a machine whose other cores were busy, showed its loops blocked for 2.1 s in 2 s on one chain of locks.
+`GetPath` held the relay's mutex while it waited for that of a UDP session, which a reader holds while it decrypts and sends a batch. Every `Send` needs the first too, so the main loop lost 14 % of its time.
+A session now publishes its status under a mutex of its own. The gain was not measured.
+
+The same profiles showed event queries sending the cursors of all 260 shards to each, which took 4 % of the gateways' time. Each now gets its own.

@@ -81,3 +81,42 @@ An idle gateway with 24 stations takes 0.03 cores, for 930 wake-ups a second. No
 `TestHeldWritesAreDeliveredOnceAfterFaultsInAnyOrder` moves a device, cuts the leader's power and erases a disk, in each of the six orders and 1 ms to 3 s apart, under 120 streams with held writes.
 It passed 600 seeds, and fails if a write is acknowledged when it is sent. In every other simulated seed, all gateways but the first hold writes under the lightest load.
 Every command in the tests of `custody` that takes the short path is also applied to a twin by the general one, and their snapshots are compared.
+
+## Long ticks
+
+At 10,000 writes a second, a call carried 5 writes, and about half of the profile followed the ticks and not the writes.
+
+| Commit | Change | By itself |
+|---|---|---|
+| `a095bc36` | Every second tick is skipped while a tick would give each shard fewer than 16 writes | Less than expected: a leader still logged 24 entries a second for each shard, at 12.5 ticks |
+| `f909a5a7` | A leader waits 10 ms beyond the path for its peers' calls, instead of 2 | 208 to 164 entries a second on one leader, where 110 would be ideal |
+
+The price is that a held write is acknowledged up to 90 ms late, instead of 42. Commands are still not held.
+A histogram of the calls' arrival within the tick showed the rest. Under load they are spread over 15 ms. In one run, one gateway's came 18 ms late,
+probably because its cluster time was that far off after a start under load. It slews by 1 ms a second, so short runs understate the gain.
+
+Other work slowed the machine so much that `edd933ae`, whose write path was that of the 67 µs above, took 121. So both builds ran at the same time, each on 8 cores of its own, and swapped those between runs.
+The later build also has [the edge's partitions](edge-loop.md#the-ceiling-of-one-loop) and [fewer processors](gateway-cpu.md#processors-that-follow-the-load).
+
+| | `edd933ae` | Afterwards |
+|---|---|---|
+| One core each, seconds 10 to 40, µs for each write | 125, 118, 121 | 107, 103, 103 |
+| Three gateways and their load on 8 cores, seconds 10 to 30 | 202, 203, 199 | 162, 162, 159 |
+| 40,000 writes a second on one core each: cores; zero windows in 20 s (one run) | 2.7; 20,467 | 2.5; 5,631 |
+| Ten uplinks on one core each, s for each GB transmitted (one run; that path was not changed here) | 23.6 | 19.6 |
+
+The same ratio would turn 67 µs into 57, which still misses 50. On this machine, 80,000 writes a second overloaded the gateways.
+Then a tenth of their time went into reading payloads for merges: a stream's first three extents, and each merged extent that is merged again, are not in `mergeTask.recent`. That was not changed.
+
+One fleet ran for 120 s on one core each, with a gateway killed from second 80 to 110, and was drained and valid. Three gateways took 2.4 cores, and two carried the same rate on 1.7,
+so much of the cost is for each event and falls as batches grow. The gateways counted as saturated, and refused 38,855 times. A second run on two cores each had no violation, but was invalid, because other work starved its runner.
+Ciphers, system calls and fsync are about a third of that profile. No function of the product is above 2 %.
+
+### Measuring on a shared machine
+
+- **Workloads.** Small writes are `push` rows with `write_bytes` 100 and `rate_bps` 800, from 2,000 engineers to 300 spacecraft without a contact, which open within 8 s.
+  The first 40 s of a fleet are mostly its 2.5 GB of uploads, so its steady state starts later.
+- **Cost** is the gateways' CPU time between two progress lines of the runner, with `--gateway-cpus`. Skip the first 10 s.
+- **Two builds** run at the same time on separate cores. Variants that share the protocol can instead be the gateways of one cluster, through a script as `--binary`.
+- **Counts** of entries, fsyncs, messages and wakeups hardly depend on the machine, and found what the profiles did not.
+- **Waits** appear only in an execution trace (`go tool trace -pprof=sync`).
