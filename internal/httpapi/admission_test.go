@@ -73,7 +73,7 @@ func TestOverloadGets507WithRetryAfterAndTheSavedOffset(t *testing.T) {
 
 func TestOverloadRefusesNewJobsAndBlobsButNoCancellation(t *testing.T) {
 	c := newCaller(t)
-	limiter, stream := c.cluster.Limiter, c.openStream(echoRequest)
+	limiter, stream, aborted := c.cluster.Limiter, c.openStream(echoRequest), c.openStream(echoRequest)
 	limiter.Tick(overload.Load{IsSaturated: true})
 	for range 2 { // The first is in flight, and the second fills the queue.
 		limiter.Submit(&overload.Request{Customer: 1}, 1<<20)
@@ -87,6 +87,8 @@ func TestOverloadRefusesNewJobsAndBlobsButNoCancellation(t *testing.T) {
 		t.Errorf("the registry answered %+v, expected 429 with Retry-After", refusal)
 	}
 	fetchJSON[api.Stream](c, http.StatusOK, "POST "+stream+"/cancel", "")
+	c.expectError(http.StatusInsufficientStorage, "PUT "+aborted+"/data", "refused")
+	fetchJSON[api.Stream](c, http.StatusOK, "POST "+aborted+"/abort", "") // A client aborts the upload that was refused.
 }
 
 func TestAdmittedUploadsAndJobsWaitForTheirShare(t *testing.T) {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -207,6 +209,24 @@ func TestUploadIsAbandonedAlthoughAnEarlierRequestIsStillOpen(t *testing.T) {
 	c.startIdleUpload(stream, 0, "a")
 	c.startIdleUpload(stream, 1, "b")()
 	c.waitForStream(stream, "abandoned", func(stream api.Stream) bool { return stream.IsAbandoned })
+}
+
+// A gateway that stops closes its connections itself, and clients leave one that has no quorum.
+func TestUploadThatEndsOnAnUnhealthyGatewayIsNotAbandoned(t *testing.T) {
+	c := newCaller(t)
+	gateway, interrupted, departed := c.cluster.Gateways[0], c.openStream(echoRequest), c.openStream(echoRequest)
+	for _, stream := range []string{interrupted, departed} {
+		fetchJSON[api.Stream](c, 200, "PUT "+stream+"/data?final=false", "a")
+		gateway.HasNoQuorum.Store(stream == interrupted)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, stream+"/data?offset=1", iotest.ErrReader(io.ErrUnexpectedEOF))
+		request.Header.Set("Authorization", "Bearer "+c.token)
+		gateway.Config.Handler.ServeHTTP(httptest.NewRecorder(), request)
+		gateway.HasNoQuorum.Store(false)
+	}
+	c.waitForStream(departed, "abandoned", func(stream api.Stream) bool { return stream.IsAbandoned })
+	if stream := fetchJSON[api.Stream](c, 200, "GET "+interrupted, ""); stream.IsAbandoned {
+		t.Errorf("the stream is %+v, expected it not to be abandoned", stream)
+	}
 }
 
 func TestStreamOfARevokedDeviceIsNotRetried(t *testing.T) {

@@ -26,7 +26,7 @@ func ReadReply(r *call.Request) (any, error) {
 		return nil, err
 	}
 	if info.IsTentative && !info.IsEstablished && info.Engineer == r.Account.ID && !info.State.IsOutcome() { // The server may speak first.
-		attachment, err := attachStream(r, call.ActionRead)
+		attachment, err := attachStream(r, call.ActionRead, false)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func AcknowledgeReply(r *call.Request) (any, error) {
 	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
 		return nil, err
 	}
-	attachment, err := attachStream(r, call.ActionFree)
+	attachment, err := attachStream(r, call.ActionFree, false)
 	if err != nil {
 		return nil, err
 	}

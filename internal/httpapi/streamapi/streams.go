@@ -192,12 +192,13 @@ func RetryStream(r *call.Request) (any, error) {
 	return buildStreamResponse(r, retried, err)
 }
 
-func attachStream(r *call.Request, action call.StreamAction) (shard.Attachment, error) {
+// attachStream waits for the limiter, which may refuse it, only if isUpload.
+func attachStream(r *call.Request, action call.StreamAction, isUpload bool) (shard.Attachment, error) {
 	info, err := r.AuthorizeStream(action)
 	if err := cmp.Or(r.ParameterErr, err); err != nil {
 		return nil, err
 	}
-	if action == call.ActionWrite {
+	if isUpload {
 		finishAdmission, err := r.AdmitTraffic(overload.RebuildCost, shard.BuildPause(&info, info.SavedBytes))
 		if err != nil {
 			failure := r.ConvertError(err)
@@ -216,7 +217,7 @@ func attachStream(r *call.Request, action call.StreamAction) (shard.Attachment, 
 
 // AbortStream is the API's RST: saved bytes are still delivered, and a download stops.
 func AbortStream(r *call.Request) (any, error) {
-	attachment, err := attachStream(r, call.ActionWrite)
+	attachment, err := attachStream(r, call.ActionWrite, false)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func SaveUpload(r *call.Request, body io.Reader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if u.attachment, err = attachStream(r, call.ActionWrite); err != nil {
+	if u.attachment, err = attachStream(r, call.ActionWrite, true); err != nil {
 		return nil, err
 	}
 	defer u.attachment.Close()
@@ -72,7 +72,9 @@ func SaveUpload(r *call.Request, body io.Reader) (any, error) {
 	defer u.admission.Close()
 	stopReading := u.startReading(body)
 	err = u.saveBody()
-	if hasLostClient := r.Incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF); err != nil && hasLostClient && !u.isFINQueued {
+	isDisconnected := r.Incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF)
+	// A client continues elsewhere if its gateway stops or is unhealthy, so only a healthy one may conclude that it has gone.
+	if err != nil && isDisconnected && !u.isFINQueued && r.Monitor.CheckHealth(r.Context) == nil {
 		u.attachment.Abandon()
 	}
 	stopReading()
