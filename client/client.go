@@ -130,8 +130,12 @@ func (c *Client) sendRequest(ctx context.Context, server *gateway, call operatio
 }
 
 // callJSON makes a call whose repeats have one idempotency key. body may be nil.
+// A refusal that follows an attempt without a result has api.CodeOutcomeUnknown, because it covers only the repeat.
 func callJSON[Response any](ctx context.Context, c *Client, method, path string, body any) (Response, error) {
-	response, _, err := retryJSONCall[Response](ctx, c, method, path, body)
+	response, isInDoubt, err := retryJSONCall[Response](ctx, c, method, path, body)
+	if isInDoubt && method != http.MethodGet && HasCode(err, api.CodeRefused) {
+		err = fmt.Errorf("%w: %w", &api.Error{Code: api.CodeOutcomeUnknown, Message: "outcome unknown: an earlier attempt may have taken effect, and its repeat was refused"}, err)
+	}
 	return response, err
 }
 

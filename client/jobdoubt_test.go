@@ -25,3 +25,19 @@ func TestRejectedRepeatOfAJobRequestHasAnUnknownOutcome(t *testing.T) {
 		}
 	}
 }
+
+// An overloaded gateway refuses a repeat before it looks for the first attempt.
+func TestRefusedRepeatOfARequestHasAnUnknownOutcome(t *testing.T) {
+	for expected, lostResponseCount := range map[api.ErrorCode]int32{api.CodeRefused: 0, api.CodeOutcomeUnknown: 1} {
+		var requestCount atomic.Int32
+		c := newInterceptedClient(t, apitest.Start(t), "/v1/jobs/job-1/retry", func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
+			if requestCount.Add(1) <= lostResponseCount {
+				panic(http.ErrAbortHandler)
+			}
+			writeError(writer, http.StatusInsufficientStorage, api.Error{Code: api.CodeRefused, Reason: "overloaded", Message: "refused"})
+		})
+		if _, err := c.RetryJob(t.Context(), "job-1", api.RetryJobRequest{}); !client.HasCode(err, expected) {
+			t.Errorf("RetryJob gave %v after %d lost responses, expected the code %s", err, lostResponseCount, expected)
+		}
+	}
+}
