@@ -40,6 +40,9 @@ type receiver struct {
 	unread     [][]byte
 	readOffset int64
 	outOfOrder reassemblyQueue
+	// inheritedSegment is nil, or starts at next: a retransmission into the window of an earlier owner, which this one cannot offer yet.
+	// The peer's next one can be 2 minutes away, and no window update hastens it, but the ACK of this one does.
+	inheritedSegment []byte
 
 	heldACKs []heldACK
 	// isACKDue says that next has advanced since the last heldACK.
@@ -103,6 +106,11 @@ func (m *machine) commitBytes(saved, credit int64) {
 	if m.needsWindowUpdate() {
 		m.sendACK(sackList{})
 	}
+	if count := min(int64(len(r.inheritedSegment)), m.getReceiveLimit()-r.next); count > 0 {
+		m.appendData(r.inheritedSegment[:count], int(count))
+		m.events |= EventReadable
+		m.holdACK(sackList{})
+	}
 }
 
 // receiveSegment takes the payload and FIN of a segment at offset. runBytes is
@@ -134,6 +142,9 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	}
 	if inbound.hasFlag(flagFIN) && r.finOffset == noFIN && r.next <= end && end <= limit {
 		r.finOffset = end
+	}
+	if m.isRecovered && offset == r.next && offset == r.windowEnd && len(inbound.payload) > 1 { // One byte is a window probe.
+		r.inheritedSegment = append(r.inheritedSegment[:0], inbound.payload...)
 	}
 	previousNext, hadHole := r.next, r.outOfOrder.byteCount > 0
 	if start := max(offset, r.next); start < min(end, limit) {
@@ -175,7 +186,7 @@ func (m *machine) getReceiveLimit() int64 {
 // appendData copies data, which starts at r.next. A new buffer has room for expectedBytes.
 func (m *machine) appendData(data []byte, expectedBytes int) {
 	r := &m.receiver
-	r.next += int64(len(data))
+	r.next, r.inheritedSegment = r.next+int64(len(data)), nil
 	if len(r.unread) > 0 {
 		last := &r.unread[len(r.unread)-1]
 		if cap(*last)-len(*last) >= len(data) || len(*last)+expectedBytes <= smallChunkBytes {

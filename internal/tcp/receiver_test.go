@@ -174,3 +174,22 @@ func TestTinySegmentsOfOneCommitShareAnACK(t *testing.T) {
 	s.expectACK(2)
 	s.expectNoOutput()
 }
+
+// A kernel backs off its retransmissions into a window that has shrunk, and a window update does not end that backoff.
+func TestRetransmissionIntoAnEarlierOwnersWindowIsAcknowledgedOnceItReopens(t *testing.T) {
+	s := newScript(t, Config{})
+	conn := s.openConn(Progress{Saved: 100, Credit: 100})
+	s.sendData(100, "abcd")
+	expectEqual(t, "window", s.expectACK(100).window, 0)
+	conn.Commit(100, false, 100)
+	s.expectNoOutput()
+
+	conn.Commit(100, false, 100+1024)
+	expectEqual(t, "window", s.expectACK(100).window, 1024>>7)
+	expectRead(t, conn, 100, "abcd", nil)
+	s.expectNoOutput()
+	conn.Commit(104, false, 100+1024)
+	s.expectACK(104)
+	s.sendData(104, "efgh")
+	expectRead(t, conn, 104, "efgh", nil)
+}
