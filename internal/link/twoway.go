@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
@@ -13,6 +14,11 @@ func (s *Space) GetTwoWayTime(now time.Duration) time.Duration {
 		return 0
 	}
 	return max(s.getPlannedTime(s.selected), 0)
+}
+
+// HasContact reports whether the link does all that the ground has planned for it: it answers, or hears a station that expects no answer.
+func (s *Space) HasContact(now time.Duration) bool {
+	return s.GetTwoWayTime(now) > 0 || slices.ContainsFunc(s.stations, func(from *station) bool { return from.state.IsUplinkOnly })
 }
 
 // getPlannedTime returns the least time until the LOS of a station's first permit. It requires hasTime.

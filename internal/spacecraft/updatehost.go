@@ -101,7 +101,7 @@ func (u *updateHost) startReceiver(ctx context.Context) (tunnel.Device, error) {
 func (u *updateHost) sendHeartbeats(ctx context.Context) {
 	for ctx.Err() == nil {
 		heartbeat := heartbeatAlive
-		if remainingTime, _ := loop.Call(ctx, u.runtime.Loop, u.core.Link.GetTwoWayTime); remainingTime > 0 {
+		if hasContact, _ := loop.Call(ctx, u.runtime.Loop, u.core.Link.HasContact); hasContact {
 			heartbeat = heartbeatContact
 		}
 		_, _ = os.Stdout.Write([]byte{heartbeat}) // The process ends with its reader.

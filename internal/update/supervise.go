@@ -50,7 +50,7 @@ type supervision struct {
 type Supervisor struct {
 	*Selector
 	// RunSlot returns when the process has ended. It stops the process when ctx ends, and kills it when kill ends.
-	// It sends each heartbeat, which is true during a two-way contact, unless the channel is full.
+	// It sends each heartbeat, which is true during a contact, unless the channel is full.
 	RunSlot func(ctx, kill context.Context, launch Launch, heartbeats chan<- bool) error
 
 	state  State
@@ -146,7 +146,7 @@ func (s *Supervisor) saveSilentHours(hourCount int) {
 func (s *Supervisor) watchProcess(ctx context.Context, launch Launch, hangTimeout time.Duration) (uptime time.Duration, _ error) {
 	if !s.hasExecutable(launch.Executable) {
 		return 0, errDamaged
-	} else if s.record.SilentHours > maxSilentHours {
+	} else if s.isSilent() {
 		return 0, errSilence
 	}
 	s.saveSilentHours(s.record.SilentHours + 1)
@@ -176,12 +176,17 @@ func (s *Supervisor) watchProcess(ctx context.Context, launch Launch, hangTimeou
 				stop(fmt.Errorf("hung for %s", hangTimeout))
 				kill()
 			} else if elapsed%time.Hour == 0 {
-				if s.saveSilentHours(s.record.SilentHours + 1); s.record.SilentHours > maxSilentHours {
+				if s.saveSilentHours(s.record.SilentHours + 1); s.isSilent() {
 					stop(errSilence)
 				}
 			}
 		}
 	}
+}
+
+// isSilent is false without a replacement, because a restart would only cost the uplink-only passes that follow.
+func (s *Supervisor) isSilent() bool {
+	return s.record.SilentHours > maxSilentHours && len(s.listReplacements(errSilence)) > 0
 }
 
 // listReplacements returns the slots to try after failure, in order. They form a cycle, because the cause may lie outside the slot.
@@ -200,8 +205,8 @@ func (s *Supervisor) listReplacements(failure error) []Slot {
 
 // replaceSlot takes the first replacement that reads the saved data. It reports whether none does, or each has failed in its turn.
 func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout time.Duration) (needsRescue bool) {
-	cause, isSilence, slots := fmt.Sprint("it ", failure), errors.Is(failure, errSilence), s.listReplacements(failure)
-	for _, slot := range slots {
+	cause := fmt.Sprint("it ", failure)
+	for _, slot := range s.listReplacements(failure) {
 		if ctx.Err() != nil || !s.canRun(slot, timeout) {
 			continue
 		}
@@ -210,14 +215,14 @@ func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout tim
 			s.commitChange(&s.state, func(next *State) { s.returnToSlot(next, slot, cause) })
 			s.record.Launch = Launch{Slot: s.state.Current}
 		case slot == s.state.Current:
-			s.record.Launch, needsRescue = Launch{Slot: slot}, !isSilence
+			s.record.Launch, needsRescue = Launch{Slot: slot}, !errors.Is(failure, errSilence)
 		default:
 			s.Logger.Error("running a fallback slot", "sha256", slot.Executable, "cause", cause)
 			s.record.Launch = Launch{Slot: slot, FallbackCause: cause}
 		}
 		return needsRescue
 	}
-	return !isSilence || len(slots) > 0 // With a single executable, silence says nothing about an update.
+	return true
 }
 
 // listSlots returns the current slot, and then its fallbacks. An earlier configuration may lack a payload, so those come last.

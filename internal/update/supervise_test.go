@@ -147,6 +147,9 @@ func TestSpacecraftWithoutPassesAlternatesAndKeepsItsConfiguration(t *testing.T)
 	m = newMachine(t)
 	m.requireOutcome(newSender(t, 1, nil, nil, `{"data_dir":"/data","id":1,"radio":"second"}`), protocol.StatusOK, nil)
 	requireExecutables(t, listLaunches(m), fleet.Digest{})
+	if launches := m.superviseFor(26*time.Hour, behaviors); len(launches) != 1 {
+		t.Errorf("there were %d starts, expected that silence does not restart the only executable", len(launches))
+	}
 }
 
 func TestTimeWithoutContactSurvivesPowerCycles(t *testing.T) {

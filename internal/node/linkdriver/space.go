@@ -108,6 +108,11 @@ func (s *Space) GetTwoWayTime() time.Duration {
 	return s.endpoint.GetTwoWayTime(s.config.Loop.Now())
 }
 
+// HasContact is that of link.Space, and false before Start.
+func (s *Space) HasContact() bool {
+	return s.pacer != nil && s.endpoint.HasContact(s.config.Loop.Now())
+}
+
 // spaceEndpoint implements pacer.Endpoint.
 type spaceEndpoint struct {
 	*link.Space
