@@ -81,8 +81,44 @@ Three smaller faults had the same runs as their evidence:
 
 An expiry of signatures was considered again and rejected. It would bind a gateway only if the spacecraft's clock could never step back, and then one wrong time in the future would block all updates.
 
-A build that converts the data and then fails is an open bug, `update-1`, and no limit. The installed executable could take an update on an empty scratch directory. But to the ground that is a new boot with a lost disk,
+A build that converts the data and then fails was then an open bug, `update-1`, and no limit. The installed executable could take an update on an empty scratch directory. But to the ground that is a new boot with a lost disk,
 which fails the customers' streams, and a day without passes would trigger it too. It needs a handshake after which the ground releases only the operator's streams, and keeps the boot.
+
+## Rescue mode
+
+That closes `update-1`. The invariant: some executable answers the ground, whatever the saved data's format.
+
+| Option | Objection |
+|---|---|
+| Keep a copy of the data before the conversion | It doubles the disk, and returning to it loses what the new build has confirmed |
+| Convert only after `installed` | A build can fail later too, and every release would have to write two formats |
+| Carry updates in handshake-level frames | A second transport, without staging, resumption or repair |
+| **Run custody in memory, and have the ground hide the customers' traffic** | The payloads cannot send meanwhile, and the boot has one more stored field |
+
+No rule of custody changed. A stream is tied to the boot to which it was released, so a boot that never hears of it cannot fail it. The filter is one wrapper of the link's store.
+The flag is committed, since a later leader stages without a handshake. The cost is the one of any restart: segments of the earlier process at a recorder are sent again.
+A second handshake with a new process can also attribute unreported uplink bytes to another pass in the reports; they still count once.
+
+The mode is a timed turn, not a state, because a missing device or a full disk looks the same and can end. On kernel TCP and TUN devices, one run each on a loaded machine:
+
+| Build | Job `failed` after | Then |
+|---|---|---|
+| Converts and crashes | 4 s | A restart, a gap and two bad updates; 148 of 148 streams and datagrams arrived once, and two open connections continued |
+| Converts and hangs, timeout 5 s | 21 s | The next update was installed in 1.6 s |
+| Converts and crashes | 5 s | A fix of 7 MiB at 500 kbit/s took 134 s, across the mode's first turns; its airtime is at least 117 s |
+
+The first version started the mode only if no slot passed `check`. Two slots that both read the data and both crash would have alternated for ever, so the end of a cycle starts it too.
+A request that reaches the mode must not settle a confirmed update as `installed`, and `rolled_back` would be false too, so the outcome is `failed`.
+
+## A second reading of the supervisor
+
+- A start had no heartbeat until it had read the log. A slow disk was therefore a hang, and a passing `check`, which syncs nothing, kept the timeout from doubling. Disk operations in progress now give heartbeats, and a whole cycle doubles the timeout.
+  With 12 s added to the first fsyncs of each thread, a start took about 2 minutes and was not killed. A disk that never answers is left to the 24 hours, since a restart would not help.
+- The restart after 24 hours also came between uplink-only passes, and a new process cannot use those before a handshake. A spacecraft with a failed transmitter would have lost its commands for good. Such a pass now counts as contact, and a single executable is not restarted.
+  What remains is a fair trade: only the ground knows whether a day was silent, and `status` names the fallback.
+- SIGSTOP still pauses only the process that gets it. A child that watched its parent's state would let a stopped supervisor stop the traffic, for the sake of fault tests only. Pauses of 70 s, of the parent and of both, caused no restart; 12 SIGKILLs, some with either process stopped, left no child.
+
+A local cluster took 32.5 s to stop with an open SOCKS connection. Its proxy was closed after the gateways, and asked them for 30 s whether a reply was pending. It now closes first, and waits 2 s at most: 3.6 s.
 
 ## Not done
 
