@@ -44,14 +44,11 @@ func (t *Transfer) ListAccesses(registry *fleet.Registry) []grant.Access {
 	return accesses
 }
 
-// mayUseAsBase reports whether t may be a delta from the version at remotePath. Its length tells the sender how much of that version it has guessed.
-func (s *Service) mayUseAsBase(t *Transfer, remotePath string) bool {
-	registry := s.GetRegistry()
-	if registry == nil || !grant.IsRestricted(registry, t.Engineer) {
-		return registry != nil
-	}
-	payload := registry.GetPayloadByAddress(t.PayloadAddress)
-	return grant.Check(registry, t.Engineer, grant.Read(payload, remotePath)) == nil || grant.Check(registry, t.Engineer, grant.Write(payload, remotePath)) == nil
+// mayUseAsBase reports whether t may be a delta from the version that sender has pushed to remotePath.
+// The lengths of deltas reveal that version, one guess at a time, so the account of t must have sent it, or have the right to read it.
+func (t *Transfer) mayUseAsBase(registry *fleet.Registry, remotePath string, sender fleet.EngineerID) bool {
+	return sender == t.Engineer || !grant.IsRestricted(registry, t.Engineer) ||
+		grant.Check(registry, t.Engineer, grant.Read(registry.GetPayloadByAddress(t.PayloadAddress), remotePath)) == nil
 }
 
 // findDenial returns nil also while the registry may be out of date, or lacks changes that are being replayed.

@@ -111,9 +111,13 @@ func (s *Service) touchBlob(ctx context.Context, customer fleet.CustomerID, dige
 }
 
 func (s *Service) encodeBody(ctx context.Context, t *Transfer) (body encoder.Body, err error) {
-	bases, err := s.listBases(ctx, t)
+	registry := s.GetRegistry()
+	if registry == nil {
+		return body, shard.ErrUnavailable
+	}
+	bases, err := s.listBases(ctx, t, registry)
 	if err == nil && t.BaseRank == rankQueued && t.Content.Layers != "" {
-		bases, err = s.addOtherImages(ctx, t, bases)
+		bases, err = s.addOtherImages(ctx, t, registry, bases)
 	}
 	if err != nil {
 		return body, err

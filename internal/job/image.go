@@ -79,7 +79,7 @@ func (s *Service) replaceArchive(ctx context.Context, t *Transfer, receipt proto
 }
 
 // addOtherImages extends the best of bases, if any, by the payload's images that have most of the layers which it lacks. If the payload rejects that, the best alone follows.
-func (s *Service) addOtherImages(ctx context.Context, t *Transfer, bases []rankedBase) ([]rankedBase, error) {
+func (s *Service) addOtherImages(ctx context.Context, t *Transfer, registry *fleet.Registry, bases []rankedBase) ([]rankedBase, error) {
 	var base encoder.Base
 	if len(bases) > 0 {
 		base = bases[0].Base
@@ -89,7 +89,7 @@ func (s *Service) addOtherImages(ctx context.Context, t *Transfer, bases []ranke
 	records, err := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: scope, KeyPrefix: t.PayloadAddress.String() + "/", LatestCount: searchedVersionCount})
 	var images []encoder.Content
 	for _, record := range records {
-		if version, err := decodeVersion(record); err == nil && version.Content.Layers != "" && s.mayUseAsBase(t, getVersionPath(record.Key)) {
+		if version, err := decodeVersion(record); err == nil && version.Content.Layers != "" && t.mayUseAsBase(registry, getVersionPath(record.Key), version.Sender) {
 			images = append(images, version.Content)
 		}
 	}

@@ -31,6 +31,8 @@ type installedVersion struct {
 	Version   int64
 	Operation protocol.Operation `cbor:",omitempty"`
 	Content   encoder.Content    `cbor:",omitzero"`
+	// Sender is 0 up to release 0.3.
+	Sender fleet.EngineerID `cbor:",omitempty"`
 }
 
 // getVersionKey without its last slash is a prefix of the keys at and below remotePath.
@@ -60,7 +62,7 @@ func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 	case t.isUpdate() && t.Request.Digest.IsZero():
 		return nil
 	case t.Request.Operation.IsPush():
-		latest.Operation, latest.Content = t.Request.Operation, t.Content
+		latest.Operation, latest.Content, latest.Sender = t.Request.Operation, t.Content, t.Engineer
 	case t.Request.Operation == protocol.OperationDelete:
 		filter.KeyPrefix = strings.TrimSuffix(key, "/")
 	default:
@@ -86,7 +88,7 @@ type rankedBase struct {
 }
 
 // listBases returns the candidates that t.BaseRank allows, best first.
-func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, error) {
+func (s *Service) listBases(ctx context.Context, t *Transfer, registry *fleet.Registry) ([]rankedBase, error) {
 	switch {
 	case t.BaseRank >= rankWhole:
 		return nil, nil
@@ -94,7 +96,7 @@ func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, err
 		return []rankedBase{{Base: encoder.Base{Content: t.ChosenBase}, rank: rankConfirmed}}, nil
 	}
 	recent, recentErr := s.listTransfers(ctx, custody.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
-	bases, err := s.listConfirmedBases(ctx, t)
+	bases, err := s.listConfirmedBases(ctx, t, registry)
 	recent = slices.DeleteFunc(recent, func(other *Transfer) bool {
 		return other.PayloadAddress != t.PayloadAddress || other.Request.Operation != t.Request.Operation || other.Content.Blob.IsZero()
 	})
@@ -103,7 +105,7 @@ func (s *Service) listBases(ctx context.Context, t *Transfer) ([]rankedBase, err
 	}
 	if index := slices.IndexFunc(recent, func(other *Transfer) bool {
 		return other.State.IsInstalled() && other.Request.Path != t.Request.Path && other.Content.Bytes/maxOtherPathRatio <= t.Content.Bytes &&
-			s.mayUseAsBase(t, other.Request.Path)
+			t.mayUseAsBase(registry, other.Request.Path, other.Engineer)
 	}); index >= 0 {
 		bases = append(bases, rankedBase{Base: encoder.Base{Content: recent[index].Content}, rank: rankConfirmed})
 	}
@@ -123,7 +125,7 @@ func (t *Transfer) followsOnLink(other *Transfer) bool {
 }
 
 // listConfirmedBases returns the version of the path and, for a file, those of the directories above it, newest first.
-func (s *Service) listConfirmedBases(ctx context.Context, t *Transfer) (bases []rankedBase, _ error) {
+func (s *Service) listConfirmedBases(ctx context.Context, t *Transfer, registry *fleet.Registry) (bases []rankedBase, _ error) {
 	name, operation := t.Request.Path, t.Request.Operation
 	for range maxAncestorCount + 1 {
 		record, recordErr := shard.GetRecord(ctx, s.Shards, kindVersion, t.scope, t.getVersionKey(name))
@@ -131,7 +133,7 @@ func (s *Service) listConfirmedBases(ctx context.Context, t *Transfer) (bases []
 		if err := cmp.Or(recordErr, err); err != nil {
 			return nil, err
 		}
-		if version.Operation == operation && !version.Content.Blob.IsZero() {
+		if version.Operation == operation && !version.Content.Blob.IsZero() && t.mayUseAsBase(registry, t.Request.Path, version.Sender) {
 			base := rankedBase{encoder.Base{Content: version.Content}, rankConfirmed, version.Version}
 			if name != t.Request.Path {
 				base.Entry = strings.TrimPrefix(t.Request.Path, strings.TrimPrefix(name+"/", protocol.RootPath+"/"))

@@ -5,11 +5,14 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/cli/clitest"
 	"github.com/kovarra-orbital/passvpn/internal/cli/session"
+	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/oci/ocitest"
@@ -41,6 +44,39 @@ func TestRestrictedPushIsNoDeltaFromAPathOutsideItsGrants(t *testing.T) {
 		for name, source := range sources {
 			if target := runForJob(t, "push "+source+" sat-001:apps/"+name+" --dry-run", "planned").Targets[0]; target.IsDelta != test.isDeltaExpected {
 				t.Errorf("after the grant %+v, the %s has is_delta %t and %d uplink bytes", test.added, name, target.IsDelta, target.UplinkBytes)
+			}
+		}
+	}
+}
+
+func TestPushWithoutAReadGrantIsADeltaOnlyFromItsOwnVersions(t *testing.T) {
+	f, registry := startRegistryFixture(t)
+	f.SetContact(true)
+	clitest.RequireSuccess(os.Mkdir("tables", 0o700))
+	for index, name := range []string{"guess", "tables/guess"} {
+		clitest.RequireSuccess(os.WriteFile(name, ocitest.GenerateText(uint64(10+index), 50_000), 0o600))
+	}
+	registry.PushNode("mine", "1", ocitest.NewImage("amd64", generateLayer(2, "")))
+	installed := []string{"guess sat-001:apps/file", "tables sat-001:apps/tables", "registry://mine:1 sat-001:apps/image"}
+	f.addGrant(t, api.Grant{WritePaths: []string{"apps", "registry://mine"}})
+	const colleagueToken, colleagueID = "colleague-device", 3
+	clitest.RequireResult(f.Control.ChangeRegistry(t.Context(), "", control.RegistryChange{Add: fleet.Records{
+		Devices: []fleet.Device{{Name: "laptop", Engineer: colleagueID, PublicKey: fleet.Key{9}}},
+		Tokens:  []fleet.Token{{Name: "laptop", Engineer: colleagueID, Hash: api.HashToken(colleagueToken), Expiry: f.Now().Add(time.Hour)}},
+	}}))
+	for _, isOwn := range []bool{false, true} {
+		sender := colleagueToken
+		if isOwn {
+			sender = apitest.Engineer
+		}
+		clitest.SelectProfile(t, f.Cluster, sender)
+		for _, arguments := range installed {
+			runForJob(t, "push "+arguments+" --wait", "installed")
+		}
+		clitest.SelectProfile(t, f.Cluster, apitest.Engineer)
+		for _, arguments := range append(installed, "tables/guess sat-001:apps/tables/guess", "guess sat-001:apps/other", "registry://mine:1 sat-001:apps/other") {
+			if target := runForJob(t, "push "+arguments+" --dry-run", "planned").Targets[0]; target.IsDelta != isOwn {
+				t.Errorf("after the pushes of %s, %q has is_delta %t and %d uplink bytes", sender, arguments, target.IsDelta, target.UplinkBytes)
 			}
 		}
 	}
