@@ -3,10 +3,12 @@ package call
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -54,6 +56,20 @@ func DescribeSuspension(registry *fleet.Registry) api.Problem {
 		problem.Remedy = "restore a later backup, or run `passvpn cluster stop-replay`"
 	}
 	return problem
+}
+
+// ListChangeLogProblems warns if the change log does not reach back to a daily backup.
+func ListChangeLogProblems(registry *fleet.Registry, now fleet.Time) []api.Problem {
+	const minSpan = 25 * time.Hour
+	start := control.FindReplayStart(registry)
+	if start == 0 || now.Sub(start) >= minSpan {
+		return nil
+	}
+	return []api.Problem{{
+		Code: "change_log_short", Severity: api.SeverityWarning,
+		Message: fmt.Sprintf("the change log holds only the last %s, so the restore of an older backup needs a review", now.Sub(start).Round(time.Minute)),
+		Remedy:  "run `passvpn cluster backup` more often than that",
+	}}
 }
 
 func (r *Request) NewNotCurrentError() error {

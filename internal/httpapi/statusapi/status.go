@@ -44,6 +44,7 @@ func fetchStatus(r *call.Request) (api.Status, error) {
 func fetchStatusWithProblems(r *call.Request) (api.Status, error) {
 	status, err := fetchStatus(r)
 	status.Problems = append(status.Problems, listPlanProblems(r.UTCPlan, r.Registry, r.Registry.ConvertToUTC(r.Clock.Now()))...)
+	status.Problems = append(status.Problems, call.ListChangeLogProblems(r.Registry, r.Clock.Now())...)
 	if r.Registry.Recovery.IsSuspended() {
 		status.Problems = append(status.Problems, call.DescribeSuspension(r.Registry))
 	}
