@@ -93,7 +93,7 @@ func getJobError(job api.Job) error {
 	} else if len(failures) == 0 {
 		return nil
 	}
-	err := fmt.Errorf("not finished on %d of %d targets (%s)", len(failures), len(job.Targets), summarizeStates(failures))
+	err := fmt.Errorf("the job did not succeed on %d of %d targets (%s)", len(failures), len(job.Targets), summarizeStates(failures))
 	if index := slices.IndexFunc(failures, func(target api.JobTarget) bool { return target.Refusal != nil }); index >= 0 {
 		err = fmt.Errorf("%w; %s: %w", err, failures[index].Target, failures[index].Refusal)
 	}

@@ -114,9 +114,16 @@ func parseCommand(flag string) (*api.JobCommand, error) {
 	return &api.JobCommand{Port: port, Text: text + "\n"}, err
 }
 
-// countSources returns how many arguments are local paths. The first that does not exist, or that names a target, starts the targets.
+func isRegistrySource(argument string) bool {
+	return strings.HasPrefix(argument, grant.RepositoryPrefix)
+}
+
+// countSources returns how many arguments are local paths or images of the registry. The first that does not exist, or that names a target, starts the targets.
 func countSources(s *session.Session) (int, error) {
 	for index := 1; index < len(s.Arguments)-1; index++ {
+		if isRegistrySource(s.Arguments[index]) {
+			continue
+		}
 		if _, err := os.Lstat(s.Arguments[index]); err != nil {
 			return index, nil
 		}
@@ -151,6 +158,13 @@ func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.
 
 // selectSources sets the sources and the operation of push, and returns the other arguments.
 func (o *pushOptions) selectSources(s *session.Session, push *filetransfer.PushOptions) (destinations []string, defaultName string, err error) {
+	sourceCount, err := countSources(s)
+	if err != nil {
+		return nil, "", err
+	}
+	if sourceCount > 1 && slices.ContainsFunc(s.Arguments[:sourceCount], isRegistrySource) {
+		return nil, "", session.NewUsageError("%q is a second source, but an image from the registry is pushed alone", s.Arguments[1])
+	}
 	if reference, isImage := strings.CutPrefix(s.Arguments[0], grant.RepositoryPrefix); isImage {
 		name, err := manifest.ParseReference(reference)
 		if o.basePath != "" || o.isRaw {
@@ -162,12 +176,9 @@ func (o *pushOptions) selectSources(s *session.Session, push *filetransfer.PushO
 		push.Image, push.Operation = reference, protocol.OperationPushImage
 		return s.Arguments[1:], path.Base(name.Repository), nil
 	}
-	sourceCount, err := countSources(s)
-	if err == nil {
-		push.SourcePaths = s.Arguments[:sourceCount]
-		push.Operation, defaultName = o.selectOperation(push.SourcePaths)
-	}
-	return s.Arguments[sourceCount:], defaultName, err
+	push.SourcePaths = s.Arguments[:sourceCount]
+	push.Operation, defaultName = o.selectOperation(push.SourcePaths)
+	return s.Arguments[sourceCount:], defaultName, nil
 }
 
 // preparePush abandons only the read of a FIFO at a stop. That of a file ends by itself, and removes its temporary files.
@@ -188,7 +199,10 @@ func (o *pushOptions) runPush(s *session.Session, transfers *filetransfer.Client
 		return err
 	}
 	push.JobOptions = api.JobOptions{Priority: o.Request.Priority, LifetimeSeconds: o.Lifetime.Seconds(), After: o.Request.After, IsUnstaged: o.Request.IsUnstaged}
-	if push.RolloutOptions = o.rollout; o.check.Command != "" || o.checkTimeout != protocol.DefaultExecutionTimeout {
+	if o.check.Command == "" && o.checkTimeout != protocol.DefaultExecutionTimeout {
+		return session.NewUsageError("--check-timeout needs --check")
+	}
+	if push.RolloutOptions = o.rollout; o.check.Command != "" {
 		push.Check, o.check.TimeoutSeconds = &o.check, o.checkTimeout.Round(time.Millisecond).Seconds()
 		if _, err := protocol.ConvertCheck(push.Check); err != nil || o.check.TimeoutSeconds == 0 {
 			return session.NewUsageError("%w", cmp.Or(err, errors.New("--check-timeout is 0, expected a positive duration")))

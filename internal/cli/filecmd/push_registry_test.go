@@ -83,6 +83,9 @@ func TestRegistryPushSendsOnlyWhatThePayloadLacks(t *testing.T) {
 	expectLayout(t, "payload/images/detector", combined)
 	clitest.RunCases(t,
 		clitest.Case{Line: "push registry://detector:8 sat-001:image", Code: session.ExitFailure, Stderr: "no image detector:8"},
+		clitest.Case{Line: "push registry://detector:7 payload sat-001:image", Code: session.ExitUsage, Stderr: `"payload" is a second source`},
+		clitest.Case{Line: "push registry://detector:7 registry://detector:8 sat-001:image", Code: session.ExitUsage, Stderr: "is a second source"},
+		clitest.Case{Line: "push payload registry://detector:7 sat-001:image", Code: session.ExitUsage, Stderr: "is a second source"},
 		clitest.Case{Line: "push registry://Detector sat-001:image", Code: session.ExitUsage, Stderr: "lower-case"},
 		clitest.Case{Line: "push registry://detector:7 sat-001:image --base old", Code: session.ExitUsage, Stderr: "--base"},
 		clitest.Case{Line: "push registry://detector:7 sat-001:image --dry-run", Stdout: "planned"},

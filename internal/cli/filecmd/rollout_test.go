@@ -16,7 +16,7 @@ func TestInvalidRolloutOptionsAreRejected(t *testing.T) {
 		clitest.Case{Line: push + "--stages 10%,10%", Code: session.ExitUsage, Stderr: "expected cumulative stages"},
 		clitest.Case{Line: push + "--stages=", Code: session.ExitUsage, Stderr: "--stages is empty"},
 		clitest.Case{Line: push + "--max-failures=-1", Code: session.ExitUsage, Stderr: "max_failures is -1"},
-		clitest.Case{Line: push + "--check-timeout 1m", Code: session.ExitUsage, Stderr: "expected a shell command"},
+		clitest.Case{Line: push + "--check-timeout 1m", Code: session.ExitUsage, Stderr: "--check-timeout needs --check"},
 		clitest.Case{Line: push + "--check true --check-timeout 2h", Code: session.ExitUsage, Stderr: "expected at most 1h"},
 		clitest.Case{Line: "job pause " + plain.ID, Code: session.ExitFailure, Stderr: "has no stages"},
 		clitest.Case{Line: "job halt " + staged.ID, Stdout: "rollout halted: requested by"},

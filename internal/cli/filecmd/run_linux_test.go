@@ -44,7 +44,7 @@ func TestLinuxRunKeepsArgumentsAndBytes(t *testing.T) {
 		clitest.Case{Line: "job output " + report.ID, Stdout: "stderr is truncated; 5424 more bytes were discarded\ndemo-payload: command_failed, exit code 7\n"},
 		clitest.Case{Line: "job output --json " + report.ID, Stdout: `\u001b[2J\u009b\n"`},
 		clitest.Case{Line: "job show " + report.ID, Stdout: `run "sh" "-c" "printf`},
-		clitest.Case{Line: "job output --wait " + report.ID, Code: session.ExitFailure, Stderr: "1 command_failed"})
+		clitest.Case{Line: "job output --wait " + report.ID, Code: session.ExitFailure, Stderr: "did not succeed on 1 of 1 targets (1 command_failed)"})
 }
 
 func TestLinuxRunOutcomes(t *testing.T) {
