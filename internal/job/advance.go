@@ -67,7 +67,11 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	if isListing := t.Request.Operation == protocol.OperationList; receiptErr != nil || isListing && err != nil {
 		receipt = protocol.Receipt{}
 	} else if isListing && receipt.Status == protocol.StatusOK {
-		if err := s.saveListing(ctx, t, s.buildListing(info, receipt, reply.Bytes())); err != nil {
+		registry := s.GetRegistry()
+		if registry == nil {
+			return shard.ErrUnavailable
+		}
+		if err := s.saveListing(ctx, t, buildListing(registry, info, receipt, reply.Bytes())); err != nil {
 			return err
 		}
 	}

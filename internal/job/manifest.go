@@ -30,8 +30,8 @@ type listing struct {
 }
 
 // buildListing limits the time of header, which is that of the payload's clock, to the time in which the request's stream was open.
-func (s *Service) buildListing(request custody.StreamInfo, header protocol.Receipt, compressed []byte) listing {
-	answeredAt := min(max(s.GetRegistry().ConvertFromUTC(fleet.FromTime(header.GetModificationTime())), request.OpenedAt), request.EndedAt)
+func buildListing(registry *fleet.Registry, request custody.StreamInfo, header protocol.Receipt, compressed []byte) listing {
+	answeredAt := min(max(registry.ConvertFromUTC(fleet.FromTime(header.GetModificationTime())), request.OpenedAt), request.EndedAt)
 	return listing{RequestedAt: request.OpenedAt, ListedAt: request.EndedAt, AnsweredAt: answeredAt, Compressed: compressed}
 }
 

@@ -2,12 +2,17 @@ package job
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"io"
 	"slices"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 func TestEarlierListingDoesNotReplaceALaterOne(t *testing.T) {
@@ -71,5 +76,31 @@ func TestManifestSaysThatLaterJobsMayBeEvicted(t *testing.T) {
 		transfer := NewTransfer("listing", payload, Sender{}, protocol.Request{Operation: protocol.OperationList})
 		transfer.State, transfer.EndedAt = api.JobCompleted, 201
 		_ = service.saveTransfer(t.Context(), transfer)
+	}
+}
+
+// answeredShards has delivered every stream, and got reply.
+type answeredShards struct {
+	recordingShards
+	reply []byte
+}
+
+func (*answeredShards) WaitForOutcome(context.Context, fleet.StreamID) (custody.StreamInfo, error) {
+	return custody.StreamInfo{State: custody.StateDelivered}, nil
+}
+
+func (s *answeredShards) ReadReply(_ context.Context, _ fleet.StreamID, offset uint64) ([]byte, error) {
+	if offset > 0 {
+		return nil, io.EOF
+	}
+	return s.reply, nil
+}
+
+func TestListingThatArrivesDuringASuspensionWaits(t *testing.T) {
+	shards := &answeredShards{reply: protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK})}
+	service := &Service{Config: Config{Shards: shards, Clock: shards, GetRegistry: func() *fleet.Registry { return nil }}}
+	err := service.settleAttempt(t.Context(), &Transfer{Request: protocol.Request{Operation: protocol.OperationList}})
+	if !errors.Is(err, shard.ErrUnavailable) || len(shards.puts) > 0 {
+		t.Errorf("the error is %v after %d writes, expected %v and none", err, len(shards.puts), shard.ErrUnavailable)
 	}
 }
