@@ -43,6 +43,8 @@ All but the first were found by reading, and each has a test.
   The agent now verifies each manifest that it serves, and only a writer may pair a tag with another digest. Serving only a writer's images would have closed both, but then no account could deploy without also being able to publish. Layers are not hashed on board, because clients verify them.
 - A delta's base was the payload's latest push to any path. A dry run of a restricted account so gave 203 bytes for a right guess of a secret file, and 785 for a wrong one. A base must now be at a path that the sender may read or write.
   Requiring the right to read would make a CI account with only `--write` send every firmware whole.
+  A second reader rejected that as a limit: each right guess shortens the delta, so repeated dry runs can read a file piece by piece. A version now records its sender, and a path that is only writable gives a base only to that account.
+  Such an account sends a whole file once after a colleague's push.
 
 ## Cost
 

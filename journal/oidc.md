@@ -59,6 +59,17 @@ One client, the API on loopback over the control state machine without replicati
 |---|---|
 | 10,000 CI sign-ins at once | 1,000 succeed, in 3.1 ms each. The rest are refused in 1.4 ms each, without a commit |
 | 5,000 forged tokens in 4.9 s | 10 requests to the issuer |
-| Change log | 811 bytes for a sign-in, and 570 for its end. The log's 2 MiB hold about 1,500 sessions, so a restore from an older backup needs a review |
 
 On the state machine alone, 10,000 sign-ins two minutes apart, of an hour each, leave 31 devices and one account.
+
+## The change log's size
+
+A person's session with three groups took 1,440 bytes of the log's 2 MiB, half of them for the empty tables of two `RegistryChange` values. With 2,000 daily sign-ins, the restore of every daily backup would have needed a review.
+
+| Option | Result |
+|---|---|
+| Only a larger log | Not built. A station rewrites its whole view after each change, and fetches it after a long absence. Three days would take 9 MiB |
+| Log no end of a session | Not built. A replayed sign-in must find the same ended device to reuse |
+| **Compact entries, and 4 MiB once there is a session** | Chosen. 704 bytes, so about 5,900 sessions. Release 0.3 has no sessions, so its log entries still give the same state on every replica |
+
+No size suits every rate of CI jobs, so `status` warns when a full log spans less than 25 hours. It does not know the last backup, which commits nothing.
