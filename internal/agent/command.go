@@ -164,9 +164,10 @@ func (a *agent) querySpacecraft(query []byte) ([]byte, error) {
 func (a *agent) sendCommand(ctx context.Context, request protocol.Request, connection net.Conn) (protocol.Receipt, error) {
 	// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
 	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply"}
-	if err := a.saveVersion(request, receipt); err != nil {
+	if err := a.saveSentCommand(request, receipt); err != nil {
 		return protocol.Receipt{}, err
-	} else if err := a.saveSentCommand(request, receipt); err != nil {
+	} else if err := a.saveVersion(request, receipt); err != nil {
+		_ = a.root.Remove(getSentCommandName(request)) // Otherwise a retry does not send the command.
 		return protocol.Receipt{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)

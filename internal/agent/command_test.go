@@ -105,6 +105,34 @@ func TestJobThatIsCreatedAgainSendsNoSecondCommand(t *testing.T) {
 	}
 }
 
+func TestCommandWhoseRecordCannotBeWrittenIsSentByARetry(t *testing.T) {
+	request, body := buildPushWithCommand()
+	request.JobID = "a"
+	for _, name := range []string{getSentCommandName(request), getVersionName(request)} {
+		directory, commandCount, isFailing := t.TempDir(), 0, true
+		record := filepath.Join(directory, name)
+		config := Config{Directory: directory, Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
+			var err error
+			if isFailing { // A directory in its place fails the record's write.
+				_ = os.Rename(record, record+".kept")
+				err = os.MkdirAll(filepath.Join(record, "entry"), 0o700)
+			}
+			return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, err
+		}}
+		if receipt := pushToNewAgent(t, config, request, body); receipt.Status == protocol.StatusOK || commandCount != 0 {
+			t.Fatalf("without %s, the receipt is %+v after %d commands, expected a failure and none", name, receipt, commandCount)
+		}
+		if err := os.RemoveAll(record); err != nil {
+			t.Fatal(err)
+		}
+		_ = os.Rename(record+".kept", record) // Only the path's record existed.
+		isFailing = false
+		if receipt := pushToNewAgent(t, config, request, body); receipt.Status != protocol.StatusOK || commandCount != 1 {
+			t.Errorf("after a failed write of %s, the retry gave %+v and %d commands, expected success and 1", name, receipt, commandCount)
+		}
+	}
+}
+
 func TestCommandWithoutADeadlineGetsOneDial(t *testing.T) {
 	dialCount := 0
 	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
