@@ -76,7 +76,7 @@ func TestRecorderServesOnlyItsOwnStationsOnceItKnowsThem(t *testing.T) {
 	if own, other := f.sendSegments("gs-1", 1, 2e6), f.sendSegments("gs-2", 2, 2e6); own != 2e6 || other != 0 {
 		t.Errorf("the recorder took %d bytes of its own station and %d of another, expected 2,000,000 and 0", own, other)
 	}
-	if held := f.BuildReport().Held; !slices.Equal(held, []segment.Held{{Spacecraft: 1, Customer: 1, Contact: "c1", ByteCount: 2e6, LacksLeader: true}}) || !f.stations["gs-1"].IsBehind() {
+	if held := f.BuildReport().Held; !slices.Equal(held, []segment.Held{{Spacecraft: 1, Customer: 1, Contact: "c1", ByteCount: 2e6, IsStalled: true}}) || !f.stations["gs-1"].IsBehind() {
 		t.Errorf("the recorder holds %v, expected only customer 1's bytes, and a backlog", held)
 	}
 	f.registry = fleet.NewRegistry(fleet.Records{})

@@ -52,8 +52,8 @@ type Held struct {
 	Customer   fleet.CustomerID
 	Contact    fleet.ContactID
 	ByteCount  uint64
-	// LacksLeader says that no leader fetches the spacecraft's segments, as after a restore or an override. They may never be used.
-	LacksLeader bool
+	// IsStalled says that no gateway takes these segments: they have no leader, as after a restore, or none has been sent or committed lately, as with full disks.
+	IsStalled bool
 }
 
 // Request starts, renews and changes a gateway's subscription to one spacecraft's segments at one holder.

@@ -24,7 +24,7 @@ const recorderQueryTimeout = 2 * time.Second
 type recorderView struct {
 	*fleet.Recorder
 	backhaul.RecorderState
-	// customerBytes counts only what a leader fetches.
+	// customerBytes counts only what is not stalled.
 	customerBytes map[fleet.CustomerID]uint64
 }
 
@@ -33,7 +33,7 @@ func listRecorderViews(r *call.Request) (views []recorderView) {
 	for index, record := range r.Registry.Recorders {
 		view := recorderView{&r.Registry.Recorders[index], states[record.Name], map[fleet.CustomerID]uint64{}}
 		for _, held := range view.Held {
-			if !held.LacksLeader {
+			if !held.IsStalled {
 				view.customerBytes[held.Customer] += held.ByteCount
 			}
 		}
@@ -57,7 +57,7 @@ func estimateHandover(r *call.Request, view *recorderView, byteCount uint64) tim
 
 func buildRecording(r *call.Request, view *recorderView, held segment.Held) api.Recording {
 	recording := api.Recording{Recorder: view.Name, Bytes: held.ByteCount, IsCutOff: !view.IsReachable}
-	if !held.LacksLeader {
+	if !held.IsStalled {
 		recording.EstimatedHandover = estimateHandover(r, view, view.customerBytes[held.Customer])
 	}
 	return recording
@@ -100,7 +100,7 @@ func describeRecorders(r *call.Request, status *api.Status) {
 		for _, held := range view.Held {
 			described.HeldBytes += held.ByteCount
 		}
-		if !slices.ContainsFunc(view.Held, func(held segment.Held) bool { return held.LacksLeader }) {
+		if !slices.ContainsFunc(view.Held, func(held segment.Held) bool { return held.IsStalled }) {
 			described.EstimatedHandover = estimateHandover(r, &view, described.HeldBytes)
 		}
 		switch status.Recorders = append(status.Recorders, described); {

@@ -24,7 +24,7 @@ func (m reachableRecorder) ListRecorders() map[string]backhaul.RecorderState {
 func (reachableRecorder) GetNodeVersion(string) string { return "" }
 
 func TestSegmentsThatNoLeaderFetchesHaveNoHandoverTime(t *testing.T) {
-	recorder := reachableRecorder{held: []segment.Held{{Spacecraft: 1, Customer: 1, ByteCount: 5000}, {Spacecraft: 2, Customer: 1, ByteCount: 9000, LacksLeader: true}}}
+	recorder := reachableRecorder{held: []segment.Held{{Spacecraft: 1, Customer: 1, ByteCount: 5000}, {Spacecraft: 2, Customer: 1, ByteCount: 9000, IsStalled: true}}}
 	r := &call.Request{
 		Handler: &call.Handler{Config: call.Config{Monitor: recorder, Control: recorder}},
 		Account: &fleet.Engineer{Role: fleet.AccessOperator},

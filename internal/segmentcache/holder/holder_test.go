@@ -271,13 +271,26 @@ func TestReportPromisesOnlySegmentsUnderTheKeyOfALeader(t *testing.T) {
 	stale.KeyID, f.isClosed = testKeyID+1, true
 	f.addRange(1, stale)
 	f.addRange(1, newLabel(2, 0, 40_000))
-	if list := f.ListHeld(1); len(list) != 2 || !list[0].LacksLeader || !list[1].LacksLeader {
-		t.Errorf("without a leader the list is %+v, expected both keys with LacksLeader", list)
+	if list := f.ListHeld(1); len(list) != 2 || !list[0].IsStalled || !list[1].IsStalled {
+		t.Errorf("without a leader the list is %+v, expected both keys with IsStalled", list)
 	}
 	f.startGateway(1, 1)
 	f.scheduler.RunFor(2 * time.Second)
-	if list := f.ListHeld(1); len(list) != 1 || list[0].ByteCount != 40_000 || list[0].LacksLeader {
+	if list := f.ListHeld(1); len(list) != 1 || list[0].ByteCount != 40_000 || list[0].IsStalled {
 		t.Errorf("with a leader the list is %+v, expected only the 40,000 bytes under its key", list)
+	}
+}
+
+func TestSegmentsAreStalledWhileTheLeaderTakesNone(t *testing.T) {
+	f := newFixture(t)
+	f.addRange(1, newLabel(1, 0, 100_000_000))
+	leader := f.startGateway(1, 1)
+	for _, backlogBytes := range []int{0, 1 << 30, 0} {
+		leader.backlogBytes = backlogBytes
+		f.scheduler.RunFor(3 * stallTimeout)
+		if list := f.ListHeld(1); len(list) != 1 || list[0].IsStalled != (backlogBytes > 0) {
+			t.Errorf("with a backlog of %d bytes at the leader, the list is %+v, expected IsStalled to be %t", backlogBytes, list, backlogBytes > 0)
+		}
 	}
 }
 

@@ -118,7 +118,9 @@ func (h *Holder) applyPositions(current *subscription, request *segment.Request)
 			delete(current.cursors, position.Stream)
 		}
 		if held := findStream(position.Stream); held != nil {
-			h.store.DropRange(held, 0, position.Committed)
+			if h.store.DropRange(held, 0, position.Committed) > 0 {
+				target.progressAt[held.Customer] = h.config.Loop.Now()
+			}
 			h.followStream(held)
 		}
 	}
@@ -163,7 +165,7 @@ func (h *Holder) selectLeader(target *spacecraft) {
 	if leader == target.leader {
 		return
 	}
-	if target.leader = leader; leader != nil && leader.keyID != target.keyID {
+	if target.leader, target.leaderSince = leader, h.config.Loop.Now(); leader != nil && leader.keyID != target.keyID {
 		target.keyID, target.keySince, target.hasOtherKeys = leader.keyID, h.config.Loop.Now(), true
 	}
 	for _, held := range h.store.ListStreams(target.id) {
