@@ -132,7 +132,7 @@ func TestOutboxRulesApplyToFilesThatTheSpacecraftHasQueued(t *testing.T) {
 	}
 	for _, name := range []string{"weather/stale", "weather/overdue"} {
 		f.waitForEvent(name, func(event api.Event) bool {
-			return event.Kind == "file_expired" && event.Path == name && event.AgeSeconds > 3590
+			return event.Kind == "file_expired" && event.Path == name && event.AgeSeconds > 3590 && event.Reason == "" && event.InDoubtBytes == 0
 		})
 		if !f.isInOutbox(name) {
 			t.Errorf("%s has left the outbox", name)

@@ -61,6 +61,8 @@ type outboxFile struct {
 	removalAge time.Duration
 	// hasEarlierStream says that an earlier agent has sent it, so it expires only after a transfer has awaited that receipt.
 	hasEarlierStream bool
+	// mayHaveArrived says that the gateways may have saved it without a confirmation: it is older than this process, or a transfer has ended with errInDoubt.
+	mayHaveArrived bool
 }
 
 func (f *outboxFile) getState() fileState {
@@ -189,7 +191,8 @@ func (o *outbox) getSettleTime() time.Duration {
 // scanFiles finds the files that are due to be sent, and removes the confirmed ones whose removal was delayed.
 func (o *outbox) scanFiles(now time.Time) *outboxScan {
 	previous, keptFiles := o.latestScan.Load(), map[string]keptFile{}
-	if previous == nil {
+	isFirstScan := previous == nil
+	if isFirstScan {
 		_ = o.loadRecord(o.getKeptFilesName(), &keptFiles) // Without it, files are sent or reported again.
 		previous, o.savedFileCount = &outboxScan{}, len(keptFiles)
 	}
@@ -211,7 +214,7 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 			if file.writtenAt.After(now) {
 				file.writtenAt = now
 			}
-			file.hasEarlierStream = o.earlierFiles[file.describeContent("", 0)]
+			file.hasEarlierStream, file.mayHaveArrived = o.earlierFiles[file.describeContent("", 0)], isFirstScan
 			if record, isPresent := keptFiles[protocol.EncodePath(name)]; isPresent {
 				o.restoreState(file, record)
 			}

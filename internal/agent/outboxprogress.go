@@ -68,7 +68,14 @@ func (a *agent) loadRecord(name string, record any) error {
 }
 
 func (a *agent) saveRecord(name string, record any) {
-	if err := protocol.WriteAtomically(a.root, partialDirectory, name, 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(record)))); err != nil {
+	writeFile := func() error {
+		return protocol.WriteAtomically(a.root, partialDirectory, name, 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(record))))
+	}
+	err := writeFile() // Without reserveMutex, so that records are synced concurrently.
+	if isDiskFull(err) {
+		err = a.runWithReserveAbove(removalReserveBytes, writeFile)
+	}
+	if err != nil {
 		a.Logger.Warn("cannot record the progress of the outbox", "error", err)
 	}
 }

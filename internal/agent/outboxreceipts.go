@@ -27,7 +27,10 @@ const (
 	receiptTimeout = 5 * time.Minute
 )
 
-var errNoReceipt = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
+var (
+	errNoReceipt = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
+	errInDoubt   = errors.New("the gateways may have saved the stream")
+)
 
 // streamContent identifies a whole file, or with TransferID one part.
 type streamContent struct {
@@ -86,15 +89,21 @@ func (a *agent) queryReceipts(query receipt.Query) (answer receipt.Answer, err e
 	return answer, err
 }
 
-// recordStream returns the name of a new streamRecord, or "" if the spacecraft does not name the stream of connection.
-func (a *agent) recordStream(connection net.Conn, inboxPort uint16, contents []sentContent) (name string) {
+// recordStream saves a streamRecord. It returns the zero key if the spacecraft does not name the stream of connection.
+func (a *agent) recordStream(connection net.Conn, inboxPort uint16, contents []sentContent) receipt.Key {
 	source, _ := netip.ParseAddrPort(connection.LocalAddr().String()) // Port 0 has no stream.
 	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort})
 	if err != nil || answer.Key.Number == 0 {
-		return ""
+		return receipt.Key{}
 	}
 	a.saveRecord(getStreamRecordName(answer.Key), streamRecord{answer.Key, contents})
-	return getStreamRecordName(answer.Key)
+	return answer.Key
+}
+
+// isStreamUnsent reports whether the spacecraft says that the end of a stream never left it.
+func (a *agent) isStreamUnsent(key receipt.Key) bool {
+	answer, err := a.queryReceipts(receipt.Query{Keys: []receipt.Key{key}})
+	return err == nil && answer.Receipts[0].State == receipt.StateUnsent
 }
 
 // loadEarlierStreams fills earlierContents, and returns the streams that may still wait on board.
@@ -108,7 +117,7 @@ func (a *agent) loadEarlierStreams() (waiting []*earlierStream) {
 	}
 	waiting, _ = a.pollReceipts(slices.Collect(maps.Keys(contents)))
 	for stream, sent := range contents {
-		if stream.receipt.State == receipt.StateUnknown && stream.hasSettled() {
+		if stream.receipt.State != receipt.StateConfirmed && stream.hasSettled() {
 			continue
 		}
 		for _, content := range sent {

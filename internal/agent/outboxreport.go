@@ -101,6 +101,7 @@ func (a *agent) buildReport(outboxes []*outbox) (report protocol.OutboxReport, e
 			if len(expired) < protocol.MaxReportedFileCount && file.getState() == fileExpired {
 				expired, report.ExpiredFiles = append(expired, file), append(report.ExpiredFiles, protocol.ExpiredFile{
 					Path: protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/")), Bytes: uint64(file.size), WrittenAt: convertTime(file.writtenAt),
+					MayHaveArrived: file.mayHaveArrived,
 				})
 			}
 		}

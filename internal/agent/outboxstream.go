@@ -18,6 +18,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -84,16 +85,20 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 
 // readConfirmation leaves a streamRecord if ctx ends first.
 func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, contents []sentContent) error {
-	var recordName string
+	var key receipt.Key
 	if len(contents) > 0 {
-		recordName = o.recordStream(connection, stream.port.Encode(), contents)
+		key = o.recordStream(connection, stream.port.Encode(), contents)
 	}
 	answer, err := io.ReadAll(connection)
 	if err == nil && stream.onConfirmed != nil {
 		stream.onConfirmed(answer)
 	}
-	if recordName != "" && (err == nil || ctx.Err() == nil) {
-		_ = o.root.Remove(recordName) // Otherwise it lasts for partialRetention.
+	if key.Number != 0 && (err == nil || ctx.Err() == nil) {
+		_ = o.root.Remove(getStreamRecordName(key)) // Otherwise it lasts for partialRetention.
+	}
+	// Only a stream with a schedule can have a lifetime, and so needs the query.
+	if err != nil && (key.Number == 0 || ctx.Err() != nil || !stream.port.HasSchedule || !o.isStreamUnsent(key)) {
+		return fmt.Errorf("%w; %w", err, errInDoubt)
 	}
 	return err
 }
@@ -289,10 +294,12 @@ func (t *partedTransfer) waitForParts(partCount int) (streamErr error) {
 		t.unfinishedTransfers.Store(t.file.name, t.progress.TransferID)
 	}
 	for _, result := range t.streams {
-		streamErr = cmp.Or(streamErr, <-result)
+		if err := <-result; streamErr == nil || errors.Is(err, errInDoubt) {
+			streamErr = err
+		}
 	}
 	if len(t.progress.ConfirmedOffsets) < partCount {
-		return cmp.Or(streamErr, writeErr, errors.New("the gateways may have lost the earlier parts in a restore or a recovery override"))
+		return cmp.Or(streamErr, writeErr, fmt.Errorf("%w, or lost its earlier parts in a restore or a recovery override", errInDoubt))
 	}
 	return cmp.Or(streamErr, writeErr)
 }

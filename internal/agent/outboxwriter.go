@@ -144,6 +144,7 @@ func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() 
 		}
 		for _, file := range files {
 			state := fileIdle
+			file.mayHaveArrived = file.mayHaveArrived || errors.Is(err, errInDoubt)
 			if err == nil {
 				if file.removalAge = o.findRemovalAge(file.name); o.latestScan.Load().time.Sub(file.firstSeenAt) < file.removalAge || !o.removeFile(file) {
 					state = fileConfirmed

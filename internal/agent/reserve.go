@@ -16,6 +16,8 @@ const (
 	reserveName      = protocol.StateDirectory + "/reserve"
 	reserveBytes     = 1 << 20
 	reserveStepBytes = 64 << 10
+	// The outbox's records leave removalReserveBytes of the reserve, because losing one only repeats a stream.
+	removalReserveBytes = reserveBytes / 2
 )
 
 // fillReserve takes as much of reserveBytes as the disk has. The bytes are random, because a file system may compress.
@@ -37,23 +39,32 @@ func (a *agent) fillReserve() {
 
 // runWithReserve repeats an operation that finds the disk full, and releases a step of the reserve before each repeat.
 func (a *agent) runWithReserve(operation func() error) error {
+	return a.runWithReserveAbove(0, operation)
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// runWithReserveAbove is runWithReserve, but does not shrink the reserve below keptBytes.
+func (a *agent) runWithReserveAbove(keptBytes int64, operation func() error) error {
 	a.reserveMutex.Lock()
 	defer a.reserveMutex.Unlock()
 	for {
-		if err := operation(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || !a.shrinkReserve() {
+		if err := operation(); !isDiskFull(err) || !a.shrinkReserve(keptBytes) {
 			return err
 		}
 	}
 }
 
-func (a *agent) shrinkReserve() (hasShrunk bool) {
+func (a *agent) shrinkReserve(keptBytes int64) (hasShrunk bool) {
 	file, err := a.root.OpenFile(reserveName, os.O_WRONLY, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	fileBytes, err := file.Seek(0, io.SeekEnd)
-	return err == nil && fileBytes > 0 && file.Truncate(max(fileBytes-reserveStepBytes, 0)) == nil && file.Sync() == nil
+	return err == nil && fileBytes > keptBytes && file.Truncate(max(fileBytes-reserveStepBytes, keptBytes)) == nil && file.Sync() == nil
 }
 
 // writeRecord replaces a file of the agent's state.

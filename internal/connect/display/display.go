@@ -58,6 +58,9 @@ func FormatEvent(event api.Event) string {
 		line += fmt.Sprintf(", %s may not %s", event.Engineer, event.Path)
 	case event.Kind == "file_expired":
 		line += fmt.Sprintf(", %s, %s, age %.1f s; it stays in the outbox", event.Path, humanize.IBytes(event.SavedBytes), event.AgeSeconds)
+		if event.Reason == "unconfirmed" {
+			line += ", and may also have come down"
+		}
 	case event.Path != "":
 		line += fmt.Sprintf(", %s, %s, lag %.1f s, age %.1f s", event.Path, humanize.IBytes(event.SavedBytes), event.LagSeconds, event.AgeSeconds)
 	case event.StreamID != "":

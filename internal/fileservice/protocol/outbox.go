@@ -58,4 +58,6 @@ type ExpiredFile struct {
 	Path      string
 	Bytes     uint64
 	WrittenAt fleet.Time
+	// MayHaveArrived says that the agent cannot rule out that the gateways have saved the file.
+	MayHaveArrived bool
 }

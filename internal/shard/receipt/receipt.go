@@ -4,6 +4,7 @@
 package receipt
 
 import (
+	"bytes"
 	"net/netip"
 	"sync"
 
@@ -14,8 +15,8 @@ import (
 const (
 	// MaxKeyCount keeps a Query and its Answer within one packet.
 	MaxKeyCount = 32
-	// maxConfirmedCount is for each payload. It exceeds the streams that an agent leaves unconfirmed.
-	maxConfirmedCount = 1 << 15
+	// maxFinalCount is for each payload. It exceeds the streams that an agent leaves unconfirmed.
+	maxFinalCount = 1 << 15
 )
 
 // Key identifies a stream. A spacecraft on an old disk may repeat a number, but not the other fields with it.
@@ -36,9 +37,10 @@ type State uint8
 
 // The states.
 const (
-	StateUnknown   State = iota // incomplete, cut or forgotten, so the payload must send it again
+	StateUnknown   State = iota // incomplete, cut in doubt or forgotten, so the payload must send it again
 	StateWaiting                // saved on board up to its FIN
 	StateConfirmed              // the inbox has sent its FIN
+	StateUnsent                 // cut before its last byte could be transmitted, so the inbox cannot have it
 )
 
 // Receipt is the state of a stream. InboxAnswer has the bytes before the inbox's FIN.
@@ -71,9 +73,9 @@ type Table struct {
 
 type payloadTable struct {
 	waiting map[uint64]Key
-	// answers has the InboxAnswer of each key in confirmed, which starts with the oldest.
-	answers   map[Key]string
-	confirmed []Key
+	// finalReceipts has the receipt of each of finalKeys, which starts with the oldest.
+	finalReceipts map[Key]Receipt
+	finalKeys     []Key
 }
 
 // MarkComplete says that SetWaiting has been called for all streams of the earlier process.
@@ -88,12 +90,12 @@ func (t *Table) ensurePayload(payload netip.Addr) *payloadTable {
 		t.payloads = map[netip.Addr]*payloadTable{}
 	}
 	if t.payloads[payload] == nil {
-		t.payloads[payload] = &payloadTable{waiting: map[uint64]Key{}, answers: map[Key]string{}}
+		t.payloads[payload] = &payloadTable{waiting: map[uint64]Key{}, finalReceipts: map[Key]Receipt{}}
 	}
 	return t.payloads[payload]
 }
 
-// SetWaiting gives a stream StateWaiting, unless it is confirmed.
+// SetWaiting gives a stream StateWaiting, unless it has a final receipt.
 func (t *Table) SetWaiting(payload netip.Addr, key Key) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -109,17 +111,18 @@ func (t *Table) ClearWaiting(number uint64) {
 	}
 }
 
-// SetConfirmed gives a stream StateConfirmed, and forgets the payload's oldest such stream if it has too many.
-func (t *Table) SetConfirmed(payload netip.Addr, key Key, inboxAnswer []byte) {
+// SetFinal gives a stream StateConfirmed or StateUnsent, and forgets the payload's oldest such stream if it has too many.
+func (t *Table) SetFinal(payload netip.Addr, key Key, final Receipt) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	table := t.ensurePayload(payload)
-	if _, isConfirmed := table.answers[key]; isConfirmed {
+	if _, isFinal := table.finalReceipts[key]; isFinal {
 		return
 	}
-	if table.answers[key], table.confirmed = string(inboxAnswer), append(table.confirmed, key); len(table.confirmed) > maxConfirmedCount {
-		delete(table.answers, table.confirmed[0])
-		table.confirmed = table.confirmed[1:]
+	final.InboxAnswer = bytes.Clone(final.InboxAnswer)
+	if table.finalReceipts[key], table.finalKeys = final, append(table.finalKeys, key); len(table.finalKeys) > maxFinalCount {
+		delete(table.finalReceipts, table.finalKeys[0])
+		table.finalKeys = table.finalKeys[1:]
 	}
 }
 
@@ -129,8 +132,8 @@ func (t *Table) ListReceipts(payload netip.Addr, keys []Key) (receipts []Receipt
 	defer t.mutex.Unlock()
 	table, receipts := t.ensurePayload(payload), make([]Receipt, len(keys))
 	for index, key := range keys {
-		if answer, isConfirmed := table.answers[key]; isConfirmed {
-			receipts[index] = Receipt{State: StateConfirmed, InboxAnswer: []byte(answer)}
+		if final, isFinal := table.finalReceipts[key]; isFinal {
+			receipts[index] = final
 		} else if waiting, isWaiting := table.waiting[key.Number]; isWaiting && waiting == key {
 			receipts[index].State = StateWaiting
 		}

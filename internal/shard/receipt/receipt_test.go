@@ -15,11 +15,11 @@ func TestReceiptNeedsThePayloadAndTheWholeKey(t *testing.T) {
 	payload, other := netip.MustParseAddr("10.128.1.2"), netip.MustParseAddr("10.128.1.3")
 	waiting, confirmed, evicted := Key{Number: 1, Port: 7}, Key{Number: 3, Port: 7}, Key{Number: 5, Port: 7}
 	table.SetWaiting(payload, waiting)
-	table.SetConfirmed(payload, evicted, nil)
-	table.SetConfirmed(payload, confirmed, nil)
-	for index := range uint64(maxConfirmedCount - 1) {
-		table.SetConfirmed(payload, Key{Number: 7 + 2*index}, nil)
-		table.SetConfirmed(other, Key{Number: 7 + 2*index}, nil)
+	table.SetFinal(payload, evicted, Receipt{State: StateConfirmed})
+	table.SetFinal(payload, confirmed, Receipt{State: StateConfirmed})
+	for index := range uint64(maxFinalCount - 1) {
+		table.SetFinal(payload, Key{Number: 7 + 2*index}, Receipt{State: StateConfirmed})
+		table.SetFinal(other, Key{Number: 7 + 2*index}, Receipt{State: StateConfirmed})
 	}
 	keys := []Key{waiting, confirmed, evicted, {Number: 1, Port: 8}, {Number: 3, Port: 7, OpenedAt: 1}}
 	for address, expected := range map[netip.Addr][]State{payload: {StateWaiting, StateConfirmed, 0, 0, 0}, other: make([]State, len(keys))} {

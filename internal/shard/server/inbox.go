@@ -127,6 +127,9 @@ func (k *inboxKeeper) applyReport(stream *custody.Stream, data []byte) {
 		if event := stream.BuildEvent(custody.EventFileExpired); err == nil && value.LastNumber != number {
 			event.Stream.Number, event.Reason, event.Path, event.Age = 0, "", path, max(now.Sub(file.WrittenAt), 0)
 			event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes = file.Bytes, 0, 0
+			if file.MayHaveArrived {
+				event.Reason, event.InDoubtBytes = custody.ReasonUnconfirmed, file.Bytes
+			}
 			events = append(events, event)
 		}
 	}

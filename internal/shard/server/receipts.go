@@ -14,6 +14,9 @@ const maxInboxAnswerBytes = 32
 func (k *inboxKeeper) updateReceipt(number uint64, stream *custody.Stream) {
 	switch receipts := &k.host.Receipts; {
 	case !k.host.isOnBoard() || stream != nil && !stream.Spec.IsToInbox():
+	case stream != nil && stream.IsCutBeforeRelease():
+		receipts.ClearWaiting(number)
+		receipts.SetFinal(stream.Spec.PayloadAddress.Addr(), buildReceiptKey(stream), receipt.Receipt{State: receipt.StateUnsent})
 	case stream == nil || !stream.IsConfirmedByInbox() && !stream.AwaitsInboxAnswer():
 		receipts.ClearWaiting(number)
 	case stream.IsConfirmedByInbox() && stream.In.Saved == 0:
@@ -35,7 +38,7 @@ func hasUnreadAnswer(stream *custody.Stream) bool {
 
 // confirmStream also takes the answer in place of a payload whose connection has ended.
 func (k *inboxKeeper) confirmStream(stream *custody.Stream, answer []byte) {
-	k.host.Receipts.SetConfirmed(stream.Spec.PayloadAddress.Addr(), buildReceiptKey(stream), answer)
+	k.host.Receipts.SetFinal(stream.Spec.PayloadAddress.Addr(), buildReceiptKey(stream), receipt.Receipt{State: receipt.StateConfirmed, InboxAnswer: answer})
 	if stream.IsDetached && stream.In.Stop == custody.StopNone {
 		k.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}, nil, nil)
 	}

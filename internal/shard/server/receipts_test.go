@@ -86,3 +86,26 @@ func TestTransmittedInboxStreamWaitsForTheGroundBeyondItsDeadline(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyAStreamThatExpiresBeforeItsReleaseIsUnsent(t *testing.T) {
+	for releasedBytes, expectedState := range map[uint64]receipt.State{0: receipt.StateUnsent, 3: receipt.StateUnsent, 4: receipt.StateUnknown} {
+		now := fleet.FromTime(time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC))
+		l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
+		q, payload, stream := l.replicas[1].queues[1], netip.MustParseAddrPort("10.128.1.2:40000"), (*custody.Stream)(nil)
+		q.store.StartSession(custody.PeerBoot{})
+		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Minute}
+		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+			stream = result.Stream
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: releasedBytes}}, nil, nil)
+		})
+		l.RunFor(time.Second)
+		now = now.Add(2 * time.Minute)
+		l.RunFor(2 * time.Minute)
+		q.store.SaveReports([]custody.Report{{Number: stream.ID.Number, Stop: custody.StopCut, IsCut: true}})
+		l.RunFor(5 * time.Second)
+		if receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)}); receipts[0].State != expectedState {
+			t.Errorf("with %d of 4 bytes released, the receipt's state is %d, expected %d", releasedBytes, receipts[0].State, expectedState)
+		}
+	}
+}
