@@ -82,5 +82,14 @@ all 6 got `file_expired` and stayed on board; without the restart, none did. **I
 
 Two places broke it. The spacecraft dropped the receipt at the stream's deadline, although that cut is conditional until the ground reports. And the new agent checked the lifetime before it looked for an earlier stream.
 
-A payload's disk that is wholly full takes no stream record, so a restart then repeats those streams (160 MB of 160 MB in that test). The records could use the agent's reserve of 1 MiB,
-but 256 of them would exhaust it, and `file delete` needs it to free that disk.
+A payload's disk that is wholly full takes no stream record, so a restart then repeated those streams (160 MB of 160 MB in that test). The records now use half of the agent's reserve of 1 MiB,
+which holds about 128 of them. `file delete` needs the other half to free that disk.
+
+### An expiry that is in doubt
+
+That fix relied on a record and a receipt, and either can be lost. All 6 files arrived and still got a plain `file_expired` in each of three runs: with a full disk and an agent's restart,
+with a restore, and with a spacecraft that restarted while the agent was off. **Invariant.** The event denies an arrival only if the agent can prove that there was none.
+
+Writing the record before the stream's last byte would stop a full disk from being freed, and covers neither of the other two cases. Durable receipts would not cover the restore.
+So the default is now doubt, which needs no storage: the file was there when the agent started, or a written stream failed without the receipt *unsent*. The cost is that a file
+which expires across any restart of the agent is `unconfirmed`, even if it never left. Afterwards the full-disk run had no expiry, the other two had 6 of 6 `unconfirmed`, and a run without a pass had 0 of 6.
