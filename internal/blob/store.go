@@ -3,7 +3,7 @@
 // A store is part of one shard, so its chunks are replicated, scrubbed and rebuilt like the bytes of streams,
 // and its blobs, pins and quota change atomically (package blobtable). Customers share no blob.
 //
-// A blob stays while a Pin names it, while a record of any shard lists it in custody.Record.Blobs, and for
+// A blob stays while a Pin names it, while a record of any shard lists it in recordtable.Record.Blobs, and for
 // Timing.IdleTime after it was last touched. So the owner of a record first writes it, and then calls TouchBlobs:
 // if that succeeds, no collection removes the blobs. A Store is safe for concurrent use.
 package blob

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -90,7 +91,7 @@ func (f *fixture) collectAllUnused(customer fleet.CustomerID) {
 }
 
 func (f *fixture) recordBlob(key string, digest fleet.Digest, expiresAt fleet.Time) {
-	record := custody.Record{RecordScope: custody.RecordScope{Kind: "test", Customer: 1, Spacecraft: 1}, Key: key, Blobs: []fleet.Digest{digest}, BlobsExpireAt: expiresAt}
+	record := recordtable.Record{RecordScope: recordtable.RecordScope{Kind: "test", Customer: 1, Spacecraft: 1}, Key: key, Blobs: []fleet.Digest{digest}, BlobsExpireAt: expiresAt}
 	requireSuccess(f.Ground.PutRecord(f.t.Context(), custody.PutRecord{Record: record, LimitBytes: 1 << 20}))
 }
 

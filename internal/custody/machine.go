@@ -23,6 +23,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -33,7 +34,7 @@ type Machine struct {
 	queues    map[fleet.SpacecraftID]*Queue
 	devices   map[fleet.DeviceID]DeviceOwner
 	history   history
-	records   recordTable
+	records   recordtable.Table
 	blobs     *blobtable.Table
 	captures  []*streamCapture
 	// outbox and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
@@ -57,7 +58,7 @@ func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 		finished:    btree.NewG(treeDegree, hasFinishedEarlier),
 		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
 		history:     newHistory(),
-		records:     newRecordTable(),
+		records:     recordtable.New(),
 		blobs:       blobtable.Snapshot{}.BuildTable(),
 	}
 }

@@ -47,7 +47,7 @@ func (t *transaction) recordOverride(epoch uint64) {
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
 		h.RestartCount = 0
 		t.overrideQueues()
-		t.records.markOverridden()
+		t.records.MarkOverridden()
 		t.blobs.MarkRewound(t.now)
 	}
 }
@@ -111,16 +111,6 @@ func (s *Stream) getLossReason() string {
 		return ReasonOverridden
 	}
 	return stopReasons[StopStateLost]
-}
-
-// markOverridden sets Record.IsOverridden in every pending record. The new version refuses a write that was prepared without it.
-func (t *recordTable) markOverridden() {
-	for _, record := range collectRecords(t.pending.byAge) {
-		stored, _ := t.byKey.Get(&record)
-		t.deleteRecord(stored)
-		record.Version, record.IsOverridden = t.lastVersion+1, true
-		t.insertRecord(&record)
-	}
 }
 
 // countOverriddenInDoubt returns the inbound bytes that lost commands may have delivered.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -78,14 +79,14 @@ func TestOverrideConfirmsNoExpiryAndNoCancellation(t *testing.T) {
 func TestOverrideMarksOnlyPendingRecords(t *testing.T) {
 	pair := newTestPair(t)
 	for key, isPending := range map[string]bool{"pending": true, "settled": false} {
-		pair.ground.apply(0, Command{Operation: &PutRecord{Record: Record{Key: key, IsPending: isPending}, LimitBytes: 1 << 20}}, 0)
+		pair.ground.apply(0, Command{Operation: &PutRecord{Record: recordtable.Record{Key: key, IsPending: isPending}, LimitBytes: 1 << 20}}, 0)
 	}
 	before := pair.ground.GetRecordView().ListPendingRecords()[0]
 	pair.overrideFrom(pair.ground.Snapshot()())
 	if failure := pair.ground.apply(0, Command{Operation: &PutRecord{Record: before}}, 0).Failure; failure != FailureConflict {
 		t.Errorf("a write from before the override has the failure %v, expected a conflict", failure)
 	}
-	if records := pair.ground.GetRecordView().ListRecords(RecordFilter{}); len(records) != 2 || !records[0].IsOverridden || records[1].IsOverridden {
+	if records := pair.ground.GetRecordView().ListRecords(recordtable.RecordFilter{}); len(records) != 2 || !records[0].IsOverridden || records[1].IsOverridden {
 		t.Errorf("the records are %+v, expected IsOverridden only in the pending one", records)
 	}
 }

@@ -5,21 +5,22 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 const testRecordLimitBytes = 32 << 10
 
-var testScope = RecordScope{Kind: "job", Customer: 1, Spacecraft: 1}
+var testScope = recordtable.RecordScope{Kind: "job", Customer: 1, Spacecraft: 1}
 
-func putTestRecord(machine *Machine, now fleet.Time, record Record) Failure {
-	record.Value = make([]byte, 1024-recordOverheadBytes-len(record.Key))
+func putTestRecord(machine *Machine, now fleet.Time, record recordtable.Record) Failure {
+	record.Value = make([]byte, 1024-recordtable.RecordOverheadBytes-len(record.Key))
 	put := &PutRecord{Record: record, LimitBytes: testRecordLimitBytes, Events: []Event{{Kind: EventInstalled}}}
 	return machine.Apply(0, &Command{Now: now, Stream: fleet.StreamID{Spacecraft: 1}, Operation: put}, 0).Failure
 }
 
 func TestRepeatedPutPublishesOneEventAndSurvivesSnapshot(t *testing.T) {
-	machine, record := NewMachine(1, false), Record{RecordScope: testScope, Key: "a", IsPending: true}
+	machine, record := NewMachine(1, false), recordtable.Record{RecordScope: testScope, Key: "a", IsPending: true}
 	if first, repeat := putTestRecord(machine, 1, record), putTestRecord(machine, 2, record); first != FailureNone || repeat != FailureConflict {
 		t.Fatalf("the failures are %d and %d, expected none and a conflict", first, repeat)
 	}
@@ -38,34 +39,34 @@ func TestRepeatedPutPublishesOneEventAndSurvivesSnapshot(t *testing.T) {
 
 func TestEvictionSparesPendingRecordsAndOtherCustomers(t *testing.T) {
 	machine := NewMachine(1, false)
-	putTestRecord(machine, 1, Record{RecordScope: RecordScope{"job", 2, 1}, Key: "other"})
+	putTestRecord(machine, 1, recordtable.Record{RecordScope: recordtable.RecordScope{Kind: "job", Customer: 2, Spacecraft: 1}, Key: "other"})
 	refusedCount := 0
 	for index := range 300 {
-		if putTestRecord(machine, 1, Record{RecordScope: testScope, Key: fmt.Sprint("pending", index), IsPending: true}) == FailureFull {
+		if putTestRecord(machine, 1, recordtable.Record{RecordScope: testScope, Key: fmt.Sprint("pending", index), IsPending: true}) == FailureFull {
 			refusedCount++
 		}
-		putTestRecord(machine, 1, Record{RecordScope: testScope, Key: fmt.Sprint("settled", index)})
+		putTestRecord(machine, 1, recordtable.Record{RecordScope: testScope, Key: fmt.Sprint("settled", index)})
 	}
 	requireCounts := func(expected map[string]int) {
 		t.Helper()
 		for prefix, expectedCount := range expected {
-			if count := len(machine.GetRecordView().ListRecords(RecordFilter{RecordScope: RecordScope{Kind: "job"}, KeyPrefix: prefix})); count != expectedCount {
+			if count := len(machine.GetRecordView().ListRecords(recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: "job"}, KeyPrefix: prefix})); count != expectedCount {
 				t.Errorf("%d records start with %q, expected %d", count, prefix, expectedCount)
 			}
 		}
 	}
 	requireCounts(map[string]int{"other": 1, "pending": 257, "settled": 33, "settled299": 1})
-	putTestRecord(machine, fleet.Time(1).Add(Retention), Record{RecordScope: testScope, Key: "new"})
+	putTestRecord(machine, fleet.Time(1).Add(Retention), recordtable.Record{RecordScope: testScope, Key: "new"})
 	requireCounts(map[string]int{"other": 1, "pending": 300 - refusedCount, "settled": 2, "new": 1})
 }
 
 func TestLatestCountIncludesAllRecordsOfTheSameCreationTime(t *testing.T) {
 	machine := NewMachine(1, false)
 	for index, createdAt := range []fleet.Time{1, 2, 2, 2, 3} {
-		putTestRecord(machine, createdAt, Record{RecordScope: testScope, Key: fmt.Sprint(index)})
+		putTestRecord(machine, createdAt, recordtable.Record{RecordScope: testScope, Key: fmt.Sprint(index)})
 	}
 	for latestCount, expected := range map[int]int{1: 1, 2: 4, 4: 4, 9: 5} {
-		if actual := len(machine.GetRecordView().ListRecords(RecordFilter{RecordScope: testScope, LatestCount: latestCount})); actual != expected {
+		if actual := len(machine.GetRecordView().ListRecords(recordtable.RecordFilter{RecordScope: testScope, LatestCount: latestCount})); actual != expected {
 			t.Errorf("LatestCount %d selected %d records, expected %d", latestCount, actual, expected)
 		}
 	}

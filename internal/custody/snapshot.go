@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -26,11 +27,11 @@ type Snapshot struct {
 	Devices          map[fleet.DeviceID]DeviceOwner
 	History          history
 	FinishedCount    int
-	Records          []Record           `cbor:",omitempty"`
-	Outbox           eventOutbox        `cbor:",omitzero"`
-	DatagramLockBoot uint64             `cbor:",omitempty"`
-	Blobs            blobtable.Snapshot `cbor:",omitzero"`
-	Finished         []*Stream          `cbor:"-"`
+	Records          []recordtable.Record `cbor:",omitempty"`
+	Outbox           eventOutbox          `cbor:",omitzero"`
+	DatagramLockBoot uint64               `cbor:",omitempty"`
+	Blobs            blobtable.Snapshot   `cbor:",omitzero"`
+	Finished         []*Stream            `cbor:"-"`
 }
 
 // QueueSnapshot is the stored form of a Queue.
@@ -51,7 +52,7 @@ type QueueSnapshot struct {
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
 func (m *Machine) Snapshot() (encode func() []byte) {
-	finished, records, blobs := m.finished.Clone(), m.records.byKey.Clone(), m.blobs.GetView()
+	finished, records, blobs := m.finished.Clone(), m.records.GetView(), m.blobs.GetView()
 	state := Snapshot{Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
 	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
@@ -69,7 +70,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		for _, queue := range state.Queues {
 			sizeBytes += len(queue.Streams) * typicalStreamBytes
 		}
-		state.Records, state.Blobs = collectRecords(records), blobs.BuildSnapshot()
+		state.Records, state.Blobs = records.ListAllRecords(), blobs.BuildSnapshot()
 		encoded := slices.Grow(wire.AppendEncoded([]byte{snapshotVersion}, &state), sizeBytes)
 		var current Stream
 		for _, queue := range state.Queues {
@@ -115,7 +116,7 @@ func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machin
 	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
 	machine.blobs = state.Blobs.BuildTable()
 	for _, record := range state.Records {
-		machine.records.insertRecord(&record)
+		machine.records.InsertRecord(&record)
 	}
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)

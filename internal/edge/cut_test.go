@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -95,7 +96,7 @@ func TestPayloadsResetIsRepeatedByTheNextProcess(t *testing.T) {
 	device.dropsInput.Store(false)
 	f.expectEnd(server, syscall.ECONNRESET)
 	f.waitUntil("the RST is recorded as confirmed", func() bool {
-		records := requireValue(f.Space[1].ListRecords(f.ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: resetRecordKind}}))
+		records := requireValue(f.Space[1].ListRecords(f.ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: resetRecordKind}}))
 		return len(records) == 1 && !records[0].IsPending
 	})
 }

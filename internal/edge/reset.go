@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -19,7 +20,7 @@ const (
 	resetRecordLimitBytes = 256 << 10
 )
 
-// pendingReset has the arguments of tcp.Stack.Reset. On board it is the value of a custody.Record.
+// pendingReset has the arguments of tcp.Stack.Reset. On board it is the value of a recordtable.Record.
 type pendingReset struct {
 	Connection             []byte
 	Saved, Delivered, Sent uint64
@@ -75,8 +76,8 @@ func (p *pump) endWithReset(err error) state {
 
 // saveReset records a payload's RST for the next process, and repeats it.
 func (p *peer) saveReset(info *custody.StreamInfo, reset pendingReset, done func(error)) {
-	record := custody.Record{
-		RecordScope: custody.RecordScope{Kind: resetRecordKind, Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft},
+	record := recordtable.Record{
+		RecordScope: recordtable.RecordScope{Kind: resetRecordKind, Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft},
 		Key:         p.getResetKeyPrefix() + info.ID.String() + "/", IsPending: true, Value: wire.Encode(&reset),
 	}
 	p.edge.service.PutRecord(custody.PutRecord{Record: record, LimitBytes: resetRecordLimitBytes}, func(err error) {
@@ -92,8 +93,8 @@ func (p *peer) getResetKeyPrefix() string { return p.address.String() + "/" }
 
 // resumeResets repeats the recorded RSTs whose keys have keyPrefix.
 func (p *peer) resumeResets(keyPrefix string) {
-	filter := custody.RecordFilter{RecordScope: custody.RecordScope{Kind: resetRecordKind}, KeyPrefix: keyPrefix}
-	p.edge.service.VisitRecords(filter, func(records []custody.Record) {
+	filter := recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: resetRecordKind}, KeyPrefix: keyPrefix}
+	p.edge.service.VisitRecords(filter, func(records []recordtable.Record) {
 		for _, record := range records {
 			var reset pendingReset
 			if _, err := wire.Decode(record.Value, &reset); err != nil || !record.IsPending {

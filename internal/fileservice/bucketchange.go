@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -16,7 +16,7 @@ import (
 const maxConcurrentPartChecks = 16
 
 // openPartStore returns the store of one customer's parts from one spacecraft.
-func openPartStore(store *bucket.Bucket, scope custody.RecordScope) bucket.PartStore {
+func openPartStore(store *bucket.Bucket, scope recordtable.RecordScope) bucket.PartStore {
 	return bucket.PartStore{Bucket: store, Directory: fmt.Sprintf("%s/%d-%d", inbox.PartDirectory, scope.Customer, scope.Spacecraft)}
 }
 
@@ -29,9 +29,9 @@ func (s *Service) CheckBucketChange(ctx context.Context, registry *fleet.Registr
 	}
 	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
 	defer cancel()
-	scopes := map[custody.RecordScope]bool{}
+	scopes := map[recordtable.RecordScope]bool{}
 	for _, payload := range registry.ListCustomerPayloads(customer.ID) {
-		scopes[custody.RecordScope{Customer: customer.ID, Spacecraft: payload.Spacecraft}] = true
+		scopes[recordtable.RecordScope{Customer: customer.ID, Spacecraft: payload.Spacecraft}] = true
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPartChecks)
@@ -44,7 +44,7 @@ func (s *Service) CheckBucketChange(ctx context.Context, registry *fleet.Registr
 	return nil
 }
 
-func (s *Service) checkPartsAreCopied(ctx context.Context, previous, next fleet.Bucket, scope custody.RecordScope) error {
+func (s *Service) checkPartsAreCopied(ctx context.Context, previous, next fleet.Bucket, scope recordtable.RecordScope) error {
 	parts, err := s.listReadableParts(ctx, previous, scope)
 	if err != nil || len(parts) == 0 {
 		return err
@@ -63,7 +63,7 @@ func (s *Service) checkPartsAreCopied(ctx context.Context, previous, next fleet.
 }
 
 // listReadableParts returns the length of each part, or none if the store refuses access.
-func (s *Service) listReadableParts(ctx context.Context, config fleet.Bucket, scope custody.RecordScope) (lengths map[string]int64, err error) {
+func (s *Service) listReadableParts(ctx context.Context, config fleet.Bucket, scope recordtable.RecordScope) (lengths map[string]int64, err error) {
 	store, err := s.openBucket(config)
 	if err == nil {
 		defer store.Close()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -330,7 +331,7 @@ func (e *exporter) reportFailure(ctx context.Context, failure *inbox.StreamError
 	event := e.buildEvent(custody.EventStoreFailed, info)
 	event.Reason = protocol.BuildFailure(failure).Message
 	key := fmt.Sprint("failure/", e.Clock.Now().ToTime().Truncate(failureEventInterval).Unix())
-	_ = e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, event) // The next failure repeats it.
+	_ = e.putRecord(ctx, recordtable.Record{RecordScope: e.scope, Key: key}, event) // The next failure repeats it.
 }
 
 // CopyStream implements inbox.Source.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -22,7 +23,7 @@ func (s *recordingShards) PutRecord(_ context.Context, put custody.PutRecord) er
 	return nil
 }
 
-func (s *recordingShards) ListRecords(_ context.Context, filter custody.RecordFilter) (records []custody.Record, _ error) {
+func (s *recordingShards) ListRecords(_ context.Context, filter recordtable.RecordFilter) (records []recordtable.Record, _ error) {
 	for _, put := range s.puts {
 		if put.Record.Version = 1; put.Record.Kind == filter.Kind {
 			records = append(records, put.Record)
@@ -50,7 +51,7 @@ func (s *recordingShards) listEvents() (events []custody.Event) {
 
 func newTestExporter(shards *recordingShards, mayRemoveParts bool) *exporter {
 	service := &Service{Config: Config{Shards: shards, Clock: shards}, exports: map[fleet.CustomerID]*customerExport{}}
-	key := leadertask.Key{Scope: custody.RecordScope{Spacecraft: 1}}
+	key := leadertask.Key{Scope: recordtable.RecordScope{Spacecraft: 1}}
 	return &exporter{exportRecorder: service.newRecorder(key, inbox.LaneRoutine), forwarder: &forwarder{mayRemoveParts: &mayRemoveParts}}
 }
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -72,7 +72,7 @@ func (f *forwarder) removeUser() {
 }
 
 // findBucketKey returns false unless the scope's customer has a bucket.
-func (s *Service) findBucketKey(scope custody.RecordScope) (key leadertask.Key, hasBucket bool) {
+func (s *Service) findBucketKey(scope recordtable.RecordScope) (key leadertask.Key, hasBucket bool) {
 	if registry := s.GetRegistry(); registry != nil && registry.GetCustomer(scope.Customer) != nil {
 		key = leadertask.Key{Scope: scope, Bucket: registry.GetCustomer(scope.Customer).Bucket}
 	}
@@ -80,7 +80,7 @@ func (s *Service) findBucketKey(scope custody.RecordScope) (key leadertask.Key, 
 }
 
 func (s *Service) forwardStream(ctx context.Context, buffered shard.BufferedStream) {
-	key, hasBucket := s.findBucketKey(custody.RecordScope{Customer: buffered.Info.Spec.Customer, Spacecraft: buffered.Info.ID.Spacecraft})
+	key, hasBucket := s.findBucketKey(recordtable.RecordScope{Customer: buffered.Info.Spec.Customer, Spacecraft: buffered.Info.ID.Spacecraft})
 	if !hasBucket {
 		buffered.Finish(false)
 		return

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -33,7 +34,7 @@ func formatBucket(config fleet.Bucket) string { return config.URL + " at " + con
 // exportRecorder commits for one lane of one customer on one spacecraft. It is safe for concurrent use.
 type exportRecorder struct {
 	*Service
-	scope  custody.RecordScope
+	scope  recordtable.RecordScope
 	bucket fleet.Bucket
 	lane   inbox.Lane
 }
@@ -43,11 +44,11 @@ func (s *Service) newRecorder(key leadertask.Key, lane inbox.Lane) exportRecorde
 	return exportRecorder{s, key.Scope, key.Bucket, lane}
 }
 
-func (s *Service) putRecord(ctx context.Context, record custody.Record, events ...custody.Event) error {
+func (s *Service) putRecord(ctx context.Context, record recordtable.Record, events ...custody.Event) error {
 	return s.Shards.PutRecord(ctx, custody.PutRecord{Record: record, LimitBytes: exportLimitBytes, Events: events})
 }
 
-func (r exportRecorder) getMovedPartsRecord(ctx context.Context) (custody.Record, error) {
+func (r exportRecorder) getMovedPartsRecord(ctx context.Context) (recordtable.Record, error) {
 	return shard.GetRecord(ctx, r.Shards, kindExport, r.scope, movedPartsKeys[r.lane])
 }
 
@@ -68,7 +69,7 @@ func (r exportRecorder) markMovedParts(ctx context.Context) error {
 }
 
 // listStrandedPartEvents returns an event if record says that another bucket than r's has parts.
-func (r exportRecorder) listStrandedPartEvents(record custody.Record) []custody.Event {
+func (r exportRecorder) listStrandedPartEvents(record recordtable.Record) []custody.Event {
 	if !record.IsPending || len(record.Value) == 0 || string(record.Value) == formatBucket(r.bucket) {
 		return nil
 	}
@@ -80,7 +81,7 @@ func (r exportRecorder) listStrandedPartEvents(record custody.Record) []custody.
 }
 
 // reportStrandedParts publishes the result of listStrandedPartEvents once.
-func (r exportRecorder) reportStrandedParts(ctx context.Context, record custody.Record) error {
+func (r exportRecorder) reportStrandedParts(ctx context.Context, record recordtable.Record) error {
 	events := r.listStrandedPartEvents(record)
 	record.Value = nil
 	return r.putRecord(ctx, record, events...)
@@ -125,7 +126,7 @@ func (r exportRecorder) recordFiles(ctx context.Context, info custody.StreamInfo
 	if len(events) == 0 {
 		return nil
 	}
-	err := r.putRecord(ctx, custody.Record{RecordScope: r.scope, Key: files[0].Stream.ID}, events...)
+	err := r.putRecord(ctx, recordtable.Record{RecordScope: r.scope, Key: files[0].Stream.ID}, events...)
 	if err == nil {
 		r.updateExport(r.scope.Customer, func(export *customerExport) {
 			export.totals.StoredFileCount += uint64(len(events))

@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -60,7 +60,7 @@ func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (ta
 		if record.Kind != kindExport || customer == nil || registry.GetSpacecraft(record.Spacecraft) == nil {
 			continue
 		}
-		work.DownlinkScopes = append(work.DownlinkScopes, custody.RecordScope{Customer: record.Customer, Spacecraft: record.Spacecraft})
+		work.DownlinkScopes = append(work.DownlinkScopes, recordtable.RecordScope{Customer: record.Customer, Spacecraft: record.Spacecraft})
 		key := leadertask.Key{Scope: record.RecordScope, Version: record.Version, Bucket: customer.Bucket}
 		if recorder := s.newRecorder(key, inbox.LaneRoutine); recorder.listStrandedPartEvents(record) != nil {
 			tasks = append(tasks, leadertask.Task{Key: key, Run: func(ctx context.Context) error { return recorder.reportStrandedParts(ctx, record) }})

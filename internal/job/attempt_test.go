@@ -19,6 +19,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
@@ -261,7 +262,7 @@ type meetingShards struct {
 	readCount atomic.Int64
 }
 
-func (s *meetingShards) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+func (s *meetingShards) ListRecords(ctx context.Context, filter recordtable.RecordFilter) ([]recordtable.Record, error) {
 	records, err := s.Shards.ListRecords(ctx, filter)
 	if filter.Kind == kindTransfer && filter.LatestCount > 0 {
 		for s.readCount.Add(1); s.readCount.Load() < 2; {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -52,9 +53,9 @@ func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, 
 		put.Record.Version = 0
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: t.GetStreamID(0)}, Job: &put})
 	}
-	replies, replyErr := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindReply}})
+	replies, replyErr := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindReply}})
 	for _, reply := range replies {
-		put := custody.PutRecord{Record: custody.Record{RecordScope: reply.RecordScope, Key: reply.Key, Value: reply.Value}, LimitBytes: limitBytesByKind[kindReply]}
+		put := custody.PutRecord{Record: recordtable.Record{RecordScope: reply.RecordScope, Key: reply.Key, Value: reply.Value}, LimitBytes: limitBytesByKind[kindReply]}
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: reply.Spacecraft}}, Job: &put})
 	}
 	return records, cmp.Or(err, replyErr)

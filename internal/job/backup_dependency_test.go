@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -30,7 +31,7 @@ func (s *dependencyShards) GetStream(context.Context, fleet.StreamID) (custody.S
 func TestBackupDropsOnlyADeliveredDependency(t *testing.T) {
 	for state, expected := range map[custody.State]uint64{custody.StateDelivered: 0, custody.StateQueued: 2, custody.StateFailed: 2} {
 		service := &Service{Config: Config{Shards: &dependencyShards{state: state}}}
-		stored := &Transfer{StreamOptions: StreamOptions{After: 2}, Outcome: Outcome{State: api.JobExpired}, scope: custody.RecordScope{Kind: kindTransfer}}
+		stored := &Transfer{StreamOptions: StreamOptions{After: 2}, Outcome: Outcome{State: api.JobExpired}, scope: recordtable.RecordScope{Kind: kindTransfer}}
 		if err := service.saveTransfer(t.Context(), stored); err != nil {
 			t.Fatal(err)
 		}
@@ -47,7 +48,7 @@ func TestBackupDropsOnlyADeliveredDependency(t *testing.T) {
 func TestBackupDropsOnlyADependencyWhoseJobHasSucceeded(t *testing.T) {
 	for state, expected := range map[api.JobState]uint64{api.JobInstalled: 0, api.JobInterrupted: 2, api.JobFailed: 2, api.JobCommandFailed: 2} {
 		service := &Service{Config: Config{Shards: &dependencyShards{state: custody.StateDelivered, jobID: "first"}}}
-		if err := service.saveTransfer(t.Context(), &Transfer{JobID: "first", Outcome: Outcome{State: state}, scope: custody.RecordScope{Kind: kindTransfer}}); err != nil {
+		if err := service.saveTransfer(t.Context(), &Transfer{JobID: "first", Outcome: Outcome{State: state}, scope: recordtable.RecordScope{Kind: kindTransfer}}); err != nil {
 			t.Fatal(err)
 		}
 		dependent := &Transfer{JobID: "second", StreamOptions: StreamOptions{After: 2}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
@@ -44,7 +45,7 @@ func (t *Transfer) hasSucceeded() bool {
 
 // HasDependencyReachedAgent reports whether info follows an undelivered stream of a job, whose later streams have reached the agent.
 func (s *Service) HasDependencyReachedAgent(ctx context.Context, info *custody.StreamInfo) (bool, error) {
-	scope := custody.RecordScope{Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft}
+	scope := recordtable.RecordScope{Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft}
 	dependent := &Transfer{scope: scope}
 	dependent.After = info.Dependency
 	dependency, err := s.findDependencyTransfer(ctx, dependent)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -19,7 +20,7 @@ func (s *recordingShards) PutRecord(_ context.Context, put custody.PutRecord) er
 	return nil
 }
 
-func (s *recordingShards) ListRecords(_ context.Context, filter custody.RecordFilter) (records []custody.Record, _ error) {
+func (s *recordingShards) ListRecords(_ context.Context, filter recordtable.RecordFilter) (records []recordtable.Record, _ error) {
 	for _, put := range s.puts {
 		if put.Record.Version = 1; put.Record.Kind == filter.Kind {
 			records = append(records, put.Record)

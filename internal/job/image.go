@@ -9,7 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -55,7 +55,7 @@ func (s *Service) findPlatform(ctx context.Context, t *Transfer) (string, error)
 	if t.Platform != "" {
 		return t.Platform, nil
 	}
-	recent, err := s.listTransfers(ctx, custody.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
+	recent, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
 	if index := slices.IndexFunc(recent, func(other *Transfer) bool { return other.PayloadAddress == t.PayloadAddress && other.Platform != "" }); index >= 0 {
 		return recent[index].Platform, nil
 	}
@@ -86,7 +86,7 @@ func (s *Service) addOtherImages(ctx context.Context, t *Transfer, registry *fle
 	}
 	scope := t.scope
 	scope.Kind = kindVersion
-	records, err := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: scope, KeyPrefix: t.PayloadAddress.String() + "/", LatestCount: searchedVersionCount})
+	records, err := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: scope, KeyPrefix: t.PayloadAddress.String() + "/", LatestCount: searchedVersionCount})
 	var images []encoder.Content
 	for _, record := range records {
 		if version, err := decodeVersion(record); err == nil && version.Content.Layers != "" && t.mayUseAsBase(registry, getVersionPath(record.Key), version.Sender) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -35,7 +36,7 @@ func buildListing(registry *fleet.Registry, request custody.StreamInfo, header p
 	return listing{RequestedAt: request.OpenedAt, ListedAt: request.EndedAt, AnsweredAt: answeredAt, Compressed: compressed}
 }
 
-func (s *Service) loadListing(ctx context.Context, scope custody.RecordScope, payload netip.Addr) (record custody.Record, stored listing, err error) {
+func (s *Service) loadListing(ctx context.Context, scope recordtable.RecordScope, payload netip.Addr) (record recordtable.Record, stored listing, err error) {
 	if record, err = shard.GetRecord(ctx, s.Shards, kindListing, scope, payload.String()+"/"); err == nil && record.Version != 0 {
 		_, err = wire.DecodeStored(record.Value, &stored)
 	}
@@ -58,7 +59,7 @@ func isAtOrBelow(name, directory string) bool {
 // GetManifest returns, with ListedAt in cluster time, a payload's stored listing at or below remotePath, which is empty or a result of protocol.CleanPath.
 // It has only the files and jobs whose path isVisible accepts.
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string, isVisible func(name string) bool) (api.Manifest, error) {
-	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
+	_, stored, listingErr := s.loadListing(ctx, recordtable.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
 	transfers, err := s.ListTransfers(ctx, payload.Customer, payload.Spacecraft, "")
 	if err := cmp.Or(listingErr, err); err != nil {
 		return api.Manifest{}, err

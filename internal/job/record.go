@@ -14,6 +14,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -43,7 +44,7 @@ type jobRecord struct {
 	// Change, unless nil, may not have reached every transfer. No other change starts until it has.
 	Change *change `cbor:",omitempty"`
 
-	stored custody.Record
+	stored recordtable.Record
 }
 
 // change may be applied any number of times, also after later ones.
@@ -75,15 +76,15 @@ func visitConcurrently[Item any](items []Item, visit func(Item) error) error {
 	return group.Wait()
 }
 
-func decodeJobRecord(record custody.Record) (*jobRecord, error) {
+func decodeJobRecord(record recordtable.Record) (*jobRecord, error) {
 	j := &jobRecord{stored: record}
 	_, err := wire.DecodeStored(record.Value, j)
 	return j, err
 }
 
 func newJobRecord(customer fleet.CustomerID, jobID string) *jobRecord {
-	scope := custody.RecordScope{Kind: kindJob, Customer: customer, Spacecraft: custody.NoSpacecraft}
-	return &jobRecord{JobID: jobID, stored: custody.Record{RecordScope: scope, Key: jobID + "/"}}
+	scope := recordtable.RecordScope{Kind: kindJob, Customer: customer, Spacecraft: recordtable.NoSpacecraft}
+	return &jobRecord{JobID: jobID, stored: recordtable.Record{RecordScope: scope, Key: jobID + "/"}}
 }
 
 // loadJobRecord returns a new record if none is stored.
@@ -176,8 +177,8 @@ func (s *Service) applyChange(ctx context.Context, j *jobRecord) (err error) {
 // publishEvent writes to the shard of a target, because a customer's events are read from those. The record prevents a second event.
 func (s *Service) publishEvent(ctx context.Context, j *jobRecord) error {
 	event := *j.Change.Event
-	scope := custody.RecordScope{Kind: kindEvent, Customer: event.Customer, Spacecraft: event.Stream.Spacecraft}
-	return shard.IgnoreConflict(s.putRecord(ctx, custody.Record{RecordScope: scope, Key: fmt.Sprintf("%s/%d/%d/", j.JobID, j.stored.UpdatedAt, j.stored.Version)}, event))
+	scope := recordtable.RecordScope{Kind: kindEvent, Customer: event.Customer, Spacecraft: event.Stream.Spacecraft}
+	return shard.IgnoreConflict(s.putRecord(ctx, recordtable.Record{RecordScope: scope, Key: fmt.Sprintf("%s/%d/%d/", j.JobID, j.stored.UpdatedAt, j.stored.Version)}, event))
 }
 
 // computeFingerprint identifies what a job does, and where.
@@ -249,8 +250,8 @@ func (s *Service) applyCreations(ctx context.Context, j *jobRecord) error {
 	}
 	transfers := make([]*Transfer, len(creations))
 	for index, created := range creations {
-		scope := custody.RecordScope{Kind: kindTransfer, Customer: j.stored.Customer, Spacecraft: created.Spacecraft}
-		if transfers[index], err = decodeTransfer(custody.Record{RecordScope: scope, Value: created.Transfer}); err != nil {
+		scope := recordtable.RecordScope{Kind: kindTransfer, Customer: j.stored.Customer, Spacecraft: created.Spacecraft}
+		if transfers[index], err = decodeTransfer(recordtable.Record{RecordScope: scope, Value: created.Transfer}); err != nil {
 			return err
 		}
 	}
@@ -278,7 +279,7 @@ func (s *Service) createTransfers(ctx context.Context, transfers []*Transfer, is
 func (s *Service) LoadJob(ctx context.Context, customer fleet.CustomerID, jobID string) ([]*Transfer, error) {
 	transfers, err := s.ListTransfers(ctx, customer, 0, jobID)
 	if err == nil && (len(transfers) == 0 || len(transfers) < transfers[0].TargetCount) {
-		var record custody.Record
+		var record recordtable.Record
 		if record, err = shard.GetRecord(ctx, s.Shards, kindJob, newJobRecord(customer, jobID).stored.RecordScope, jobID+"/"); err == nil && record.IsPending {
 			_, err = s.finishSteps(ctx, record.Customer, jobID)
 		}

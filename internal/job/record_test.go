@@ -13,6 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -23,7 +24,7 @@ import (
 type failingShards struct {
 	recordingShards
 	mutex             sync.Mutex
-	records           []custody.Record
+	records           []recordtable.Record
 	lastVersion       uint64
 	remainingPutCount int
 }
@@ -35,11 +36,11 @@ func (s *failingShards) PutRecord(_ context.Context, put custody.PutRecord) erro
 		return shard.ErrUnavailable
 	}
 	record := put.Record
-	index := slices.IndexFunc(s.records, func(stored custody.Record) bool {
+	index := slices.IndexFunc(s.records, func(stored recordtable.Record) bool {
 		return stored.RecordScope == record.RecordScope && stored.Key == record.Key
 	})
 	if index < 0 {
-		index, s.records = len(s.records), append(s.records, custody.Record{CreatedAt: fleet.Time(s.lastVersion + 1)})
+		index, s.records = len(s.records), append(s.records, recordtable.Record{CreatedAt: fleet.Time(s.lastVersion + 1)})
 	}
 	if s.records[index].Version != record.Version {
 		return shard.ErrConflict
@@ -50,10 +51,10 @@ func (s *failingShards) PutRecord(_ context.Context, put custody.PutRecord) erro
 	return nil
 }
 
-func (s *failingShards) ListRecords(_ context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+func (s *failingShards) ListRecords(_ context.Context, filter recordtable.RecordFilter) ([]recordtable.Record, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.records), func(record custody.Record) bool {
+	return slices.DeleteFunc(slices.Clone(s.records), func(record recordtable.Record) bool {
 		return record.Kind != filter.Kind || !strings.HasPrefix(record.Key, filter.KeyPrefix)
 	}), nil
 }
@@ -73,10 +74,10 @@ func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Trans
 }
 
 // runLeaderTasks restores the writes, runs the task of each pending job record as a leader does, and returns their records.
-func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []custody.Record {
-	listPending := func() []custody.Record {
-		records, _ := shards.ListRecords(t.Context(), custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindJob}})
-		return slices.DeleteFunc(records, func(record custody.Record) bool { return !record.IsPending })
+func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []recordtable.Record {
+	listPending := func() []recordtable.Record {
+		records, _ := shards.ListRecords(t.Context(), recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindJob}})
+		return slices.DeleteFunc(records, func(record recordtable.Record) bool { return !record.IsPending })
 	}
 	shards.remainingPutCount = 1000
 	records := listPending()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -26,7 +26,7 @@ func (s *Service) separateReply(ctx context.Context, t *Transfer) error {
 	if len(t.Reply) <= maxInlineReplyBytes {
 		return nil
 	}
-	record := custody.Record{RecordScope: t.scope, Key: t.getReplyKey(), Value: t.Reply}
+	record := recordtable.Record{RecordScope: t.scope, Key: t.getReplyKey(), Value: t.Reply}
 	record.Kind, t.Reply, t.HasSeparateReply = kindReply, nil, true
 	return shard.IgnoreConflict(s.putRecord(ctx, record))
 }

@@ -3,11 +3,11 @@ package job
 import (
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 )
 
 func TestLongReplyTakesNoSpaceFromTheJobHistory(t *testing.T) {
-	shards, transfer := &recordingShards{}, &Transfer{scope: custody.RecordScope{Kind: kindTransfer}}
+	shards, transfer := &recordingShards{}, &Transfer{scope: recordtable.RecordScope{Kind: kindTransfer}}
 	service := &Service{Config: Config{Shards: shards, Clock: shards}}
 	if err := service.finishTransfer(t.Context(), transfer, Outcome{Reply: make([]byte, 16_000)}); err != nil {
 		t.Fatal(err)

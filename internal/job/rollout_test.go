@@ -14,6 +14,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -192,7 +193,7 @@ func TestNoTargetStartsEarlyWhateverCrashesOrRepeats(t *testing.T) {
 				}
 			}}
 			f.Shards = shards
-			var history []custody.Record
+			var history []recordtable.Record
 			for range 120 {
 				shards.remainingPutCount = unlimited
 				targets, j := f.loadTargets(), requireResult(f.loadJobRecord(ctx, 1, rolloutID))
@@ -249,7 +250,7 @@ func (s *countingShards) PutRecord(ctx context.Context, put custody.PutRecord) e
 	return s.Shards.PutRecord(ctx, put)
 }
 
-func (s *countingShards) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+func (s *countingShards) ListRecords(ctx context.Context, filter recordtable.RecordFilter) ([]recordtable.Record, error) {
 	records, err := s.Shards.ListRecords(ctx, filter)
 	s.readCount.Add(int64(max(len(records), 1)))
 	return records, err

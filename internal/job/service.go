@@ -10,7 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/kovarra-orbital/passvpn/internal/blob"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
@@ -63,7 +63,7 @@ func (s *Service) listTasks(work shard.LeaderWork, registry *fleet.Registry) (ta
 	return tasks
 }
 
-func (s *Service) buildTask(record custody.Record) leadertask.Task {
+func (s *Service) buildTask(record recordtable.Record) leadertask.Task {
 	return leadertask.Task{Key: leadertask.Key{Scope: record.RecordScope, Version: record.Version}, Run: func(ctx context.Context) error {
 		if err := shard.IgnoreConflict(s.advanceRecord(ctx, record)); err != nil {
 			return err
@@ -77,7 +77,7 @@ func (s *Service) buildTask(record custody.Record) leadertask.Task {
 	}}
 }
 
-func (s *Service) advanceRecord(ctx context.Context, record custody.Record) error {
+func (s *Service) advanceRecord(ctx context.Context, record recordtable.Record) error {
 	if record.Kind == kindJob {
 		j, err := decodeJobRecord(record)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
@@ -22,10 +23,10 @@ import (
 const (
 	kindTransfer = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
 	kindVersion  = "version"   // PAYLOAD_ADDRESS/PATH//: an installedVersion
-	kindJob      = "job"       // JOB/, with custody.NoSpacecraft: a jobRecord
+	kindJob      = "job"       // JOB/, with recordtable.NoSpacecraft: a jobRecord
 	kindEvent    = "job_event" // JOB/TIME/VERSION/: empty; that version of the job record has published its event
 	kindReply    = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
-	kindUpload   = "upload"    // ENGINEER/DIGEST/, with custody.NoSpacecraft: empty; that restricted account has uploaded the blob
+	kindUpload   = "upload"    // ENGINEER/DIGEST/, with recordtable.NoSpacecraft: empty; that restricted account has uploaded the blob
 	kindListing  = "listing"   // PAYLOAD_ADDRESS/: a listing
 )
 
@@ -127,19 +128,19 @@ type Transfer struct {
 	// ObsoleteStreams may still hold bytes, and are to be cancelled.
 	ObsoleteStreams []uint64 `cbor:",omitempty"`
 
-	scope        custody.RecordScope
+	scope        recordtable.RecordScope
 	version      uint64
 	isOverridden bool
 }
 
 // NewTransfer returns a transfer that is not stored yet.
 func NewTransfer(jobID string, payload *fleet.Payload, sender Sender, request protocol.Request) *Transfer {
-	scope := custody.RecordScope{Kind: kindTransfer, Customer: payload.Customer, Spacecraft: payload.Spacecraft}
+	scope := recordtable.RecordScope{Kind: kindTransfer, Customer: payload.Customer, Spacecraft: payload.Spacecraft}
 	return &Transfer{JobID: jobID, PayloadAddress: payload.Address, Sender: sender, Request: request, scope: scope}
 }
 
 // GetScope returns the transfer's customer and spacecraft.
-func (t *Transfer) GetScope() custody.RecordScope { return t.scope }
+func (t *Transfer) GetScope() recordtable.RecordScope { return t.scope }
 
 // GetStreamID returns the ID of a stream number of the transfer.
 func (t *Transfer) GetStreamID(number uint64) fleet.StreamID {
@@ -150,7 +151,7 @@ func (t *Transfer) getKey() string { return t.JobID + "/" + t.PayloadAddress.Str
 
 func (t *Transfer) isRunning() bool { return t.State == "" }
 
-func decodeTransfer(record custody.Record) (*Transfer, error) {
+func decodeTransfer(record recordtable.Record) (*Transfer, error) {
 	transfer := &Transfer{scope: record.RecordScope, version: record.Version, isOverridden: record.IsOverridden}
 	_, err := wire.DecodeStored(record.Value, transfer)
 	if transfer.State == "" && transfer.Stream == 0 && !transfer.IsAutomatic { // Its sender, up to release 0.3, never began the upload.
@@ -160,7 +161,7 @@ func decodeTransfer(record custody.Record) (*Transfer, error) {
 	return transfer, err
 }
 
-func (s *Service) putRecord(ctx context.Context, record custody.Record, events ...custody.Event) error {
+func (s *Service) putRecord(ctx context.Context, record recordtable.Record, events ...custody.Event) error {
 	return s.Shards.PutRecord(ctx, custody.PutRecord{Record: record, LimitBytes: limitBytesByKind[record.Kind], Events: events})
 }
 
@@ -176,8 +177,8 @@ func (t *Transfer) listBlobs() []fleet.Digest {
 	return nil
 }
 
-func (t *Transfer) buildRecord() custody.Record {
-	record := custody.Record{
+func (t *Transfer) buildRecord() recordtable.Record {
+	record := recordtable.Record{
 		RecordScope: t.scope, Key: t.getKey(), Version: t.version, IsPending: t.isRunning() || len(t.ObsoleteStreams) > 0, Value: wire.Encode(t), Blobs: t.listBlobs(),
 	}
 	if !t.isRunning() && record.Blobs != nil {
@@ -202,7 +203,7 @@ func (s *Service) loadTransfer(ctx context.Context, t *Transfer) (*Transfer, err
 
 // ListTransfers returns the transfers of a job, or of all jobs if jobID is empty, newest first. A zero ID matches everything.
 func (s *Service) ListTransfers(ctx context.Context, customer fleet.CustomerID, spacecraft fleet.SpacecraftID, jobID string) ([]*Transfer, error) {
-	filter := custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindTransfer, Customer: customer, Spacecraft: spacecraft}}
+	filter := recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindTransfer, Customer: customer, Spacecraft: spacecraft}}
 	if jobID != "" {
 		filter.KeyPrefix = jobID + "/"
 	}
@@ -211,10 +212,10 @@ func (s *Service) ListTransfers(ctx context.Context, customer fleet.CustomerID, 
 
 // ListLatestTransfers is ListTransfers for the limit that were created last on each spacecraft.
 func (s *Service) ListLatestTransfers(ctx context.Context, customer fleet.CustomerID, limit int) ([]*Transfer, error) {
-	return s.listTransfers(ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindTransfer, Customer: customer}, LatestCount: limit})
+	return s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindTransfer, Customer: customer}, LatestCount: limit})
 }
 
-func (s *Service) listTransfers(ctx context.Context, filter custody.RecordFilter) ([]*Transfer, error) {
+func (s *Service) listTransfers(ctx context.Context, filter recordtable.RecordFilter) ([]*Transfer, error) {
 	records, err := s.Shards.ListRecords(ctx, filter)
 	if err != nil {
 		return nil, err

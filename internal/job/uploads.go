@@ -4,16 +4,16 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 // This file lets a restricted account push only the blobs that it has uploaded. Otherwise it could push any blob whose digest it knows, and pull it back.
 
-func buildUploadRecord(account *fleet.Engineer, digest fleet.Digest) custody.Record {
-	scope := custody.RecordScope{Kind: kindUpload, Customer: account.Customer, Spacecraft: custody.NoSpacecraft}
-	return custody.Record{RecordScope: scope, Key: fmt.Sprintf("%d/%s/", account.ID, digest)}
+func buildUploadRecord(account *fleet.Engineer, digest fleet.Digest) recordtable.Record {
+	scope := recordtable.RecordScope{Kind: kindUpload, Customer: account.Customer, Spacecraft: recordtable.NoSpacecraft}
+	return recordtable.Record{RecordScope: scope, Key: fmt.Sprintf("%d/%s/", account.ID, digest)}
 }
 
 // RecordUpload follows account's upload of all bytes of a blob.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/job/encoder"
@@ -46,7 +46,7 @@ func getVersionPath(key string) string {
 	return remotePath
 }
 
-func decodeVersion(record custody.Record) (version installedVersion, err error) {
+func decodeVersion(record recordtable.Record) (version installedVersion, err error) {
 	if record.Version != 0 {
 		_, err = wire.DecodeStored(record.Value, &version)
 	}
@@ -57,7 +57,7 @@ func decodeVersion(record custody.Record) (version installedVersion, err error) 
 func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 	scope, key, latest := t.scope, t.getVersionKey(t.Request.Path), installedVersion{Version: t.Request.Version}
 	scope.Kind = kindVersion
-	filter := custody.RecordFilter{RecordScope: scope, KeyPrefix: key}
+	filter := recordtable.RecordFilter{RecordScope: scope, KeyPrefix: key}
 	switch {
 	case t.isUpdate() && t.Request.Digest.IsZero():
 		return nil
@@ -70,9 +70,9 @@ func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 	}
 	records, err := s.Shards.ListRecords(ctx, filter)
 	if len(records) == 0 && !latest.Content.Blob.IsZero() {
-		records = []custody.Record{{RecordScope: scope, Key: key}}
+		records = []recordtable.Record{{RecordScope: scope, Key: key}}
 	}
-	return cmp.Or(err, visitConcurrently(records, func(record custody.Record) error {
+	return cmp.Or(err, visitConcurrently(records, func(record recordtable.Record) error {
 		if stored, err := decodeVersion(record); err != nil || stored.Version >= latest.Version {
 			return err
 		}
@@ -95,7 +95,7 @@ func (s *Service) listBases(ctx context.Context, t *Transfer, registry *fleet.Re
 	case !t.ChosenBase.Blob.IsZero() && !t.isUpdate():
 		return []rankedBase{{Base: encoder.Base{Content: t.ChosenBase}, rank: rankConfirmed}}, nil
 	}
-	recent, recentErr := s.listTransfers(ctx, custody.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
+	recent, recentErr := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, LatestCount: recentTransferCount})
 	bases, err := s.listConfirmedBases(ctx, t, registry)
 	recent = slices.DeleteFunc(recent, func(other *Transfer) bool {
 		return other.PayloadAddress != t.PayloadAddress || other.Request.Operation != t.Request.Operation || other.Content.Blob.IsZero()
@@ -151,7 +151,7 @@ func (s *Service) listConfirmedBases(ctx context.Context, t *Transfer, registry 
 
 // assignVersion gives the transfers of a new job a version above that of each recent job on their spacecraft.
 func (s *Service) assignVersion(ctx context.Context, transfers []*Transfer) error {
-	filter := custody.RecordFilter{RecordScope: transfers[0].scope, LatestCount: 2}
+	filter := recordtable.RecordFilter{RecordScope: transfers[0].scope, LatestCount: 2}
 	if slices.ContainsFunc(transfers, func(t *Transfer) bool { return t.scope != filter.RecordScope }) {
 		filter.Spacecraft = 0
 	}

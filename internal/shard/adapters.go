@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -18,11 +18,11 @@ func IgnoreConflict(err error) error {
 }
 
 // GetRecord returns the first record of kind whose key starts with key, or one with version 0. A zero spacecraft in scope matches any.
-func GetRecord(ctx context.Context, store RecordStore, kind string, scope custody.RecordScope, key string) (custody.Record, error) {
+func GetRecord(ctx context.Context, store RecordStore, kind string, scope recordtable.RecordScope, key string) (recordtable.Record, error) {
 	scope.Kind = kind
-	records, err := store.ListRecords(ctx, custody.RecordFilter{RecordScope: scope, KeyPrefix: key})
+	records, err := store.ListRecords(ctx, recordtable.RecordFilter{RecordScope: scope, KeyPrefix: key})
 	if len(records) == 0 {
-		return custody.Record{RecordScope: scope, Key: key}, err
+		return recordtable.Record{RecordScope: scope, Key: key}, err
 	}
 	return records[0], err
 }

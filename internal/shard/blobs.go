@@ -23,7 +23,7 @@ type BlobShards interface {
 	QueryBlobs(ctx context.Context, query blobtable.Query) (blobtable.Answer, error)
 	// ReadBlobChunk returns, read-only, the bytes from location to the end of its chunk, or ErrNotFound.
 	ReadBlobChunk(ctx context.Context, location BlobLocation) ([]byte, error)
-	// ListRecordedBlobs returns the custody.Record.Blobs of a customer. It fails unless all shards answer, each linearizably.
+	// ListRecordedBlobs returns the recordtable.Record.Blobs of a customer. It fails unless all shards answer, each linearizably.
 	ListRecordedBlobs(ctx context.Context, customer fleet.CustomerID) (map[fleet.Digest]bool, error)
 	// ListLedBlobStores returns the customers whose stores this gateway leads.
 	ListLedBlobStores(ctx context.Context) ([]fleet.CustomerID, error)

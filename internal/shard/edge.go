@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -50,7 +51,7 @@ type EdgeService interface {
 
 	// PutRecord and VisitRecords are as in RecordStore.
 	PutRecord(put custody.PutRecord, done func(error))
-	VisitRecords(filter custody.RecordFilter, visit func([]custody.Record), done func(error))
+	VisitRecords(filter recordtable.RecordFilter, visit func([]recordtable.Record), done func(error))
 
 	// Close may be called from any goroutine. No callback is posted to the loop afterwards: a late
 	// attachment is treated as by CloseUnclaimed, and a datagram is reported as undeliverable.

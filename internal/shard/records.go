@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -16,7 +17,7 @@ type RecordStore interface {
 	// PutRecord fails with ErrConflict if the record has changed, which a repeat of this call may have done.
 	PutRecord(ctx context.Context, put custody.PutRecord) error
 	// ListRecords is linearizable.
-	ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error)
+	ListRecords(ctx context.Context, filter recordtable.RecordFilter) ([]recordtable.Record, error)
 	// FillStream admits and saves the whole content of an empty stream, and does nothing with another stream.
 	// A *RefusalError has failed the stream, and each repeat gets one too.
 	FillStream(ctx context.Context, id fleet.StreamID, fill custody.Fill) error
@@ -40,7 +41,7 @@ type BufferedStream struct {
 
 // LeaderWork is what a gateway's services have to do.
 type LeaderWork struct {
-	PendingRecords []custody.Record
+	PendingRecords []recordtable.Record
 	// DownlinkScopes, without Kind, has each customer with a bucket and each spacecraft from which it has bytes in custody.
-	DownlinkScopes []custody.RecordScope
+	DownlinkScopes []recordtable.RecordScope
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/cli/clitest"
 	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -232,7 +233,7 @@ func TestRejectedPushWithACommandCanBeCorrected(t *testing.T) {
 func TestInterruptedPushOfAJobInDoubtGetsNoSecondJob(t *testing.T) {
 	f := startTransferFixture(t)
 	id := interruptPushWithCommand(t, f).ID
-	record := clitest.RequireResult(shard.GetRecord(t.Context(), f.Ground, "transfer", custody.RecordScope{Customer: 1, Spacecraft: 1}, id+"/10.128.1.2/"))
+	record := clitest.RequireResult(shard.GetRecord(t.Context(), f.Ground, "transfer", recordtable.RecordScope{Customer: 1, Spacecraft: 1}, id+"/10.128.1.2/"))
 	var transfer job.Transfer
 	clitest.RequireResult(wire.DecodeStored(record.Value, &transfer))
 	transfer.State, transfer.IsInDoubt = api.JobFailed, true // As after a restore or an override.

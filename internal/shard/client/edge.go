@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -107,7 +108,7 @@ func (s *edgeService) VisitDevices(gateway string, isLinearizable bool, visit fu
 	visitShardItems(s, s.ListShards(0, 0), protocol.MethodListDevices, query, nil, visit, done)
 }
 
-func (s *edgeService) VisitRecords(filter custody.RecordFilter, visit func([]custody.Record), done func(error)) {
+func (s *edgeService) VisitRecords(filter recordtable.RecordFilter, visit func([]recordtable.Record), done func(error)) {
 	visitShardItems(s, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListRecords, filter, nil, visit, done)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -13,7 +14,7 @@ import (
 // PutRecord implements RecordStore.
 func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) error {
 	spacecraft, group := put.Record.Spacecraft, s.FindShard(put.Record.Spacecraft)
-	if spacecraft == custody.NoSpacecraft {
+	if spacecraft == recordtable.NoSpacecraft {
 		spacecraft, group = 0, s.FindBlobShard(put.Record.Customer)
 	}
 	command, options := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, Operation: &put}, s.getCallOptions()
@@ -35,6 +36,6 @@ func (s recordService) FillStream(ctx context.Context, id fleet.StreamID, fill c
 }
 
 // ListRecords implements RecordStore.
-func (s recordService) ListRecords(ctx context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+func (s recordService) ListRecords(ctx context.Context, filter recordtable.RecordFilter) ([]recordtable.Record, error) {
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListRecords, filter)
 }

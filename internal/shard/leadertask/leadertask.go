@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -26,7 +26,7 @@ const (
 
 // Key identifies a task: the work of one version of a record, or for one bucket.
 type Key struct {
-	Scope   custody.RecordScope
+	Scope   recordtable.RecordScope
 	Version uint64
 	Bucket  fleet.Bucket
 }

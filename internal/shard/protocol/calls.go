@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -228,7 +229,7 @@ type EventPage struct {
 	LastSequence uint64
 }
 
-const MethodListRecords rpc.Method[custody.RecordFilter, []custody.Record] = "list_records"
+const MethodListRecords rpc.Method[recordtable.RecordFilter, []recordtable.Record] = "list_records"
 
 const (
 	MethodListPasses       rpc.Method[shard.ReportFilter, []passlog.PassRecord]    = "shard.list_passes"

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -25,13 +26,13 @@ func (v RegistryView) FindDeviceShard(device fleet.DeviceID) fleet.GroupID {
 }
 
 // ListShards returns the shard of spacecraft unless that is 0, else the shards
-// of customer's spacecraft unless that is 0, else all shards. custody.NoSpacecraft stands for the customer's blob store.
+// of customer's spacecraft unless that is 0, else all shards. recordtable.NoSpacecraft stands for the customer's blob store.
 func (v RegistryView) ListShards(customer fleet.CustomerID, spacecraft fleet.SpacecraftID) []fleet.GroupID {
 	var shards []fleet.GroupID
 	switch registry := v.GetRegistry(); {
-	case spacecraft == custody.NoSpacecraft && customer != 0:
+	case spacecraft == recordtable.NoSpacecraft && customer != 0:
 		shards = append(shards, v.FindBlobShard(customer))
-	case spacecraft != 0 && spacecraft != custody.NoSpacecraft:
+	case spacecraft != 0 && spacecraft != recordtable.NoSpacecraft:
 		shards = append(shards, v.FindShard(spacecraft))
 	case customer != 0 && customer != fleet.OperatorCustomer:
 		if record := registry.GetCustomer(customer); record != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	files "github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -116,7 +117,7 @@ func (k *inboxKeeper) applyReport(stream *custody.Stream, data []byte) {
 		report = files.OutboxReport{}
 	}
 	now, number := k.host.config.Clock.Now(), stream.ID.Number
-	record := custody.Record{RecordScope: k.buildOutboxScope(stream.Spec.Customer), Key: stream.Spec.PayloadAddress.Addr().String()}
+	record := recordtable.Record{RecordScope: k.buildOutboxScope(stream.Spec.Customer), Key: stream.Spec.PayloadAddress.Addr().String()}
 	var value outboxRecord
 	if stored := k.shard.machine.GetRecord(record.RecordScope, record.Key); stored != nil {
 		record.Version, value = stored.Version, decodeOutboxRecord(stored)
@@ -147,11 +148,11 @@ func (k *inboxKeeper) applyReport(stream *custody.Stream, data []byte) {
 	})
 }
 
-func (c *queueContext) buildOutboxScope(customer fleet.CustomerID) custody.RecordScope {
-	return custody.RecordScope{Kind: outboxRecordKind, Customer: customer, Spacecraft: c.spacecraft.ID}
+func (c *queueContext) buildOutboxScope(customer fleet.CustomerID) recordtable.RecordScope {
+	return recordtable.RecordScope{Kind: outboxRecordKind, Customer: customer, Spacecraft: c.spacecraft.ID}
 }
 
-func decodeOutboxRecord(record *custody.Record) (value outboxRecord) {
+func decodeOutboxRecord(record *recordtable.Record) (value outboxRecord) {
 	_, _ = wire.Decode(record.Value, &value) // applyReport has encoded it.
 	return value
 }

@@ -3,15 +3,15 @@ package server
 import (
 	"context"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-func (r *replica) handleListRecords(call *rpc.Incoming[custody.RecordFilter, []custody.Record]) {
+func (r *replica) handleListRecords(call *rpc.Incoming[recordtable.RecordFilter, []recordtable.Record]) {
 	view := r.machine.GetRecordView()
-	call.ReplyInBackground(func() []custody.Record { return view.ListRecords(call.Request) })
+	call.ReplyInBackground(func() []recordtable.Record { return view.ListRecords(call.Request) })
 }
 
 // ListLeaderWork implements RecordStore.
@@ -23,7 +23,7 @@ func (h *Host) ListLeaderWork(ctx context.Context) (shard.LeaderWork, error) {
 func (n *Node) ListLeaderWork(ctx context.Context) (shard.LeaderWork, error) {
 	var work shard.LeaderWork
 	for _, host := range n.hosts {
-		views, err := loop.Call(ctx, host.config.Loop, func() (views []custody.RecordView) {
+		views, err := loop.Call(ctx, host.config.Loop, func() (views []recordtable.RecordView) {
 			for _, shard := range host.replicas {
 				if shard.IsServing() {
 					views, work.DownlinkScopes = append(views, shard.machine.GetRecordView()), append(work.DownlinkScopes, shard.listDownlinkScopes()...)
@@ -41,12 +41,12 @@ func (n *Node) ListLeaderWork(ctx context.Context) (shard.LeaderWork, error) {
 	return work, nil
 }
 
-func (r *replica) listDownlinkScopes() (scopes []custody.RecordScope) {
+func (r *replica) listDownlinkScopes() (scopes []recordtable.RecordScope) {
 	registry := r.host.config.GetRegistry()
 	for _, spacecraft := range r.machine.ListSpacecraft() {
 		for id, usage := range r.machine.GetQueue(spacecraft).GetUsage() {
 			if customer := registry.GetCustomer(id); usage.InboundBytes > 0 && customer != nil && customer.Bucket.URL != "" {
-				scopes = append(scopes, custody.RecordScope{Customer: id, Spacecraft: spacecraft})
+				scopes = append(scopes, recordtable.RecordScope{Customer: id, Spacecraft: spacecraft})
 			}
 		}
 	}

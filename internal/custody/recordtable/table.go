@@ -1,10 +1,12 @@
-package custody
+// Package recordtable holds the versioned records that services of the gateways, such as jobs, keep in a shard.
+package recordtable
 
 import (
 	"cmp"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/btree"
 
@@ -14,10 +16,22 @@ import (
 const (
 	// The pending records of a scope may use this many times its LimitBytes.
 	pendingLimitFactor = 8
-	// Records older than Retention may use this fraction of LimitBytes.
+	// Records older than the retention may use this fraction of LimitBytes.
 	oldRecordDivisor = 16
-	// recordOverheadBytes estimates the memory of a record besides its key and value.
-	recordOverheadBytes = 160
+	// RecordOverheadBytes estimates the memory of a record besides its key and value.
+	RecordOverheadBytes = 160
+	recordTreeDegree    = 16
+)
+
+// putOutcome is the result of StoreRecord.
+type putOutcome int
+
+const (
+	outcomeStored putOutcome = iota
+	// OutcomeConflict means that the stored record has another version.
+	OutcomeConflict
+	// OutcomeFull means that the scope has too many pending records for a new one.
+	OutcomeFull
 )
 
 // NoSpacecraft is the Spacecraft of the records that a customer has in the shard of its blob store.
@@ -47,15 +61,6 @@ type Record struct {
 	Value         []byte
 }
 
-// PutRecord writes Record and publishes Events, if the stored record has Record.Version (0 for none).
-// Otherwise it gives FailureConflict. A new pending record in a scope that has too many gives FailureFull.
-type PutRecord struct {
-	Record Record
-	// LimitBytes is the size from which the scope's oldest records are evicted.
-	LimitBytes int
-	Events     []Event `cbor:",omitempty"`
-}
-
 // RecordFilter selects records of one kind. Any other zero field matches everything.
 type RecordFilter struct {
 	RecordScope
@@ -83,29 +88,32 @@ type recordSet struct {
 	bytes map[RecordScope]int
 }
 
-type recordTable struct {
+// Table has the records of one shard. It is not safe for concurrent use.
+type Table struct {
 	byKey            *btree.BTreeG[*Record]
 	pending, settled recordSet
 	lastVersion      uint64
 }
 
-func newRecordTable() recordTable {
-	newSet := func() recordSet { return recordSet{btree.NewG(treeDegree, hasLowerVersion), map[RecordScope]int{}} }
-	return recordTable{byKey: btree.NewG(treeDegree, hasLowerKey), pending: newSet(), settled: newSet()}
+func New() Table {
+	newSet := func() recordSet {
+		return recordSet{btree.NewG(recordTreeDegree, hasLowerVersion), map[RecordScope]int{}}
+	}
+	return Table{byKey: btree.NewG(recordTreeDegree, hasLowerKey), pending: newSet(), settled: newSet()}
 }
 
 func (r *Record) countBytes() int {
-	return recordOverheadBytes + len(r.Key) + len(r.Value) + len(r.Blobs)*len(fleet.Digest{})
+	return RecordOverheadBytes + len(r.Key) + len(r.Value) + len(r.Blobs)*len(fleet.Digest{})
 }
 
-func (t *recordTable) selectSet(record *Record) recordSet {
+func (t *Table) selectSet(record *Record) recordSet {
 	if record.IsPending {
 		return t.pending
 	}
 	return t.settled
 }
 
-func (t *recordTable) insertRecord(record *Record) {
+func (t *Table) InsertRecord(record *Record) {
 	set := t.selectSet(record)
 	t.byKey.ReplaceOrInsert(record)
 	set.byAge.ReplaceOrInsert(record)
@@ -113,42 +121,45 @@ func (t *recordTable) insertRecord(record *Record) {
 	t.lastVersion = max(t.lastVersion, record.Version)
 }
 
-func (t *recordTable) deleteRecord(record *Record) {
+func (t *Table) deleteRecord(record *Record) {
 	set := t.selectSet(record)
 	t.byKey.Delete(record)
 	set.byAge.Delete(record)
 	set.bytes[record.RecordScope] -= record.countBytes()
 }
 
-func (t *transaction) putRecord(command *PutRecord) {
-	record, table := new(command.Record), &t.records
-	stored, isPresent := table.byKey.Get(record)
+// StoreRecord writes next if the stored record has next.Version, which is 0 for none, and evicts the scope's oldest records.
+func (t *Table) StoreRecord(next Record, limitBytes int, retention time.Duration, now fleet.Time) putOutcome {
+	record := &next
+	stored, isPresent := t.byKey.Get(record)
 	switch {
 	case cmp.Or(stored, &Record{}).Version != record.Version:
-		t.result.Failure = FailureConflict
-		return
-	case record.IsPending && (!isPresent || !stored.IsPending) && table.pending.bytes[record.RecordScope] > pendingLimitFactor*command.LimitBytes:
-		t.result.Failure = FailureFull
-		return
+		return OutcomeConflict
+	case record.IsPending && (!isPresent || !stored.IsPending) && t.pending.bytes[record.RecordScope] > pendingLimitFactor*limitBytes:
+		return OutcomeFull
 	case isPresent:
-		table.deleteRecord(stored)
+		t.deleteRecord(stored)
 	}
-	record.Version, record.CreatedAt, record.UpdatedAt = table.lastVersion+1, cmp.Or(stored, &Record{CreatedAt: t.now}).CreatedAt, t.now
-	table.evictRecords(record.RecordScope, command.LimitBytes, t.now)
-	table.insertRecord(record) // It is last, so that a snapshot always has lastVersion.
-	for _, event := range command.Events {
-		t.addEvent(event)
-	}
+	record.Version, record.CreatedAt, record.UpdatedAt = t.lastVersion+1, cmp.Or(stored, &Record{CreatedAt: now}).CreatedAt, now
+	t.evictRecords(record.RecordScope, limitBytes, retention, now)
+	t.InsertRecord(record) // It is last, so that a snapshot always has lastVersion.
+	return outcomeStored
 }
 
-func (t *recordTable) evictRecords(scope RecordScope, limitBytes int, now fleet.Time) {
+// GetRecord returns a read-only record, or nil.
+func (t *Table) GetRecord(scope RecordScope, key string) *Record {
+	record, _ := t.byKey.Get(&Record{RecordScope: scope, Key: key})
+	return record
+}
+
+func (t *Table) evictRecords(scope RecordScope, limitBytes int, retention time.Duration, now fleet.Time) {
 	for t.settled.bytes[scope] > max(limitBytes/oldRecordDivisor, 0) {
 		var oldest *Record
 		t.settled.byAge.AscendGreaterOrEqual(&Record{RecordScope: scope}, func(record *Record) bool {
 			oldest = record
 			return false
 		})
-		if t.settled.bytes[scope] <= limitBytes && now.Sub(oldest.UpdatedAt) < Retention {
+		if t.settled.bytes[scope] <= limitBytes && now.Sub(oldest.UpdatedAt) < retention {
 			return
 		}
 		t.deleteRecord(oldest)
@@ -158,10 +169,13 @@ func (t *recordTable) evictRecords(scope RecordScope, limitBytes int, now fleet.
 // RecordView is the records at one point of the log. Any goroutine may read it.
 type RecordView struct{ byKey, pending *btree.BTreeG[*Record] }
 
-// GetRecordView takes constant time.
-func (m *Machine) GetRecordView() RecordView {
-	return RecordView{m.records.byKey.Clone(), m.records.pending.byAge.Clone()}
+// GetView takes constant time.
+func (t *Table) GetView() RecordView {
+	return RecordView{t.byKey.Clone(), t.pending.byAge.Clone()}
 }
+
+// ListAllRecords returns every record, by scope and key.
+func (v RecordView) ListAllRecords() []Record { return collectRecords(v.byKey) }
 
 // ListRecords returns the matching records by scope.
 func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
@@ -206,7 +220,7 @@ func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
 func (v RecordView) ListBlobs(customer fleet.CustomerID, now fleet.Time, isRemoved func(fleet.SpacecraftID) bool) (digests []fleet.Digest) {
 	isListed := map[fleet.Digest]bool{}
 	v.byKey.Ascend(func(record *Record) bool {
-		if record.Customer != customer || isDue(record.BlobsExpireAt, now) || !record.IsPending && isRemoved(record.Spacecraft) {
+		if record.Customer != customer || record.BlobsExpireAt != 0 && record.BlobsExpireAt <= now || !record.IsPending && isRemoved(record.Spacecraft) {
 			return true
 		}
 		for _, digest := range record.Blobs {
@@ -230,8 +244,12 @@ func collectRecords(tree *btree.BTreeG[*Record]) (records []Record) {
 	return records
 }
 
-// GetRecord returns a read-only record, or nil.
-func (m *Machine) GetRecord(scope RecordScope, key string) *Record {
-	record, _ := m.records.byKey.Get(&Record{RecordScope: scope, Key: key})
-	return record
+// MarkOverridden sets Record.IsOverridden in every pending record. The new version refuses a write that was prepared without it.
+func (t *Table) MarkOverridden() {
+	for _, record := range collectRecords(t.pending.byAge) {
+		stored, _ := t.byKey.Get(&record)
+		t.deleteRecord(stored)
+		record.Version, record.IsOverridden = t.lastVersion+1, true
+		t.InsertRecord(&record)
+	}
 }

@@ -1,4 +1,4 @@
-package custody
+package recordtable
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestRecordFilterSelectsWhatAScanDoes(t *testing.T) {
-	random, table := rand.New(rand.NewPCG(1, 2)), newRecordTable()
+	random, table := rand.New(rand.NewPCG(1, 2)), New()
 	generate := func(minID int) RecordFilter {
 		spacecraft := []fleet.SpacecraftID{0, 1, 2, 4, NoSpacecraft}[minID+random.IntN(5-minID)]
 		scope := RecordScope{Kind: []string{"a", "b"}[random.IntN(2)], Customer: fleet.CustomerID(minID + random.IntN(3)), Spacecraft: spacecraft}
