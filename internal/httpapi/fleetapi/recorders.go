@@ -2,7 +2,6 @@ package fleetapi
 
 import (
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 )
@@ -25,16 +24,9 @@ func SetRecorderStations(r *call.Request) (any, error) {
 	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
 		return nil, err
 	}
-	var recorder fleet.Recorder
-	_, err := updateRegistry(r, func(change *control.RegistryChange) error {
-		current := r.Registry.GetRecorder(r.Incoming.PathValue("name"))
-		if current == nil {
-			return call.NewNotFoundError("recorder", r.Incoming.PathValue("name"))
-		}
-		recorder = *current
+	recorder, err := updateRecord(r, "recorder", (*fleet.Registry).GetRecorder, func(recorder *fleet.Recorder, update *fleet.Records) {
 		recorder.Stations = body.Stations
-		change.Update.Recorders = []fleet.Recorder{recorder}
-		return nil
+		update.Recorders = []fleet.Recorder{*recorder}
 	})
 	return call.ConvertRecorder(recorder), err
 }

@@ -99,21 +99,31 @@ func updateCustomer(r *call.Request, modify func(*fleet.Customer)) (any, error) 
 	return convertCustomer(customer), err
 }
 
+// updateRecord passes modify a copy of the record that the path names, to change and to add to update. It returns that copy.
+func updateRecord[Record any](
+	r *call.Request, kind string, find func(*fleet.Registry, string) *Record, modify func(record *Record, update *fleet.Records),
+) (record Record, err error) {
+	name := r.Incoming.PathValue("name")
+	_, err = updateRegistry(r, func(change *control.RegistryChange) error {
+		current := find(r.Registry, name)
+		if current == nil {
+			return call.NewNotFoundError(kind, name)
+		}
+		record = *current
+		modify(&record, &change.Update)
+		return nil
+	})
+	return record, err
+}
+
 func SetAntennas(r *call.Request) (any, error) {
 	var body api.Antennas
 	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
 		return nil, err
 	}
-	var station fleet.Station
-	_, err := updateRegistry(r, func(change *control.RegistryChange) error {
-		current := r.Registry.GetStation(r.Incoming.PathValue("name"))
-		if current == nil {
-			return call.NewNotFoundError("station", r.Incoming.PathValue("name"))
-		}
-		station = *current
+	station, err := updateRecord(r, "station", (*fleet.Registry).GetStation, func(station *fleet.Station, update *fleet.Records) {
 		station.AntennaCount = body.Count
-		change.Update.Stations = []fleet.Station{station}
-		return nil
+		update.Stations = []fleet.Station{*station}
 	})
 	return convertStation(station), err
 }
@@ -132,16 +142,9 @@ func SetTLE(r *call.Request) (any, error) {
 	if len(body.TLE) > maxTLEBytes {
 		return nil, call.NewError(api.CodeInvalidRequest, "tle has %d bytes, expected at most %d", len(body.TLE), maxTLEBytes)
 	}
-	var spacecraft fleet.Spacecraft
-	_, err := updateRegistry(r, func(change *control.RegistryChange) error {
-		current := r.Registry.GetSpacecraftByName(r.Incoming.PathValue("name"))
-		if current == nil {
-			return call.NewNotFoundError("spacecraft", r.Incoming.PathValue("name"))
-		}
-		spacecraft = *current
+	spacecraft, err := updateRecord(r, "spacecraft", (*fleet.Registry).GetSpacecraftByName, func(spacecraft *fleet.Spacecraft, update *fleet.Records) {
 		spacecraft.TLE = body.TLE
-		change.Update.Spacecraft = []fleet.Spacecraft{spacecraft}
-		return nil
+		update.Spacecraft = []fleet.Spacecraft{*spacecraft}
 	})
 	return convertSpacecraft(spacecraft), err
 }

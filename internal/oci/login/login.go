@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Info is what container tools need for the gateways' registry.
@@ -134,11 +135,8 @@ func replaceFile(name string, content []byte) error {
 	if target, err := filepath.EvalSymlinks(name); err == nil {
 		name = target
 	}
-	mkdirErr := os.MkdirAll(filepath.Dir(name), 0o700)
-	root, err := os.OpenRoot(filepath.Dir(name))
-	if err != nil {
-		return cmp.Or(mkdirErr, err)
+	if err := vfs.CreateDirectories(filepath.Dir(name)); err != nil {
+		return err
 	}
-	defer root.Close()
-	return protocol.WriteAtomically(root, ".", filepath.Base(name), 0, protocol.CopyFrom(bytes.NewReader(content)))
+	return vfs.ReplaceFile(name, content)
 }
