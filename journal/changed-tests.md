@@ -27,7 +27,7 @@ A model that wrote none of these changes compared each removed or changed line o
 |---|---|
 | `TestRestoredKeyIsNotSentAgain` | It requires the exact bytes in doubt with and without a FIN, and no service before the keys. Its old case, without a FIN, now expects an unbounded doubt |
 | shard/shardtest | Shards start in epoch 0 and datagrams are fragmented, as in the product |
-| httpapi/shortfall_test.go | The contact has a downlink, so it is not diagnosed as uplink-only. No assertion changed |
+| httpapi/statusapi/shortfall_test.go | The contact has a downlink, so it is not diagnosed as uplink-only. No assertion changed |
 | wireguardkey_test.go, envelope_test.go, openapi_test.go, `TestReportRoundTrip` | They cover one more client, field or access level |
 | commandlog/log_test.go | A callback has a new parameter |
 | The fixture of replication | One node may diverge for 5 s in one test of the override, which then compares its whole history |
@@ -243,8 +243,8 @@ A model tester, as second reader, found the test changes of each commit as stric
 
 | Commit | Bug | Changed tests |
 |---|---|---|
-| 234e3f57 | [resumed-4](bugs/resumed-4.md) | cli/pull_linux_test.go |
-| 2fa4300c | [console-1](bugs/console-1.md) | httpapi/impact_test.go |
+| 234e3f57 | [resumed-4](bugs/resumed-4.md) | cli/filecmd/pull_linux_test.go |
+| 2fa4300c | [console-1](bugs/console-1.md) | httpapi/statusapi/impact_test.go |
 | 56edd151 | [migration-1](bugs/migration-1.md) | transport/nat_linux_test.go |
 | 5f9f0b98 | [recheck-3](bugs/recheck-3.md) | listing_after_two_corrections.py |
 | 83fa7ee9 | [console-7](bugs/console-7.md) | rebooking_takes_earlier_bytes.py |
@@ -395,7 +395,7 @@ By a model that wrote none of them, up to f914d761. Files that only gained tests
 | test/modem_linux_test.go, tools_linux_test.go, proxy_linux_test.go, update_linux_test.go | As strict. Every proxy must now also exit |
 | test/audit_faults_linux_test.go, since b8dda244 | Stricter: only a wipe or a rollback excuses lost state. The rolling upgrade went with that feature, so no test restarts every node in turn with SIGTERM and a new executable |
 | test/knownbugs/knownbugs_linux_test.go, since b8dda244 | Stricter: a timeout or a failed set-up now fails, and a crash no longer counts as the bug |
-| httpapi/impact_test.go | Weaker: no dependent was late for lack of volume. Restored as `TestDependentStreamsShareTheVolumeOfAPass` |
+| httpapi/statusapi/impact_test.go | Weaker: no dependent was late for lack of volume. Restored as `TestDependentStreamsShareTheVolumeOfAPass` |
 | linkdriver/recorder_test.go | Weaker: 422ced9b dropped `TestRepairsOfADistantFastPassDoNotStopItsCredit` without a reason. Restored, and it passes |
 | shard/server/writebatch_test.go | Weaker by design: a write after a nearly empty tick may wait for a long one. The busy case keeps its bounds after its first tick |
 | shard/server/dependency_test.go, offers_test.go, custody/order_test.go, link/chunk_test.go | As strict. The expected arrivals are earlier, and still exact |
