@@ -43,6 +43,7 @@ type receiver struct {
 	// inheritedSegment is nil, or starts at next: a retransmission into the window of an earlier owner, which this one cannot offer yet.
 	// The peer's next one can be 2 minutes away, and no window update hastens it, but the ACK of this one does.
 	inheritedSegment []byte
+	hasInheritedFIN  bool
 
 	heldACKs []heldACK
 	// isACKDue says that next has advanced since the last heldACK.
@@ -107,7 +108,11 @@ func (m *machine) commitBytes(saved, credit int64) {
 		m.sendACK(sackList{})
 	}
 	if count := min(int64(len(r.inheritedSegment)), m.getReceiveLimit()-r.next); count > 0 {
+		if r.hasInheritedFIN && count == int64(len(r.inheritedSegment)) {
+			r.finOffset = r.next + count
+		}
 		m.appendData(r.inheritedSegment[:count], int(count))
+		m.drainOutOfOrder()
 		m.events |= EventReadable
 		m.holdACK(sackList{})
 	}
@@ -144,7 +149,7 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 		r.finOffset = end
 	}
 	if m.isRecovered && offset == r.next && offset == r.windowEnd && len(inbound.payload) > 1 { // One byte is a window probe.
-		r.inheritedSegment = append(r.inheritedSegment[:0], inbound.payload...)
+		r.inheritedSegment, r.hasInheritedFIN = append(r.inheritedSegment[:0], inbound.payload...), inbound.hasFlag(flagFIN)
 	}
 	previousNext, hadHole := r.next, r.outOfOrder.byteCount > 0
 	if start := max(offset, r.next); start < min(end, limit) {

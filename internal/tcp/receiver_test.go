@@ -193,3 +193,19 @@ func TestRetransmissionIntoAnEarlierOwnersWindowIsAcknowledgedOnceItReopens(t *t
 	s.sendData(104, "efgh")
 	expectRead(t, conn, 104, "efgh", nil)
 }
+
+func TestInheritedFINIsReceivedOnlyAfterAllOfItsBytes(t *testing.T) {
+	s := newScript(t, Config{})
+	conn, data := s.openConn(Progress{Saved: 100, Credit: 100}), strings.Repeat("x", 200)
+	s.sendSegments(s.buildSegment(flagACK|flagFIN, 100, 0, data))
+	conn.Commit(100, false, 228)
+	expectRead(t, conn, 100, data[:128], nil)
+	s.discardOutput()
+	conn.Commit(228, true, 228)
+	s.expectACK(228)
+
+	s.sendSegments(s.buildSegment(flagACK|flagFIN, 228, 0, data[128:]))
+	conn.Commit(228, false, 1024)
+	expectRead(t, conn, 228, data[128:], nil)
+	expectRead(t, conn, 300, "", io.EOF)
+}
