@@ -420,3 +420,22 @@ Still without a test: a confirmation that fails in package shard, and the count 
 | Overload's late, unnamed or lost events, and none for a job | Accepted. The sender has its window, ICMP error or 507, and nothing was saved |
 | An update that fails after its trial, and signatures without an expiry | Accepted. No trial proves a build, and the spacecraft's time comes from the gateways |
 | An update's single `state` file | Not a limit: one damaged block could start an executable that cannot read the data. It needs a second copy. The loss of the whole directory is accepted |
+
+## The write path, from f914d761
+
+By a model tester who wrote none of them.
+
+| File | Verdict |
+|---|---|
+| edge/sendqueue/sendqueue_test.go | As strict for what remains. Order, intact copies and the flush at the end of a turn are checked, and batching is new. The workers and `Drain` are gone. No test covers the flush before `Disconnect` |
+| edge/fixture_test.go, edge/ownership_test.go | As strict, but with one partition. Only the simulator and the process tests run several |
+| tunnel/server_test.go | As strict. It now names its number of sockets, which had followed the machine |
+| sim/deterministic/edge.go, partitions | Stricter: gateways have one to three. They share one loop, so races between them need real processes, where two runs with the race detector found none |
+| sim/deterministic/edge.go, `watchFirstWindow` | Accepted. The old rule demanded a false event, and the new one checks both directions. It is reached rarely: without the report, seeds 151 and 247 fail, so both are now regression seeds. `TestReceiverWithoutCreditIsRefusedOnlyOnceItSends` checks the same without a seed |
+| bench/check/load.go, edge/admission_test.go | Stricter: a pause no longer counts as the event of a refused SYN |
+
+| Limit | Verdict |
+|---|---|
+| Overload's events are up to 10 s late, and a crash loses the last second's | Accepted. Each sender has its answer, and nothing was saved. A lost disk loses all 10 s, also those of SYNs, which is added |
+| No event for a refused job, retry or blob | Accepted. The caller waits for the 507, and nothing is left to report on. The API's page now says that it covers only that attempt |
+| `connect` leaves a gateway after 1 s of silence | Accepted as a trade: a client cannot tell that silence from a failure, and the move loses no saved byte. It does miss the design's aim that load moves no device, and each move adds rebuilds to the load |

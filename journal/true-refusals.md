@@ -46,3 +46,20 @@ A dialled host now gets 128 bytes of window that custody has not granted. Bytes 
 A device that closed first acknowledged the last bytes from TIME-WAIT. If that ACK was lost, and a former owner's SYN ended the state, the stream stayed `abandoned`. The first attempt to reproduce it failed,
 because the FIN of a stream of under 8 bytes is already withheld, against SYN cookies. With 100 bytes it failed every time.
 A stock TCP cannot be told to ignore that SYN, and a new port for each owner would not cover the payload's next stream from the old one. So a dialled device gets its FIN only once it has acknowledged every byte, at the cost of one round trip.
+
+## What a model tester found
+
+The tester ran three gateways of 1, 4 or 8 processors, with up to 39 devices of three customers on kernel TCP, forwards and the API, below and above capacity, also with the race detector.
+Gateways were killed, stopped, paused, partitioned, drained and wiped, while devices changed gateway, port and address, and a grant was removed.
+No acknowledged byte was lost or repeated, no datagram arrived twice or after its refusal, and the light customer was never refused as `overloaded`. These were wrong:
+
+| Find | Invariant | Change |
+|---|---|---|
+| An abort got 507, so a refused upload stayed open | Ending work never waits for the limiter | Only an upload is admitted, not each attachment that may write |
+| A job's repeated request got 507, and the job was installed. `CreateJob` allowed for that, but retries and deletions did not | A refusal covers only its own attempt | The client reports `outcome_unknown` for any refused repeat of a change in doubt |
+| SIGTERM gave 14 live uploads the event `client_disconnected` | An event is true | Only a healthy gateway abandons an upload |
+| A wiped gateway took about 5,000 events of refused SYNs with it. Five kills lost none | | Stated as a limit: each client had its RST |
+| A rebuilt connection on a full queue resumed 11 s after its window had reopened | Only the queue delays a sender | The edge keeps the last retransmission, and acknowledges it once it is saved |
+
+The last is Linux's timer. Its retransmissions into a window that has shrunk back off up to 2 minutes, and a window update sends none, because one is still in flight.
+In the captures, the ICMP errors of a rebuild did not end that backoff. The stall remains if the gateway that kept the retransmission fails too.
