@@ -52,7 +52,7 @@ type Held struct {
 	Customer   fleet.CustomerID
 	Contact    fleet.ContactID
 	ByteCount  uint64
-	// IsStalled says that no gateway takes these segments: they have no leader, as after a restore, or none has been sent or committed lately, as with full disks.
+	// IsStalled says that no gateway takes these segments: they have no leader, as after a restore, or none has been committed lately, as with full disks.
 	IsStalled bool
 }
 

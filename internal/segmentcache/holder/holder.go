@@ -72,9 +72,9 @@ type spacecraft struct {
 	subscriptions []*subscription
 	// leader is the leader's subscription with the highest fence, or nil.
 	leader *subscription
-	// leaderSince is when leader last changed, and progressAt when a customer's segment was last sent or committed.
-	leaderSince time.Duration
-	progressAt  map[fleet.CustomerID]time.Duration
+	// committedAt is when a gateway last committed a segment of each customer, or else when its first one came.
+	// Sending proves nothing, because a full gateway asks again.
+	committedAt map[fleet.CustomerID]time.Duration
 	// The leader has had keyID since keySince. hasOtherKeys says that there may be segments under another.
 	keyID        uint32
 	keySince     time.Duration
@@ -85,8 +85,8 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// Segments under another key than the leader's are deleted after staleKeyTimeout.
 	staleKeyTimeout = time.Minute
-	// A customer's segments are reported as stalled after stallTimeout without progress.
-	stallTimeout = 5 * time.Second
+	// A customer's segments are reported as stalled after stallTimeout without a commit.
+	stallTimeout = 10 * time.Second
 )
 
 // New starts a holder, which handles transport.ProtocolHolder.
@@ -164,7 +164,7 @@ func (h *Holder) AddSegment(now fleet.Time, id fleet.SpacecraftID, carrier *stor
 
 func (h *Holder) ensureSpacecraft(id fleet.SpacecraftID) *spacecraft {
 	if h.spacecraft[id] == nil {
-		h.spacecraft[id] = &spacecraft{id: id, streams: map[*store.Stream]*stream{}, progressAt: map[fleet.CustomerID]time.Duration{}}
+		h.spacecraft[id] = &spacecraft{id: id, streams: map[*store.Stream]*stream{}, committedAt: map[fleet.CustomerID]time.Duration{}}
 		h.offerTimer.Reset(0)
 	}
 	return h.spacecraft[id]
@@ -276,7 +276,7 @@ func (h *Holder) ListHeld(id fleet.SpacecraftID) (list []segment.Held) {
 		return cmp.Or(cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Contact, b.Contact), cmp.Compare(a.KeyID, b.KeyID))
 	}) {
 		if target.leader == nil || target.leader.keyID == origin.KeyID {
-			isStalled := target.leader == nil || h.config.Loop.Now()-max(target.leaderSince, target.progressAt[origin.Customer]) >= stallTimeout
+			isStalled := target.leader == nil || h.config.Loop.Now()-target.committedAt[origin.Customer] >= stallTimeout
 			list = append(list, segment.Held{Spacecraft: id, Customer: origin.Customer, Contact: origin.Contact, ByteCount: held.HeldBytes[origin], IsStalled: isStalled})
 		}
 	}

@@ -287,10 +287,23 @@ func TestSegmentsAreStalledWhileTheLeaderTakesNone(t *testing.T) {
 	leader := f.startGateway(1, 1)
 	for _, backlogBytes := range []int{0, 1 << 30, 0} {
 		leader.backlogBytes = backlogBytes
-		f.scheduler.RunFor(3 * stallTimeout)
+		f.scheduler.RunFor(stallTimeout + 5*time.Second)
 		if list := f.ListHeld(1); len(list) != 1 || list[0].IsStalled != (backlogBytes > 0) {
 			t.Errorf("with a backlog of %d bytes at the leader, the list is %+v, expected IsStalled to be %t", backlogBytes, list, backlogBytes > 0)
 		}
+	}
+}
+
+func TestNewLeaderDoesNotEndAStall(t *testing.T) {
+	f := newFixture(t)
+	f.addRange(1, newLabel(1, 0, 100_000))
+	f.isClosed = true
+	for term := range uint64(4) {
+		f.startGateway(1, 1+term)
+		f.scheduler.RunFor(stallTimeout / 3)
+	}
+	if list := f.ListHeld(1); len(list) != 1 || !list[0].IsStalled {
+		t.Errorf("after four leaders without a commit, the list is %+v, expected IsStalled", list)
 	}
 }
 

@@ -145,7 +145,7 @@ func (h *Holder) addNextSegment(current *subscription) bool {
 		h.flushDelivery(current)
 	}
 	state.next, state.isRewound, current.sentAt = found.End, false, h.config.Loop.Now()
-	current.cursors[held.Key.Number], current.spacecraft.progressAt[held.Customer] = state, current.sentAt
+	current.cursors[held.Key.Number] = state
 	current.scheduler.Charge(rank, len(found.Sealed))
 	h.scheduler.Charge(rank, len(found.Sealed))
 	h.followStream(held)

@@ -119,7 +119,7 @@ func (h *Holder) applyPositions(current *subscription, request *segment.Request)
 		}
 		if held := findStream(position.Stream); held != nil {
 			if h.store.DropRange(held, 0, position.Committed) > 0 {
-				target.progressAt[held.Customer] = h.config.Loop.Now()
+				target.committedAt[held.Customer] = h.config.Loop.Now()
 			}
 			h.followStream(held)
 		}
@@ -165,7 +165,7 @@ func (h *Holder) selectLeader(target *spacecraft) {
 	if leader == target.leader {
 		return
 	}
-	if target.leader, target.leaderSince = leader, h.config.Loop.Now(); leader != nil && leader.keyID != target.keyID {
+	if target.leader = leader; leader != nil && leader.keyID != target.keyID {
 		target.keyID, target.keySince, target.hasOtherKeys = leader.keyID, h.config.Loop.Now(), true
 	}
 	for _, held := range h.store.ListStreams(target.id) {
@@ -194,6 +194,9 @@ func (h *Holder) followStream(held *store.Stream) {
 	if current == nil {
 		current = &stream{held: held}
 		current.item.Value, target.streams[held] = current, current
+		if _, exists := target.committedAt[held.Customer]; !exists {
+			target.committedAt[held.Customer] = h.config.Loop.Now()
+		}
 	}
 	owner := target.findOwner(held.Key)
 	if held.IsEmpty() {
