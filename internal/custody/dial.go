@@ -31,7 +31,7 @@ type dialState struct {
 	IsOverridden bool `cbor:",omitempty"`
 	// MayHaveSentMore says that those commands may have delivered bytes beyond Out.Saved, and that no report has excluded it.
 	MayHaveSentMore bool `cbor:",omitempty"`
-	// MayHaveDeliveredMore says that they may have delivered bytes beyond In.GetReadLimit.
+	// MayHaveDeliveredMore says that they, or for the inbox those before a restore, may have delivered bytes beyond In.GetReadLimit.
 	MayHaveDeliveredMore bool `cbor:",omitempty"`
 }
 

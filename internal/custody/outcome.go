@@ -150,7 +150,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && out.Stop == StopComplete:
 		t.setDelivered(stream, out.DeferredStop != StopNone)
 	case out.Stop == StopStateLost:
-		t.setState(stream, StateFailed, stream.getLossReason())
+		t.setState(stream, StateFailed, t.getLossReason(stream))
 	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !stream.mayHaveSentFIN() && (!stream.MayHaveSentMore || stream.IsLinkDone)):
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
@@ -173,7 +173,7 @@ func (t *transaction) settleDownlinkState(stream *Stream) {
 	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setDelivered(stream, in.IsFINUnconfirmed)
 	case stream.Out.Stop == StopStateLost:
-		t.setState(stream, StateFailed, stream.getLossReason())
+		t.setState(stream, StateFailed, t.getLossReason(stream))
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])
 	}

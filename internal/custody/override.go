@@ -106,8 +106,8 @@ func (t *transaction) overrideStream(stream *Stream) {
 
 // getLossReason explains a contradiction between the records on the ground and on board.
 // For a stream that was pending at an override, the ground's record is known to be the old one.
-func (s *Stream) getLossReason() string {
-	if s.IsOverridden || s.MayHaveDeliveredMore {
+func (m *Machine) getLossReason(s *Stream) string {
+	if s.IsOverridden || s.MayHaveDeliveredMore && m.history.Override.Epoch != 0 {
 		return ReasonOverridden
 	}
 	return stopReasons[StopStateLost]
@@ -117,6 +117,9 @@ func (s *Stream) getLossReason() string {
 func (s *Stream) countOverriddenInDoubt() uint64 {
 	if s.In.End == EndFIN {
 		return s.In.Saved - s.In.Delivered
+	}
+	if s.isForInbox() && s.In.PeerEnd == EndFIN {
+		return s.In.PeerSaved - s.In.Delivered
 	}
 	return unknownInDoubtBytes
 }

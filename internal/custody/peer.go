@@ -106,8 +106,12 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
 		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})
 		// Lost commits may have delivered the stream, so no other outcome may come first. The inbox's collector and its agent recognize a repeat.
-		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() {
+		if report.IsConnected && !t.isOnBoard {
 			t.updateStream(stream, func() {
+				if stream.isForInbox() {
+					stream.MayHaveDeliveredMore = true
+					return
+				}
 				stream.In.PeerSaved = report.Saved
 				t.withholdFromDevice(stream, reasonRestored)
 			})
@@ -224,7 +228,7 @@ func (t *transaction) failLostStream(stream *Stream) {
 	} else if stream.State == StateDelivered && stream.In.IsReceiving() {
 		// The outcome is final, so only this event reports the loss of the reply.
 		event := stream.BuildEvent(EventReplyExpired)
-		event.Reason = stream.getLossReason()
+		event.Reason = t.getLossReason(stream)
 		t.addEvent(event)
 	}
 	stream.In.endEarly()
