@@ -439,3 +439,20 @@ By a model tester who wrote none of them.
 | Overload's events are up to 10 s late, and a crash loses the last second's | Accepted. Each sender has its answer, and nothing was saved. A lost disk loses all 10 s, also those of SYNs, which is added |
 | No event for a refused job, retry or blob | Accepted. The caller waits for the 507, and nothing is left to report on. The API's page now says that it covers only that attempt |
 | `connect` leaves a gateway after 1 s of silence | Accepted as a trade: a client cannot tell that silence from a failure, and the move loses no saved byte. It does miss the design's aim that load moves no device, and each move adds rebuilds to the load |
+
+## Second reading of rescue mode (6a149152 and b0320b4c)
+
+By a model tester that wrote none of it.
+
+| File or limit | Verdict |
+|---|---|
+| update/supervise_test.go, `requireExecutables` | Weaker, and restored. It ignored rescue launches for every caller, so most tests would have accepted a needless one. Only two assertions need that, and they now filter for themselves |
+| The start count of `TestRareCrashesAndSlowStartKeepTheSlot` | Justified: rescue mode now follows each three failed starts, and the count of the others is still exact |
+| `TestSpacecraftWithoutPassesAlternatesAndKeepsItsConfiguration` | Stricter: no rescue mode, and no restart of a single executable |
+| The script of `update-1`, replaced by test/rescue_linux_test.go | Stricter: the same build, and also the saved data, waiting traffic and the next update. It expects `failed`, because `rolled_back` would be false |
+| Rescue mode after 24 hours without an uplink | Accepted. It only delays, and without it a build with a broken link would lose the spacecraft. The period is 26 hours, not a day, so the 2 hours reach every time of day within 13 days. A contact does not end them, so their passes carry only updates. The guarantee now says both. This was read, not run |
+
+The tester also ran 11 scenarios with real processes, and compared each outcome with the payload's own record. They had streams on board, staged and open in both directions, a recorder's files, killed leaders,
+cancellations, expiries, a restore, and a recovery in a gap. Nothing was repeated, each customer's outcome was true, and only the restore lost streams, as any restore does. Datagrams, a key rotation and a real format conversion were not tried.
+
+It found `rescue-1`. A handshake with the rescue process replaces the gateways' only downlink key, while the data directory keeps the earlier one, and the link still hides the customers' streams. A fix must store two boots, and fetch with both keys.

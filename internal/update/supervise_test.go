@@ -71,14 +71,11 @@ func newUpdatedMachine(t *testing.T, isSettled bool) (*machine, *sender) {
 	return m, s
 }
 
-// requireExecutables ignores rescue mode, which opens no saved data.
 func requireExecutables(t *testing.T, launches []Launch, expected ...fleet.Digest) {
 	t.Helper()
 	var actual []fleet.Digest
 	for _, launch := range launches {
-		if launch.Rescued == nil {
-			actual = append(actual, launch.Executable)
-		}
+		actual = append(actual, launch.Executable)
 	}
 	if actual = slices.Compact(actual); !slices.Equal(actual, expected) {
 		t.Fatalf("the executables were %v, expected %v", actual, expected)
@@ -98,7 +95,7 @@ func TestConfirmedSlotThatFailsReturnsOnlyIfPreviousReadsTheData(t *testing.T) {
 
 		m, _ = newUpdatedMachine(t, false)
 		m.checkErr = errors.New("unknown format")
-		requireExecutables(t, m.superviseFor(test.duration, behaviors), secondDigest)
+		requireExecutables(t, slices.DeleteFunc(m.superviseFor(test.duration, behaviors), isRescue), secondDigest)
 	}
 }
 
@@ -125,7 +122,7 @@ func TestFallbacksFormCycleUntilOneHasContact(t *testing.T) {
 	launches := m.superviseFor(time.Minute, map[fleet.Digest]behavior{secondDigest: crashing, firstDigest: crashing})
 	requireExecutables(t, launches, secondDigest, firstDigest, fleet.Digest{})
 	launches = m.superviseFor(time.Minute, map[fleet.Digest]behavior{firstDigest: crashing, {}: crashing})
-	requireExecutables(t, launches, fleet.Digest{}, firstDigest, fleet.Digest{}, secondDigest)
+	requireExecutables(t, slices.DeleteFunc(slices.Clone(launches), isRescue), fleet.Digest{}, firstDigest, fleet.Digest{}, secondDigest)
 	if last := launches[len(launches)-1]; last.FallbackCause != "" {
 		t.Errorf("the current slot has the fallback cause %q", last.FallbackCause)
 	}
