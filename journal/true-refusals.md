@@ -61,5 +61,6 @@ No acknowledged byte was lost or repeated, no datagram arrived twice or after it
 | A wiped gateway took about 5,000 events of refused SYNs with it. Five kills lost none | | Stated as a limit: each client had its RST |
 | A rebuilt connection on a full queue resumed 11 s after its window had reopened | Only the queue delays a sender | The edge keeps the last retransmission, and acknowledges it once it is saved |
 
-The last is Linux's timer. Its retransmissions into a window that has shrunk back off up to 2 minutes, and a window update sends none, because one is still in flight.
-In the captures, the ICMP errors of a rebuild did not end that backoff. The stall remains if the gateway that kept the retransmission fails too.
+The last is Linux's timer. Its retransmissions into a window that has shrunk back off, and a window update sends none, probably because one is still in flight.
+In the captures, the ICMP errors of a rebuild did not end that backoff. After a closed window of 30 s, the client resumed in 20.3 s before the change, and in 0.1 s with it. After one of 55 s or more it resumed at once even before, for a reason that was not found.
+The stall remains if the gateway that kept the retransmission fails too (`backoff-1`).

@@ -41,7 +41,7 @@ type receiver struct {
 	readOffset int64
 	outOfOrder reassemblyQueue
 	// inheritedSegment is nil, or starts at next: a retransmission into the window of an earlier owner, which this one cannot offer yet.
-	// The peer's next one can be 2 minutes away, and no window update hastens it, but the ACK of this one does.
+	// The peer backs off before its next one, and a window update does not end that backoff, but the ACK of this one does.
 	inheritedSegment []byte
 	hasInheritedFIN  bool
 

@@ -22,8 +22,8 @@ SHARD_COUNT = 3
 class Cluster:
     """engineers maps each account to its customer. Every customer has one payload on every spacecraft."""
 
-    def __init__(self, gateway_count=3, station_count=2, spacecraft_count=1, engineers=None, gateway_settings=None):
-        self.gateway_settings = gateway_settings or {}
+    def __init__(self, gateway_count=3, station_count=2, spacecraft_count=1, engineers=None, gateway_settings=None, spacecraft_settings=None):
+        self.gateway_settings, self.spacecraft_settings = gateway_settings or {}, spacecraft_settings or {}
         self.engineers = engineers or {"a1": "alpha"}
         self.customers = sorted(set(self.engineers.values()))
         self.gateways = [f"gateway-{index + 1}" for index in range(gateway_count)]
@@ -67,7 +67,7 @@ class Cluster:
             "radios": [{"name": "radio-1", "address": self.addresses["radio-1"] + ":7401", "is_simulated": True}],
             "stations": [{"name": name, "antenna_count": 0} for name in self.stations],
             "customers": [{"name": name} for name in self.customers],
-            "spacecraft": [{"name": name, "customers": self.customers} for name in self.spacecraft],
+            "spacecraft": [{"name": name, "customers": self.customers} | self.spacecraft_settings for name in self.spacecraft],
             "accounts": [{"name": name, "customer": customer, "devices": ["laptop"]} for name, customer in self.engineers.items()],
         }
         json.dump(fleet, open(self.directory + "/fleet.json", "w"))
