@@ -284,3 +284,22 @@ With one edge loop for each socket, no single loop binds. An execution trace of 
 So threads lose their cores to the emulation while they hold a loop, and commits take 0.6 to 1 s, with refusals. On these machines one gateway does not carry one fleet, and ten fleets need more than ten.
 
 **Next question.** Does the new write path keep its promises at this scale, through all five gateway faults and the drain? Release 0.2 broke P3 and P5 on 16 gateways, so the full run uses 16.
+
+The full run was a8a6c22f with seed 9314, 26 slices and `--heap-mib 4096`. **It lost no byte, but broke P3 on every slice.**
+
+| Figure | Result |
+|---|---|
+| Yield up; down, on the 12 slices that began on time | 0.982 (worst pass 0.963); 0.922 (0.57) |
+| Gateways | 46 cores in all, at most 4.5 GiB each |
+| Violations on all 26 | 1,681 of P3, 13 of P5, and 183 wrongful refusals |
+
+Fourteen slices were invalid too, because 80 s were too few to start them. About 145 of the refusals were `overloaded`, and were judged without the gateways' `cpu_load` records, so they may be right.
+The spacecraft needed up to 15 GB of tmpfs on each load machine, which was raised to 22 GB during the run.
+
+- **A second fault stalled the shards in which gateway-1 was behind.** It had been killed from 80 to 110 s, and leaders later logged lags of 124 and 149 MB for it. Nine tenths of the P3 violations are at the partition and the kill below.
+- The partition of gateway-3, from 230 to 250 s, left group 17 without a leader until second 250, although gateways 1 and 4 ran. So did its wipe, from 440 to 486 s, with `no_quorum` refusals from 472 s and the late expiries of P5.
+- The kill of gateway-2, from 325 to 345 s, left group 210 without a leader until second 350. Its replicas were gateways 1, 2 and 16.
+- gateway-1 logged `installing a snapshot` for group 17 at seconds 155 and 493, and for group 210 only at 497. Neither group logged a change of membership in the whole run.
+- **The guess, not tested:** in a busy shard, a returning replica pulls one snapshot after another, because the leader keeps only 20,000 entries for it. It cannot vote meanwhile, but stays a voter. The shard then has no tolerance for minutes.
+- Whatever the cause, a shard without a leader gave its writers neither an ACK nor a zero window for 20 to 47 s.
+- Before any fault, some uploads on a few spacecraft had no ACK for 10 to 34 s, between seconds 30 and 80. That is untraced.
