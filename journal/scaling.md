@@ -300,6 +300,7 @@ The spacecraft needed up to 15 GB of tmpfs on each load machine, which was raise
 - The partition of gateway-3, from 230 to 250 s, left group 17 without a leader until second 250, although gateways 1 and 4 ran. So did its wipe, from 440 to 486 s, with `no_quorum` refusals from 472 s and the late expiries of P5.
 - The kill of gateway-2, from 325 to 345 s, left group 210 without a leader until second 350. Its replicas were gateways 1, 2 and 16.
 - gateway-1 logged `installing a snapshot` for group 17 at seconds 155 and 493, and for group 210 only at 497. Neither group logged a change of membership in the whole run.
-- **The guess, not tested:** in a busy shard, a returning replica pulls one snapshot after another, because the leader keeps only 20,000 entries for it. It cannot vote meanwhile, but stays a voter. The shard then has no tolerance for minutes.
-- Whatever the cause, a shard without a leader gave its writers neither an ACK nor a zero window for 20 to 47 s.
+- **The likely cause, from the code alone:** this is the [ignored follower](follower-lag.md) again. Its lag has no bound, and here it never caught up. A new leader serves only after its first commit, which needs that follower's snapshot.
+  A first guess, that a returning replica withholds its vote, does not fit: `minLog` is fixed when its recovery ends. Nothing moved these two shards off the slow gateway, although the planner listed it as congested.
+- Such a shard refuses only after 30 s, so it gave its writers neither an ACK nor a zero window for 20 to 47 s.
 - Before any fault, some uploads on a few spacecraft had no ACK for 10 to 34 s, between seconds 30 and 80. That is untraced.
