@@ -163,6 +163,11 @@ type LinkStream struct {
 	Report Report
 }
 
+// HasOutput reports whether the peer still needs the stream's opening or bytes. view may be nil.
+func (view *LinkStream) HasOutput() bool {
+	return view != nil && (!view.IsReleased || !view.Report.IsCut && !view.Report.IsClosed && (view.Report.Spec != nil || view.SendStart < view.SendEnd))
+}
+
 // PeerBoot identifies the spacecraft process behind a link session. On board, it has only the own ID and GroundEpoch.
 type PeerBoot struct {
 	// ID is the lineage of the rollback counter. It continues across a restart on an intact disk (counter.go).

@@ -9,6 +9,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
+	"github.com/kovarra-orbital/passvpn/internal/link/reporter"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
@@ -58,12 +60,12 @@ type channel struct {
 	verdict  *held.Verdict
 	setTime  func(now time.Duration, received fleet.Time, maxAge time.Duration)
 	outbox   *outbox
-	tallies  *tallySet
+	tallies  *inbound.TallySet
 
 	path path
 	// isConfirmed says that a segment has arrived over the current path.
 	isConfirmed bool
-	reporter    reporter
+	reporter    *reporter.Reporter
 	datagrams   datagramQueue
 	events      eventExchange
 	disk        diskReport
@@ -91,7 +93,7 @@ func newChannel(config *Config, established *session.Session, fence fleet.Fence,
 	diskStore, _ := config.Store.(DiskStore)
 	return &channel{
 		config: config, session: established, fence: fence, lastOrder: lastOrder, receiptAt: airtime.Never,
-		reporter: reporter{streams: map[uint64]*reportState{}}, datagrams: datagramQueue{config: config, isStale: true},
+		reporter: reporter.New(), datagrams: datagramQueue{config: config, isStale: true},
 		events: eventExchange{store: eventStore}, disk: diskReport{store: diskStore},
 	}
 }
@@ -125,7 +127,7 @@ func (c *channel) resendSegment(lost *sentSegment) {
 		c.nextSyncAt = 0 // A new boot may still lack the time.
 	}
 	for _, report := range lost.reports {
-		c.reporter.markLost(report)
+		c.reporter.MarkLost(report)
 	}
 	for _, lostRange := range lost.ranges {
 		c.outbox.markLost(lostRange)
@@ -139,7 +141,7 @@ func (c *channel) startSegment() *chunk.Builder {
 // sealSegment tracks the segment unless record is nil.
 func (c *channel) sealSegment(now time.Duration, lane hop.Lane, builder *chunk.Builder, record *sentSegment) []byte {
 	if c.tallies != nil && builder.HasOrder {
-		c.tallies.fillSegment(builder, c.nextNumber)
+		c.tallies.FillSegment(builder, c.nextNumber)
 	}
 	segment, number := c.session.Seal(make([]byte, 0, len(builder.Plaintext)+session.MaxOverheadBytes), builder.Plaintext)
 	c.config.Counters.SentSegments++
@@ -179,10 +181,10 @@ func (c *channel) getProbeDeadline(lane hop.Lane) time.Duration {
 
 func (c *channel) getControlDeadline() time.Duration {
 	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path))
-	if len(c.reporter.due) > 0 {
+	if c.reporter.HasDueReports() {
 		deadline = min(deadline, c.nextReportsAt)
 	}
-	if len(c.reporter.progress) > 0 {
+	if c.reporter.HasProgress() {
 		deadline = min(deadline, c.nextProgressAt)
 	}
 	return deadline
@@ -204,19 +206,19 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	}
 	builder, record := c.startSegment(), &sentSegment{}
 	needsProbe := now >= min(c.nextSyncAt, c.getProbeDeadline(hop.LaneControl))
-	if needsProbe || c.outbox != nil && len(c.reporter.due) > 0 {
+	if needsProbe || c.outbox != nil && c.reporter.HasDueReports() {
 		builder.AddProbe(c.buildProbe(now, record))
 	}
 	if record.hasTime && c.dataSalt != 0 {
 		builder.AddDataSalt(c.dataSalt)
 	}
 	if now >= c.nextProgressAt {
-		c.nextProgressAt = now + max(c.computeProgressInterval(), rate.ComputeTime(progressSpacingBytes*min(c.reporter.markProgressDue(), 128)))
+		c.nextProgressAt = now + max(c.computeProgressInterval(), rate.ComputeTime(progressSpacingBytes*min(c.reporter.MarkProgressDue(), 128)))
 	}
 	if now >= c.nextReportsAt {
-		record.reports = c.reporter.fillSegment(builder, min(max(rate.CountBytes(reportSegmentTime), fleet.MaxFrameBytes/2), maxSegmentBytes))
+		record.reports = c.reporter.FillSegment(builder, min(max(rate.CountBytes(reportSegmentTime), fleet.MaxFrameBytes/2), maxSegmentBytes))
 		spacingBytes := 2 * (len(builder.Plaintext) + session.MaxOverheadBytes)
-		if c.outbox == nil && len(record.reports) > 0 && len(c.reporter.due) == 0 {
+		if c.outbox == nil && len(record.reports) > 0 && !c.reporter.HasDueReports() {
 			spacingBytes = max(spacingBytes, min(reportSpacingBytes, rate.CountBytes(receiptInterval)))
 		}
 		c.nextReportsAt = now + rate.ComputeTime(spacingBytes)
@@ -266,7 +268,7 @@ func (c *channel) sealProbe(now time.Duration, lane hop.Lane) []byte {
 }
 
 // receiveSegment processes an opened segment.
-func (c *channel) receiveSegment(now time.Duration, number uint64, received *chunk.Content, receiver *inbox) {
+func (c *channel) receiveSegment(now time.Duration, number uint64, received *chunk.Content, receiver *inbound.Inbox) {
 	c.config.Counters.ReceivedSegments++
 	if len(received.Receipt) > 0 {
 		c.receiveReceipt(number, received.Receipt)
@@ -275,7 +277,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *chu
 		c.config.Store.DeliverDatagram(datagram.Customer, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
-	if receiver.receiveContent(c.fence, received) {
+	if receiver.ReceiveContent(c.fence, received) {
 		c.received = c.received.AddNumber(number)
 	} else {
 		c.config.Counters.DeferredSegments++
@@ -283,7 +285,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *chu
 	if received.Probe != nil || len(received.Reports)+len(received.Data) > 0 {
 		c.scheduleReceipt()
 		// A stream still waits for lost bytes, and only a receipt has them sent again.
-		if !receiver.reordered.IsEmpty() && now >= c.lastReceiptAt+computeReceiptInterval(c.path.rates.Send) {
+		if !receiver.Reordered.IsEmpty() && now >= c.lastReceiptAt+computeReceiptInterval(c.path.rates.Send) {
 			c.receiptAt = now
 		}
 	}
@@ -304,7 +306,7 @@ func (c *channel) scheduleReceipt() { c.receiptAt = min(c.receiptAt, c.nextRecei
 
 func (c *channel) receiveReceipt(number uint64, receipt chunk.RangeSet) {
 	if c.session.MarkAcknowledged(receipt[0].End); c.tallies != nil {
-		c.tallies.applyReceipt(receipt)
+		c.tallies.ApplyReceipt(receipt)
 	}
 	latest, latestPath := c.flight.settleSegments(receipt, func(lost *sentSegment) {
 		c.config.Counters.LostSegments++

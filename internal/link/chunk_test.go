@@ -168,7 +168,7 @@ func FuzzReceivePlaintext(f *testing.F) {
 		p.scheduler.RunFor(oneWayDelay)
 		receiver := p.spaceLink
 		receiver.config.Store = discardingStore{p.space.store}
-		receiver.inbox.store = receiver.config.Store
+		receiver.inbox.Store = receiver.config.Store
 		for index, plaintext := range [][]byte{first, second} {
 			decoded, err := chunk.DecodeSegment(plaintext)
 			if err != nil && !errors.Is(err, chunk.ErrMalformed) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
@@ -37,9 +38,9 @@ func (s *Space) hasPermitEnded(permit *session.Permit) bool {
 // refuseContent has the current leader seal the streams of a staged segment again.
 func (s *station) refuseContent(received *chunk.Content) {
 	for index := range received.Reports {
-		s.markChanged(&inboundStream{number: received.Reports[index].Number, isRefused: true})
+		s.markChanged(&inbound.Stream{Number: received.Reports[index].Number, IsRefused: true})
 	}
 	for _, data := range received.Data {
-		s.markChanged(&inboundStream{number: data.Number, isRefused: true})
+		s.markChanged(&inbound.Stream{Number: data.Number, IsRefused: true})
 	}
 }

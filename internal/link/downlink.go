@@ -177,7 +177,7 @@ func (s *Space) encodeDataSegment(now time.Duration, c *cursor) {
 		c.reportedEnd = view.Report.End
 	}
 	if label.Start == 0 || added.end > c.reportedSaved { // The leader does not see the segments that a client's gateway takes.
-		s.channel.reporter.markStale(c.number)
+		s.channel.reporter.MarkStale(c.number)
 		c.reportedSaved = view.Report.Saved
 	}
 	if c.dataEnd = view.SendEnd; maxBytes > 0 {

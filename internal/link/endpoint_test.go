@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
@@ -236,9 +237,9 @@ func FuzzExactlyOnce(f *testing.F) {
 		p.setCarrier(1, testRateBPS, testRateBPS)
 		p.waitUntilDrained(time.Minute)
 		p.scheduler.RunFor(4 * time.Second)
-		for receiver, sender := range map[*inbox]*outbox{p.groundLink.inbox: p.spaceLink.channel.outbox, p.spaceLink.inbox: p.groundLink.carrier.outbox} {
-			if !receiver.reordered.IsEmpty() || len(sender.cursors) != 0 || sender.planner.unsealedBytes != 0 {
-				t.Errorf("reordered streams %v, %d unsealed bytes and %d cursors remain", receiver.reordered.ListStreams(), sender.planner.unsealedBytes, len(sender.cursors))
+		for receiver, sender := range map[*inbound.Inbox]*outbox{p.groundLink.inbox: p.spaceLink.channel.outbox, p.spaceLink.inbox: p.groundLink.carrier.outbox} {
+			if !receiver.Reordered.IsEmpty() || len(sender.cursors) != 0 || sender.planner.unsealedBytes != 0 {
+				t.Errorf("reordered streams %v, %d unsealed bytes and %d cursors remain", receiver.Reordered.ListStreams(), sender.planner.unsealedBytes, len(sender.cursors))
 			}
 		}
 	})
@@ -263,11 +264,11 @@ func TestFullBufferDropsOnlyPausedStreams(t *testing.T) {
 	p.scheduler.RunFor(500 * time.Millisecond)
 	ground.HasFullBuffer = true
 	receiver := p.groundLink.inbox
-	buildChunk := func() chunk.StreamData { return chunk.StreamData{Number: 3, Offset: receiver.streams[3].contiguousEnd} }
-	if !receiver.receiveData(buildChunk()) {
+	buildChunk := func() chunk.StreamData { return chunk.StreamData{Number: 3, Offset: receiver.Streams[3].ContiguousEnd} }
+	if !receiver.ReceiveData(buildChunk()) {
 		t.Fatal("a chunk of a stream that is not paused was dropped")
 	}
-	if receiver.streams[3].isPaused = true; receiver.receiveData(buildChunk()) {
+	if receiver.Streams[3].IsPaused = true; receiver.ReceiveData(buildChunk()) {
 		t.Fatal("a chunk of a paused stream was accepted")
 	}
 }

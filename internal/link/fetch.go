@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 )
@@ -59,8 +59,8 @@ func (g *Ground) GetDataKey() (key session.DataKey) {
 
 func (g *Ground) ensureInbox() {
 	if g.inbox == nil {
-		g.inbox = newInbox(g.config.Store, func(s *inboundStream) { g.fetch.MarkChanged(s.number) })
-		g.inbox.isGround = true
+		g.inbox = inbound.NewInbox(g.config.Store, func(s *inbound.Stream) { g.fetch.MarkChanged(s.Number) })
+		g.inbox.IsGround = true
 	}
 }
 
@@ -83,7 +83,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 		g.config.Counters.DeferredSegments++
 		return segment.ResultGap
 	}
-	s := g.inbox.findStream(label.Stream)
+	s := g.inbox.FindStream(label.Stream)
 	switch {
 	case s != nil:
 	case g.config.Store.HasStreamEnded(label.Stream):
@@ -91,34 +91,34 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	case g.config.Clock.Now().Sub(received.SealedAt) > maxOpeningAge:
 		return segment.ResultInvalid
 	default:
-		s = g.inbox.openStream(&received.Facts)
-		defer g.inbox.drainReordered(s)
+		s = g.inbox.OpenStream(&received.Facts)
+		defer g.inbox.DrainReordered(s)
 	}
-	if !s.isReceiving {
+	if !s.IsReceiving {
 		return segment.ResultAccepted
 	}
-	data := chunk.StreamData{Number: s.number, Offset: received.Offset, Data: received.Data, Deadlines: received.Deadlines}
+	data := chunk.StreamData{Number: s.Number, Offset: received.Offset, Data: received.Data, Deadlines: received.Deadlines}
 	end := data.Offset + uint64(len(data.Data))
-	if g.inbox.receiveFacts(s, &received.Facts, end); end <= s.contiguousEnd {
+	if g.inbox.ReceiveFacts(s, &received.Facts, end); end <= s.ContiguousEnd {
 		return segment.ResultAccepted
 	}
-	if !g.inbox.hasSpace(s, data) || g.config.Store.IsBufferFull() {
+	if !g.inbox.HasSpace(s, data) || g.config.Store.IsBufferFull() {
 		g.config.Counters.DeferredSegments++
 		return segment.ResultDeferred
 	}
 	data.Carrier = passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}
-	g.inbox.appendContiguous(s, data)
-	g.inbox.drainReordered(s)
-	f.MarkChanged(s.number)
+	g.inbox.AppendContiguous(s, data)
+	g.inbox.DrainReordered(s)
+	f.MarkChanged(s.Number)
 	return segment.ResultAccepted
 }
 
 func (f *fetch) GetPosition(number uint64) segment.Position {
-	s, position := f.ground.inbox.findStream(number), segment.Position{Stream: number}
+	s, position := f.ground.inbox.FindStream(number), segment.Position{Stream: number}
 	switch {
-	case s != nil && s.isReceiving:
-		if position.Next, position.IsPaused = 1+s.contiguousEnd, s.isPaused; !s.isOpening {
-			position.Committed = 1 + s.durable
+	case s != nil && s.IsReceiving:
+		if position.Next, position.IsPaused = 1+s.ContiguousEnd, s.IsPaused; !s.IsOpening {
+			position.Committed = 1 + s.Durable
 		}
 	case s != nil || f.ground.config.Store.HasStreamEnded(number):
 		position.Committed, position.Next = segment.Finished, segment.Finished
@@ -136,7 +136,7 @@ func (g *Ground) advanceFetch(now time.Duration) time.Duration {
 	}
 	deadline := f.Advance(now)
 	if g.inbox != nil {
-		g.inbox.creditBytes = f.CountCreditBytes()
+		g.inbox.CreditBytes = f.CountCreditBytes()
 	}
 	if f.claims != nil && (len(f.unanswered) == 0 || now >= f.queryDeadline) {
 		f.judgeClaims()
@@ -151,10 +151,10 @@ func (g *Ground) advanceFetch(now time.Duration) time.Duration {
 func (f *fetch) listReceived() (received []segment.Range) {
 	for _, claim := range f.claims.Claims {
 		position := f.GetPosition(claim.Stream)
-		if s := f.ground.inbox.streams[claim.Stream]; position.IsPaused {
+		if s := f.ground.inbox.Streams[claim.Stream]; position.IsPaused {
 			position.Next = segment.Finished
-		} else if s != nil && s.knownEnd != custody.EndNone && s.contiguousEnd == s.knownSaved {
-			position.Next = max(position.Next, s.contiguousEnd+2)
+		} else if s != nil && s.KnownEnd != custody.EndNone && s.ContiguousEnd == s.KnownSaved {
+			position.Next = max(position.Next, s.ContiguousEnd+2)
 		}
 		received = append(received, segment.Range{Stream: claim.Stream, End: position.Next})
 	}
@@ -170,9 +170,9 @@ func (f *fetch) receiveClaims(now time.Duration, claims *held.Claims) {
 	f.claims, f.queryID, f.queryDeadline, f.unanswered, f.available = claims, f.queryID+1, now+queryTimeout, nil, nil
 	query, received := &segment.Query{Spacecraft: config.Spacecraft, ID: f.queryID, KeyID: f.key.ID}, segment.NewRangeSet(f.listReceived())
 	for _, claim := range claims.Claims {
-		if inbox := f.ground.inbox; inbox.findStream(claim.Stream) == nil && config.Store.HasStreamEnded(claim.Stream) {
+		if inbox := f.ground.inbox; inbox.FindStream(claim.Stream) == nil && config.Store.HasStreamEnded(claim.Stream) {
 			// A spacecraft on an old disk still has the stream. Custody answers this report with a close.
-			inbox.reports = append(inbox.reports, custody.Report{Number: claim.Stream, IsPartial: true})
+			inbox.Reports = append(inbox.Reports, custody.Report{Number: claim.Stream, IsPartial: true})
 		}
 		if !claim.IsDue {
 			query.Ranges = received.AppendMissing(query.Ranges, claim.Range)
@@ -200,24 +200,4 @@ func (f *fetch) judgeClaims() {
 		return g.config.Holders.IsHolderReachable(tag) && !slices.ContainsFunc(f.unanswered, func(holder string) bool { return segment.ComputeHolderTag(holder) == tag })
 	}))
 	f.claims, f.unanswered, f.available = nil, nil, nil
-}
-
-// receiveFacts tells custody of a stream's opening and end, and of its length once the bytes up to offset exceed the last one.
-func (i *inbox) receiveFacts(s *inboundStream, facts *custody.Report, offset uint64) {
-	if facts.Spec != nil && s.isOpening || offset > s.knownSaved || facts.End != custody.EndNone && s.knownEnd == custody.EndNone {
-		s.knownSaved, s.knownEnd, s.peerSaved = max(s.knownSaved, facts.Saved), cmp.Or(s.knownEnd, facts.End), max(s.peerSaved, facts.Saved)
-		i.reports = append(i.reports, *facts)
-	}
-}
-
-// completeReport adds what a data segment has said that overtook the report. Custody would take a lower length for a rollback on board.
-func (s *inboundStream) completeReport(report *custody.Report) {
-	if report.Saved < s.knownSaved {
-		if report.LastDeadline != 0 {
-			s.addDeadlines([]custody.DeadlineMark{{End: report.Saved, Deadline: report.LastDeadline}})
-		}
-		report.Saved, report.LastDeadline = s.knownSaved, 0
-	}
-	report.End = cmp.Or(report.End, s.knownEnd)
-	s.knownSaved, s.knownEnd = report.Saved, report.End
 }

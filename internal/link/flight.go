@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/reporter"
 )
 
 // This file finds the session's segments that were lost beyond the hop's repair. It has no
@@ -22,7 +23,7 @@ type sentSegment struct {
 	number  uint64
 	sentAt  time.Duration
 	ranges  []byteRange
-	reports []sentReport
+	reports []reporter.SentReport
 	hasTime bool
 	// datagrams has those whose last fragment is in the segment, without their packets.
 	datagrams []custody.TakenDatagram

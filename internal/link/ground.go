@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/segment"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
@@ -50,7 +51,7 @@ type Ground struct {
 	// channel is nil until this leader's first handshake. So is inbox, unless a holder has delivered. fetch is nil without a key.
 	fetch    *fetch
 	channel  *channel
-	inbox    *inbox
+	inbox    *inbound.Inbox
 	stagers  []*stager
 	discards []*discard
 	// uploadRuns is empty without a stager.
@@ -102,10 +103,10 @@ func NewGround(config GroundConfig) *Ground {
 func (g *Ground) refreshStream(number uint64) {
 	view := readStream(g.config.Store, number)
 	if g.channel != nil {
-		g.channel.reporter.updateStream(number, view)
+		g.channel.reporter.UpdateStream(number, view)
 	}
 	if g.inbox != nil {
-		g.inbox.updateStream(number, view)
+		g.inbox.UpdateStream(number, view)
 		g.fetch.MarkChanged(number)
 	}
 	if len(g.stagers) > 0 {
@@ -215,7 +216,7 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		return nil
 	}
 	if g.inbox != nil {
-		g.inbox.flush(airtime.Never)
+		g.inbox.Flush(airtime.Never)
 		g.Stop()
 	}
 	dataSalt := g.peer.DataSalt
@@ -387,10 +388,10 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 	for _, contact := range contacts {
 		if contact.IsLocked {
 			rates = airtime.Rates{Send: max(rates.Send, contact.Rates.Send), Receive: max(rates.Receive, contact.Rates.Receive)}
-			g.inbox.rates = rates // It keeps the last ones for the segments that arrive after LOS.
+			g.inbox.Rates = rates // It keeps the last ones for the segments that arrive after LOS.
 		}
 	}
-	deadline, carrier := g.inbox.flush(now), g.selectCarrier()
+	deadline, carrier := g.inbox.Flush(now), g.selectCarrier()
 	if g.channel == nil {
 		return deadline
 	}

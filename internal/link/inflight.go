@@ -30,7 +30,7 @@ func (g *Ground) recordInFlight(source *stager, added *segmentcache.InFlight) {
 			t.positions[progress.Stream] = progress.Position
 		}
 	}
-	maps.DeleteFunc(t.positions, func(number, _ uint64) bool { return !hasOutput(readStream(g.config.Store, number)) })
+	maps.DeleteFunc(t.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
 	table := t.buildMessage()
 	for _, s := range g.stagers {
 		if s != source {

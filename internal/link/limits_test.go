@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
@@ -27,10 +28,10 @@ func TestOpeningOlderThanAForgottenCloseIsStagedAgain(t *testing.T) {
 	p.setLocked(false)
 	p.ground.store.OpenStream(2, 1, fleet.PriorityBulk, 100e3)
 	p.scheduler.RunFor(time.Second)
-	for number := range uint64(maxTombstoneCount + 1) {
+	for number := range uint64(inbound.MaxTombstoneCount + 1) {
 		*p.groundLink.config.LastOrder++
 		closed := chunk.Content{Order: *p.groundLink.config.LastOrder, Reports: []custody.Report{{Number: 4 + number, IsClosed: true}}}
-		p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &closed)
+		p.spaceLink.tombstones.RecordCloses(p.spaceLink.channel.fence, &closed)
 	}
 	p.setLocked(true)
 	p.waitUntilDrained(3 * time.Second)
@@ -133,11 +134,11 @@ func TestTinyUnorderedPiecesTakeBoundedMemory(t *testing.T) {
 		p.waitUntilDrained(time.Second)
 		receiver := p.groundLink.inbox
 		for index := range uint64(pieceCount) {
-			receiver.receiveData(chunk.StreamData{Number: 3, Offset: 1000 + index, Data: data})
-			receiver.receiveData(chunk.StreamData{Number: 5 + 2*index, Data: data})
+			receiver.ReceiveData(chunk.StreamData{Number: 3, Offset: 1000 + index, Data: data})
+			receiver.ReceiveData(chunk.StreamData{Number: 5 + 2*index, Data: data})
 		}
-		count := len(receiver.reordered.ListStreams())
-		for piece, _ := receiver.reordered.TakePiece(3, 1<<40); piece != nil; piece, _ = receiver.reordered.TakePiece(3, 1<<40) {
+		count := len(receiver.Reordered.ListStreams())
+		for piece, _ := receiver.Reordered.TakePiece(3, 1<<40); piece != nil; piece, _ = receiver.Reordered.TakePiece(3, 1<<40) {
 			count++
 		}
 		if count > pieceCount/2 {
@@ -149,7 +150,7 @@ func TestTinyUnorderedPiecesTakeBoundedMemory(t *testing.T) {
 func TestReplayedSegmentsQueueOneFeedbackForEachStream(t *testing.T) {
 	p := newConnectedPair(t)
 	replay := p.recordOpening()
-	p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000, Reports: []custody.Report{{Number: 2, IsClosed: true}}})
+	p.spaceLink.tombstones.RecordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000, Reports: []custody.Report{{Number: 2, IsClosed: true}}})
 	from := p.spaceLink.selected
 	for range 1000 {
 		if err := p.spaceLink.receiveStagedSegment(from, from.permits[0], append([]byte(nil), replay.Entries[0].Segment...)); err != nil {
@@ -182,16 +183,16 @@ func TestLateBytesOfAFinishedStreamAreNotBuffered(t *testing.T) {
 	p.waitUntilDrained(5 * time.Second)
 	receiver := p.groundLink.inbox
 	delete(p.ground.store.Streams, 3)
-	receiver.updateStream(3, nil)
-	if !receiver.receiveData(chunk.StreamData{Number: 3, Data: make([]byte, 1000)}) || !receiver.reordered.IsEmpty() {
+	receiver.UpdateStream(3, nil)
+	if !receiver.ReceiveData(chunk.StreamData{Number: 3, Data: make([]byte, 1000)}) || !receiver.Reordered.IsEmpty() {
 		t.Error("the late bytes were refused or buffered")
 	}
-	if receiver.receiveData(chunk.StreamData{Number: 5, Data: make([]byte, 1000)}); receiver.reordered.IsEmpty() {
+	if receiver.ReceiveData(chunk.StreamData{Number: 5, Data: make([]byte, 1000)}); receiver.Reordered.IsEmpty() {
 		t.Error("the early bytes of another stream were not buffered")
 	}
 	for sweepCount := range time.Duration(2) {
-		if receiver.flush(p.getTime() + (1+sweepCount)*orphanRetention); receiver.reordered.IsEmpty() != (sweepCount == 1) {
-			t.Errorf("the orphans after sweep %d are %v, expected only the second to drop them", 1+sweepCount, receiver.reordered.ListStreams())
+		if receiver.Flush(p.getTime() + (1+sweepCount)*inbound.OrphanRetention); receiver.Reordered.IsEmpty() != (sweepCount == 1) {
+			t.Errorf("the orphans after sweep %d are %v, expected only the second to drop them", 1+sweepCount, receiver.Reordered.ListStreams())
 		}
 	}
 }

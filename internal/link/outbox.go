@@ -76,22 +76,17 @@ func newOutbox(store Store, spoolEnd fleet.Time, isLive func(*custody.LinkStream
 	return &outbox{store: store, cursors: map[uint64]*cursor{}, isLive: isLive, spoolEnd: spoolEnd, unreadable: map[orderClass]*unreadableGroup{}, order: map[uint64]*orderNode{}}
 }
 
-// hasOutput reports whether the peer still needs a stream's opening or bytes.
-func hasOutput(view *custody.LinkStream) bool {
-	return view != nil && (!view.IsReleased || !view.Report.IsCut && !view.Report.IsClosed && (view.Report.Spec != nil || view.SendStart < view.SendEnd))
-}
-
 // updateStream follows a change in custody. A nil view removes the stream.
 func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 	o.updateOrder(number, view)
 	c := o.cursors[number]
 	switch {
-	case c == nil && !hasOutput(view):
+	case c == nil && !view.HasOutput():
 		return
 	case c == nil:
 		c = &cursor{number: number, adoptableEnd: view.SendLimit}
 		c.item.Value, o.cursors[number] = c, c
-	case !hasOutput(view):
+	case !view.HasOutput():
 		delete(o.cursors, number)
 		c.view = nil
 		o.planner.removeCursor(c)

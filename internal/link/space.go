@@ -15,6 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/reorder"
 	"github.com/kovarra-orbital/passvpn/internal/link/sealing"
@@ -64,10 +65,10 @@ type Space struct {
 	// postponedTime is nil unless the boot has received only imprecise times.
 	postponedTime *postponedTime
 	// These outlive a session, because staged segments and data segments do.
-	inbox      *inbox
+	inbox      *inbound.Inbox
 	outbox     *outbox
 	downlink   downlink
-	tombstones tombstones
+	tombstones *inbound.Tombstones
 	// channel is nil until the first session. After ResumeKey it has no session, and no path.
 	channel   *channel
 	lastOrder uint64
@@ -105,18 +106,18 @@ type Space struct {
 
 // NewSpace returns a link in a gap.
 func NewSpace(config SpaceConfig) *Space {
-	s := &Space{config: config, fadeBroadcastAt: airtime.Never, tombstones: tombstones{isClosed: map[uint64]bool{}}}
+	s := &Space{config: config, fadeBroadcastAt: airtime.Never, tombstones: inbound.NewTombstones()}
 	if _, err := io.ReadFull(config.Keys.Entropy, s.secret[:]); err != nil {
 		panic(fmt.Sprintf("read the boot's secret: %v", err))
 	}
 	s.outbox, s.downlink.table = newOutbox(config.Store, 0, func(*custody.LinkStream) bool { return true }), held.NewTable()
 	s.downlink.paused = map[uint64]bool{}
-	s.inbox = newInbox(config.Store, func(stream *inboundStream) {
+	s.inbox = inbound.NewInbox(config.Store, func(stream *inbound.Stream) {
 		for _, listener := range s.stations {
 			listener.markChanged(stream)
 		}
 	})
-	s.inbox.reordered.Disk, s.inbox.onLoad = config.Disk, config.OnWork
+	s.inbox.Reordered.Disk, s.inbox.OnLoad = config.Disk, config.OnWork
 	config.Store.Subscribe(func(number uint64) {
 		if s.channel != nil {
 			s.refreshStream(number)
@@ -134,13 +135,13 @@ func NewSpace(config SpaceConfig) *Space {
 func (s *Space) refreshStream(number uint64) {
 	view := readStream(s.config.Store, number)
 	s.outbox.updateStream(number, s.downlink.applyPause(number, view))
-	if committed := (segment.Range{Stream: number, End: segment.Finished}); !hasOutput(view) {
+	if committed := (segment.Range{Stream: number, End: segment.Finished}); !view.HasOutput() {
 		s.downlink.table.RemoveRange(committed, airtime.Never)
 	} else if committed.End = 1 + view.SendStart; view.Report.Spec == nil {
 		s.downlink.table.RemoveRange(committed, airtime.Never)
 	}
-	s.channel.reporter.updateStream(number, view)
-	s.inbox.updateStream(number, view)
+	s.channel.reporter.UpdateStream(number, view)
+	s.inbox.UpdateStream(number, view)
 }
 
 // Stop gives custody the datagrams that the session has taken, or is taking. The session is unusable afterwards.
@@ -211,7 +212,7 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 	}
 	received, err := chunk.DecodeSegment(plaintext)
 	if err == nil {
-		s.tombstones.recordCloses(s.channel.fence, &received)
+		s.tombstones.RecordCloses(s.channel.fence, &received)
 		s.channel.receiveSegment(now, number, &received, s.inbox)
 		if received.DataSalt != 0 {
 			s.receiveSalt(received.DataSalt)
@@ -225,13 +226,13 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 
 func (s *Space) startSession(established *session.Session) {
 	fence := s.responder.CandidateFence
-	s.inbox.flush(airtime.Never)
+	s.inbox.Flush(airtime.Never)
 	if s.Stop(); s.channel != nil && s.channel.fence.Epoch != fence.Epoch {
 		s.setDataKey(session.DataKey{})
 	}
 	if minSerial := s.config.Keys.GetMinSerial(); minSerial != s.minSerial {
 		s.minSerial = minSerial
-		s.forgetOrdersAbove(fence)
+		inbound.ForgetOrdersAbove(fence, s.inbox, s.tombstones)
 	}
 	s.startChannel(s.respondedAt, established, fence)
 }
@@ -243,27 +244,11 @@ func (s *Space) startChannel(now time.Duration, established *session.Session, fe
 	s.channel.outbox, s.downlink.nextClaimAt = s.outbox, 0
 	s.resendUnheld()
 	earliest, _ := s.config.GetTimeBounds()
-	s.channel.tallies = &s.inbox.tallies
-	s.channel.tallies.startSession(earliest)
+	s.channel.tallies = &s.inbox.Tallies
+	s.channel.tallies.StartSession(earliest)
 	s.channel.setTime = s.receiveTime
 	s.unrefreshed = s.config.Store.OpenCursor()
 	refreshNextStreams(now, &s.unrefreshed, s.refreshStream)
-}
-
-// forgetOrdersAbove follows a revocation, since a stolen key could have used a fence that no leader reaches.
-func (s *Space) forgetOrdersAbove(fence fleet.Fence) {
-	orders := []*reportOrder{&s.tombstones.forgotten}
-	for index := range s.tombstones.closes {
-		orders = append(orders, &s.tombstones.closes[index].order)
-	}
-	for _, stream := range s.inbox.streams {
-		orders = append(orders, &stream.lastOrder)
-	}
-	for _, order := range orders {
-		if fence.IsBelow(order.fence) {
-			*order = reportOrder{fence: fence}
-		}
-	}
 }
 
 // Advance does what is due under the carrier's rates, and returns when to call it again. Call AppendFrame afterwards.
@@ -272,7 +257,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 		s.hint, s.carrierAt = handshakeTimer{}, now
 	}
 	if s.rates = rates; rates.Receive > 0 {
-		s.inbox.rates = rates // It keeps the last ones for the frames that arrive after LOS.
+		s.inbox.Rates = rates // It keeps the last ones for the frames that arrive after LOS.
 	}
 	for _, from := range s.stations {
 		if rates.Receive > 0 {
@@ -282,7 +267,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 		s.readMessages(now, from)
 	}
 	s.selectStation(now)
-	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.flush(now), s.advancePostponedTime(now))
+	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.Flush(now), s.advancePostponedTime(now))
 	for _, listener := range s.stations {
 		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected, listener == s.transmitter), listener.GetLastHeard()+stationRetention+rates.ComputeFrameQueueing())
 	}

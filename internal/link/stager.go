@@ -154,7 +154,7 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 		switch before := c.view; {
 		case view != nil && view.Report.IsCut:
 			s.revokeStream(number)
-		case !hasOutput(view):
+		case !view.HasOutput():
 			s.confirmed[number] = segmentcache.Finished
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
 			s.revokeStream(number)
@@ -236,7 +236,7 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 	if c == nil {
 		if view := readStream(s.ground.config.Store, status.Stream); view != nil && view.Report.IsCut {
 			s.revokeStream(status.Stream)
-		} else if !hasOutput(view) {
+		} else if !view.HasOutput() {
 			s.confirmed[status.Stream] = segmentcache.Finished
 		}
 		return

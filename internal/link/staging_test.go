@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -49,11 +50,11 @@ func (p *pair) replayUpdate(replay segmentcache.Update) {
 func TestP1ReplayedOpeningCreatesNothing(t *testing.T) {
 	for name, prepare := range map[string]func(*pair){
 		"closed": func(p *pair) {
-			p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000, Reports: []custody.Report{{Number: 2, IsClosed: true}}})
+			p.spaceLink.tombstones.RecordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000, Reports: []custody.Report{{Number: 2, IsClosed: true}}})
 		},
 		"closed and forgotten": func(p *pair) {
-			for number := range uint64(maxTombstoneCount + 5) {
-				p.spaceLink.tombstones.recordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000 + number, Reports: []custody.Report{{Number: 2 + number, IsClosed: true}}})
+			for number := range uint64(inbound.MaxTombstoneCount + 5) {
+				p.spaceLink.tombstones.RecordCloses(p.spaceLink.channel.fence, &chunk.Content{Order: 1000 + number, Reports: []custody.Report{{Number: 2 + number, IsClosed: true}}})
 			}
 		},
 		"permit ended": func(p *pair) {

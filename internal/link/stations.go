@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -57,7 +58,7 @@ type station struct {
 	isUnresponsive bool
 	// changed lists the streams whose progress it has not been sent.
 	changed        []uint64
-	changedStreams map[uint64]*inboundStream
+	changedStreams map[uint64]*inbound.Stream
 	nextFeedbackAt time.Duration
 	loss           lossEstimator
 }
@@ -103,14 +104,14 @@ func (h *lossHoldDown) allowsHandover(now time.Duration, isHandoverDue bool) boo
 	return false
 }
 
-func (s *station) markChanged(stream *inboundStream) {
+func (s *station) markChanged(stream *inbound.Stream) {
 	if s.state.IsUplinkOnly {
 		return
 	}
-	if s.changedStreams[stream.number] == nil {
-		s.changed = append(s.changed, stream.number)
+	if s.changedStreams[stream.Number] == nil {
+		s.changed = append(s.changed, stream.Number)
 	}
-	s.changedStreams[stream.number] = stream
+	s.changedStreams[stream.Number] = stream
 }
 
 // sendFeedback returns when to call it again.
@@ -122,7 +123,7 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected,
 		feedback := relay.Feedback{IsSelected: isTransmitter, IsTakingOver: isTransmitter && s.isTakingOver, SendsCommands: isSelected && !isTransmitter, HasDropped: s.hasDropped}
 		count := min(len(s.changed), max(rate.CountBytes(feedbackInterval)/16, minFeedbackStreams), maxFeedbackStreams)
 		for _, number := range s.changed[:count] {
-			feedback.Progress = append(feedback.Progress, s.changedStreams[number].getProgress())
+			feedback.Progress = append(feedback.Progress, s.changedStreams[number].GetProgress())
 			delete(s.changedStreams, number)
 		}
 		message := feedback.Encode()
@@ -250,10 +251,10 @@ func (s *Space) receiveHello(now time.Duration, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	added := &station{Acceptor: acceptor, acceptedAt: now, permits: map[uint64]*session.Permit{0: permit}, changedStreams: map[uint64]*inboundStream{}}
+	added := &station{Acceptor: acceptor, acceptedAt: now, permits: map[uint64]*session.Permit{0: permit}, changedStreams: map[uint64]*inbound.Stream{}}
 	// The spool may be older than the last pass. The streams that were saved last matter most.
-	for _, stream := range slices.SortedFunc(maps.Values(s.inbox.streams), func(a, b *inboundStream) int {
-		return cmp.Or(cmp.Compare(b.nextSaveAt, a.nextSaveAt), cmp.Compare(a.number, b.number))
+	for _, stream := range slices.SortedFunc(maps.Values(s.inbox.Streams), func(a, b *inbound.Stream) int {
+		return cmp.Or(cmp.Compare(b.NextSaveAt, a.NextSaveAt), cmp.Compare(a.Number, b.Number))
 	}) {
 		added.markChanged(stream)
 	}
@@ -280,7 +281,7 @@ func (s *Space) receiveHopFrame(now time.Duration, frame []byte) error {
 // readMessages leaves staged segments in their lanes, without credit, while they could not be judged or saved.
 func (s *Space) readMessages(now time.Duration, from *station) {
 	for lane := range hop.LaneCount {
-		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.isFull() || !from.hasState || from.state.IsUplinkOnly) {
+		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.IsFull() || !from.hasState || from.state.IsUplinkOnly) {
 			s.config.Counters.countError(s.receiveMessage(now, from, from.TakeMessage(lane)))
 		}
 		from.SetThrottled(lane, from.CountReadyBytes(lane) > maxSegmentBytes)
@@ -339,11 +340,11 @@ func (s *Space) receiveStagedSegment(from *station, permit *session.Permit, segm
 		from.refuseContent(&received)
 		return nil
 	}
-	s.tombstones.filterStaged(permit.Fence, &received, from.markChanged)
-	if _, latest := s.config.GetTimeBounds(); !s.hasTime || latest > permit.End || !s.inbox.receiveContent(permit.Fence, &received) {
+	s.tombstones.FilterStaged(permit.Fence, &received, from.markChanged)
+	if _, latest := s.config.GetTimeBounds(); !s.hasTime || latest > permit.End || !s.inbox.ReceiveContent(permit.Fence, &received) {
 		s.config.Counters.DeferredSegments++
 		if from.hasDropped = true; !from.state.IsUplinkOnly { // It sends everything again.
-			s.inbox.reordered.FreeMemory()
+			s.inbox.Reordered.FreeMemory()
 		}
 	}
 	return nil

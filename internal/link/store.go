@@ -3,11 +3,10 @@ package link
 import (
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/inbound"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
@@ -15,6 +14,8 @@ import (
 // on the loop, never blocks, and never calls back before a method returns.
 // Writes are committed in call order; their effects appear as change notifications.
 type Store interface {
+	inbound.Store
+
 	// Subscribe sets the callbacks for a stream whose LinkStream changed, was deleted
 	// or has bytes ready after a nil ReadStream, and for newly queued datagrams.
 	Subscribe(onStream func(number uint64), onDatagrams func())
@@ -35,9 +36,6 @@ type Store interface {
 
 	// OpenCursor returns a cursor over the streams that the link has to serve, oldest first.
 	OpenCursor() StreamCursor
-	// GetStream returns false once the link has nothing more to do for the
-	// stream. For a stream that only the peer knows, it returns an IsUnknown report for a while.
-	GetStream(number uint64) (custody.LinkStream, bool)
 	// HasStreamEnded reports, for a stream without a view, that no opening can create it.
 	HasStreamEnded(number uint64) bool
 	// ReleaseStream commits IsReleased and a send limit of at least limit. It
@@ -52,32 +50,8 @@ type Store interface {
 	// ListDeadlines is custody.Stream.ListOutboundDeadlines.
 	ListDeadlines(number, start, end uint64) []custody.DeadlineMark
 
-	// SaveDeadlines commits the peer's marks, and takes ownership of them. It precedes the SaveData of their bytes.
-	SaveDeadlines(number uint64, marks []custody.DeadlineMark)
-	// SaveReports commits the peer's reports. For each stream, the link must
-	// never pass a whole report older than one that it passed before in this session.
-	SaveReports(reports []custody.Report)
-	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
-	SaveTallies(tallies []passlog.Tally)
 	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment of the session. Bytes that are saved later count toward it.
 	SetDownlinkSource(contact fleet.ContactID)
-	// SetCarrier names another for one stream, unless carrier is zero.
-	SetCarrier(number uint64, carrier passlog.Carrier)
-	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
-	// data. In a session, calls for a stream are contiguous from Report.Durable
-	// or earlier. The stream must be known, or its Spec already passed to SaveReports.
-	// On the ground, the commit may be that of the client's ACK, and may follow later calls.
-	SaveData(number, offset uint64, data []byte)
-	// CountPendingBytes returns the bytes given to SaveData that wait for the log.
-	CountPendingBytes() int
-	// IsBufferFull reports whether the node has no memory for the bytes that paused streams still have in flight.
-	IsBufferFull() bool
-	// HasSpace reports whether the customer's limit and the disk allow further received bytes. If not, its streams are
-	// paused, or soon will be. isSmall asks for the reserve, which is for short streams and for gaps before buffered bytes.
-	// precedingBytes of the stream come before the new ones, and have yet to be given to SaveData.
-	HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool
-	// GetStorageClass also accepts a stream that is not yet committed, for which isOpenedForInbox comes from its Spec.
-	GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass
 	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.
 	GetCongestionDelay() time.Duration
 

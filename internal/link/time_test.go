@@ -112,8 +112,8 @@ func TestSpacecraftFollowsACorrectionAndKeepsPermitsEnded(t *testing.T) {
 	p.changeLeader(6)
 	p.routeFrame = deliverOnce
 	p.waitUntil(5*time.Second, "the corrected time", func() bool { return offset == 0 })
-	if err := p.spaceLink.receiveStagedSegment(from, from.permits[0], keptSegment); err != nil || !from.changedStreams[2].isRefused {
-		t.Errorf("a segment of an ended permit gave error %v and progress %+v, expected a refusal", err, from.changedStreams[2].getProgress())
+	if err := p.spaceLink.receiveStagedSegment(from, from.permits[0], keptSegment); err != nil || !from.changedStreams[2].IsRefused {
+		t.Errorf("a segment of an ended permit gave error %v and progress %+v, expected a refusal", err, from.changedStreams[2].GetProgress())
 	}
 	p.waitUntilDrained(5 * time.Second)
 }

@@ -1,4 +1,5 @@
-package link
+// Package reporter decides which streams' reports a link sends, and when.
+package reporter
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -17,26 +18,35 @@ type reportState struct {
 	isDue, isProgressDue bool
 }
 
-// sentReport is a report in a segment.
-type sentReport struct {
+// SentReport is a report in a segment.
+type SentReport struct {
 	state *reportState
 	count uint64
 }
 
-// reporter keeps the peer informed of the streams that it knows, in one session.
-type reporter struct {
+// Reporter keeps the peer informed of the streams that it knows, in one session.
+type Reporter struct {
 	streams       map[uint64]*reportState
 	due, progress []*reportState
 }
 
-func (r *reporter) markDue(s *reportState) {
+// New returns a Reporter without streams.
+func New() *Reporter { return &Reporter{streams: map[uint64]*reportState{}} }
+
+// HasDueReports reports whether FillSegment may add a report.
+func (r *Reporter) HasDueReports() bool { return len(r.due) > 0 }
+
+// HasProgress reports whether MarkProgressDue may queue a report.
+func (r *Reporter) HasProgress() bool { return len(r.progress) > 0 }
+
+func (r *Reporter) markDue(s *reportState) {
 	if !s.isDue {
 		s.isDue, r.due = true, append(r.due, s)
 	}
 }
 
-// markStale follows a data segment, which says less than the report that it replaces.
-func (r *reporter) markStale(number uint64) {
+// MarkStale follows a data segment, which says less than the report that it replaces.
+func (r *Reporter) MarkStale(number uint64) {
 	if s := r.streams[number]; s != nil {
 		if s.isSent = false; isReportable(s.view) {
 			r.markDue(s)
@@ -46,10 +56,10 @@ func (r *reporter) markStale(number uint64) {
 
 // isReportable leaves the opening of a stream to an outbox, so that its first bytes arrive with it.
 func isReportable(view *custody.LinkStream) bool {
-	return view != nil && view.IsReleased && (view.Report.Spec == nil || !hasOutput(view))
+	return view != nil && view.IsReleased && (view.Report.Spec == nil || !view.HasOutput())
 }
 
-func (r *reporter) ensureState(number uint64, view *custody.LinkStream) *reportState {
+func (r *Reporter) ensureState(number uint64, view *custody.LinkStream) *reportState {
 	if r.streams[number] == nil {
 		// Unless the stream is new, an earlier leader may have staged an older report.
 		r.streams[number] = &reportState{isSent: !view.IsReleased && !view.WasReleased}
@@ -57,8 +67,8 @@ func (r *reporter) ensureState(number uint64, view *custody.LinkStream) *reportS
 	return r.streams[number]
 }
 
-// updateStream queues a stream's report: at once if its state changed, and later if only offsets did.
-func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
+// UpdateStream queues a stream's report: at once if its state changed, and later if only offsets did.
+func (r *Reporter) UpdateStream(number uint64, view *custody.LinkStream) {
 	if view == nil {
 		if s := r.streams[number]; s != nil {
 			s.view = nil
@@ -105,8 +115,8 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	}
 }
 
-// markProgressDue returns the number of streams that had progress to report.
-func (r *reporter) markProgressDue() (count int) {
+// MarkProgressDue returns the number of streams that had progress to report.
+func (r *Reporter) MarkProgressDue() (count int) {
 	for _, s := range r.progress {
 		if s.isProgressDue {
 			r.markDue(s)
@@ -117,20 +127,21 @@ func (r *reporter) markProgressDue() (count int) {
 	return count
 }
 
-// fillSegment adds due reports until the segment reaches maxBytes.
-func (r *reporter) fillSegment(builder *chunk.Builder, maxBytes int) (sent []sentReport) {
+// FillSegment adds due reports until the segment reaches maxBytes.
+func (r *Reporter) FillSegment(builder *chunk.Builder, maxBytes int) (sent []SentReport) {
 	for len(r.due) > 0 && len(builder.Plaintext) < maxBytes && len(sent) < chunk.MaxSegmentReports {
 		s := r.due[0]
 		if s.isDue, s.isProgressDue, r.due[0], r.due = false, false, nil, r.due[1:]; isReportable(s.view) {
 			builder.AddReport(s.view.Report)
 			s.sent, s.hasBaseline, s.isSent, s.count = s.view.Report, true, true, s.count+1
-			sent = append(sent, sentReport{s, s.count})
+			sent = append(sent, SentReport{s, s.count})
 		}
 	}
 	return sent
 }
 
-func (r *reporter) markLost(lost sentReport) {
+// MarkLost queues a report again, unless a later one was sent.
+func (r *Reporter) MarkLost(lost SentReport) {
 	if lost.count == lost.state.count {
 		r.markDue(lost.state)
 	}

@@ -1,4 +1,4 @@
-package link
+package inbound
 
 import (
 	"slices"
@@ -17,11 +17,11 @@ type tally struct {
 	segmentNumber      uint64
 }
 
-// tallySet counts, on board, the uplink bytes by contact and customer. A tally is in every segment
+// TallySet counts, on board, the uplink bytes by contact and customer. A tally is in every segment
 // that has reports until the ground has it, so that no report of saved bytes overtakes their tally.
-type tallySet struct{ tallies []*tally }
+type TallySet struct{ tallies []*tally }
 
-func (s *tallySet) addBytes(from chunk.Origin, customer fleet.CustomerID, byteCount int) {
+func (s *TallySet) addBytes(from chunk.Origin, customer fleet.CustomerID, byteCount int) {
 	index := slices.IndexFunc(s.tallies, func(t *tally) bool {
 		return t.Customer == customer && t.permit.Contact == from.Permit.Contact && t.StationTag == from.Permit.StationTag && t.ContactStart == from.Permit.Start
 	})
@@ -35,15 +35,16 @@ func (s *tallySet) addBytes(from chunk.Origin, customer fleet.CustomerID, byteCo
 	t.permit, t.isSent, t.isReceived = from.Permit, false, false
 }
 
-// startSession drops the received tallies whose permit ended before now. The last leader may not have committed the others.
-func (s *tallySet) startSession(now fleet.Time) {
+// StartSession drops the received tallies whose permit ended before now. The last leader may not have committed the others.
+func (s *TallySet) StartSession(now fleet.Time) {
 	s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool { return t.isReceived && t.permit.End < now })
 	for _, t := range s.tallies {
 		t.isSent, t.isReceived = false, false
 	}
 }
 
-func (s *tallySet) fillSegment(builder *chunk.Builder, segmentNumber uint64) {
+// FillSegment adds the tallies that the ground may lack.
+func (s *TallySet) FillSegment(builder *chunk.Builder, segmentNumber uint64) {
 	for _, t := range s.tallies {
 		if !t.isReceived {
 			builder.AddTally(t.Tally)
@@ -54,7 +55,8 @@ func (s *tallySet) fillSegment(builder *chunk.Builder, segmentNumber uint64) {
 	}
 }
 
-func (s *tallySet) applyReceipt(receipt chunk.RangeSet) {
+// ApplyReceipt settles the tallies whose segment receipt covers.
+func (s *TallySet) ApplyReceipt(receipt chunk.RangeSet) {
 	for _, t := range s.tallies {
 		if t.isSent && !t.isReceived && t.segmentNumber < receipt[0].End {
 			t.isReceived = receipt.ContainsNumber(t.segmentNumber)

@@ -1,4 +1,4 @@
-package link
+package inbound
 
 import (
 	"testing"
@@ -9,11 +9,11 @@ import (
 )
 
 func TestOpeningOfAClosedStreamIsAnsweredOnlyInALaterEpoch(t *testing.T) {
-	closed := tombstones{isClosed: map[uint64]bool{}}
-	closed.recordCloses(fleet.Fence{Term: 1}, &chunk.Content{Reports: []custody.Report{{Number: 2, IsClosed: true}}})
+	closed := NewTombstones()
+	closed.RecordCloses(fleet.Fence{Term: 1}, &chunk.Content{Reports: []custody.Report{{Number: 2, IsClosed: true}}})
 	for epoch := range uint64(2) {
 		opening := chunk.Content{Reports: []custody.Report{{Number: 2, Spec: &custody.Spec{}}}}
-		closed.filterStaged(fleet.Fence{Epoch: epoch, Term: 1}, &opening, func(*inboundStream) {})
+		closed.FilterStaged(fleet.Fence{Epoch: epoch, Term: 1}, &opening, func(*Stream) {})
 		if len(opening.Reports) != int(epoch) || epoch > 0 && opening.Reports[0].Spec != nil {
 			t.Errorf("in epoch %d the reports are %+v, expected %d without a spec", epoch, opening.Reports, epoch)
 		}
