@@ -20,7 +20,7 @@ func (g *Gateway) balanceDevices() {
 	totalCount := g.group.countOnlineDevices()
 	var loads []handover.Load
 	for _, name := range g.service.ListLiveGateways() {
-		if name != g.config.Name && g.isFirstPartition() && now.Sub(g.unhealthyAt) >= g.timing.BalanceDelay {
+		if name != g.config.Name && g.isFirstWorker() && now.Sub(g.unhealthyAt) >= g.timing.BalanceDelay {
 			g.service.NotifyGateway(name, shard.Notice{Kind: shard.NoticeDeviceCount, Gateway: g.config.Name, DeviceCount: totalCount})
 		}
 		if load := g.loads[name]; now.Sub(load.ReportedAt) < 3*g.timing.BalanceInterval/2 {
@@ -30,7 +30,7 @@ func (g *Gateway) balanceDevices() {
 	if g.gate.isOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
 		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
 		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
-		// Each partition makes its share of the moves, rounded up.
+		// Each worker makes its share of the moves, rounded up.
 		g.moveDevices(online, receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)])
 	}
 }

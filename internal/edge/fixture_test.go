@@ -125,7 +125,7 @@ func (f *fixture) startGateway(name string, service testService) (testEdge, neti
 	holder := holdingTunnel{server, func() bool { return f.floatingHolder.Load() == name }}
 	edge := testEdge{requireValue(ServeGateway(testCustody{service}, server, GatewayConfig{
 		Config: Config{Timing: f.timing}, Name: name, Registry: f.Registry.Load, Tunnel: holder, Limiter: f.limiter,
-	})).Partitions[0]}
+	})).Workers[0]}
 	f.closeAtEnd(edge)
 	return edge, netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 }

@@ -16,7 +16,7 @@ func (g *Gateway) announceFloatingAddress() {
 	}
 	g.holderSeenAt = g.getTime()
 	for _, name := range g.service.ListLiveGateways() {
-		if name != g.config.Name && g.isFirstPartition() {
+		if name != g.config.Name && g.isFirstWorker() {
 			g.service.NotifyGateway(name, shard.Notice{Kind: shard.NoticeFloatingHolder, Gateway: g.config.Name})
 		}
 	}

@@ -55,7 +55,7 @@ type Tunnel interface {
 	VerifyMessage(message []byte) (sender fleet.DeviceID, gateway string, isFresh bool)
 }
 
-// Gateway is the edge for one partition of engineers' devices.
+// Gateway is the edge for one worker of engineers' devices.
 type Gateway struct {
 	*Edge
 	group   *GatewayGroup
@@ -97,7 +97,7 @@ type ownedDevice struct {
 }
 
 func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err error) {
-	count := len(group.Partitions)
+	count := len(group.Workers)
 	g = &Gateway{
 		group: group, config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
 		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate/rate.Limit(count), idleHandshakeBurst/count),
@@ -123,7 +123,7 @@ func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err erro
 // ReceivePackets handles authenticated packets from the tunnel, and retains none.
 func (g *Gateway) ReceivePackets(packets [][]byte) { g.network.receivePackets(packets) }
 
-func (g *Gateway) isFirstPartition() bool { return g == g.group.Partitions[0] }
+func (g *Gateway) isFirstWorker() bool { return g == g.group.Workers[0] }
 
 func (g *Gateway) isAllowed(device, payload netip.Addr) bool {
 	_, isAllowed := g.config.Registry().AuthorizeFlow(device, payload)
@@ -186,10 +186,10 @@ func (g *Gateway) recordActivity(address netip.Addr) *peer {
 	return device.peer
 }
 
-// addDevice starts one period of ownership, unless the device is served already. It returns nil if record is nil, revoked or of another partition.
+// addDevice starts one period of ownership, unless the device is served already. It returns nil if record is nil, revoked or of another worker.
 // adopted is the listed owner of a device that is taken over, and nil for one that sent traffic here.
 func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) *ownedDevice {
-	if record == nil || record.IsRevoked || g.group.getPartition(record.Address) != g {
+	if record == nil || record.IsRevoked || g.group.getWorker(record.Address) != g {
 		return nil
 	}
 	if device := g.devices[record.Address]; device != nil {

@@ -15,40 +15,40 @@ import (
 // A reader that has been behind for longer only reads. A backlog of connections can be answered, and one in the socket cannot.
 const maxSharedBacklogAge = 10 * time.Millisecond
 
-// GatewayServer runs a GatewayGroup in real time, with a Server for each partition. It is safe for concurrent use.
-type GatewayServer struct{ Partitions []*Server }
+// GatewayServer runs a GatewayGroup in real time, with a Server for each worker. It is safe for concurrent use.
+type GatewayServer struct{ Workers []*Server }
 
-// ServeGateway starts a gateway's edge on server, with as many partitions as that has. config.Tunnel defaults to server.
+// ServeGateway starts a gateway's edge on server, with as many workers as that has. config.Tunnel defaults to server.
 func ServeGateway(custody Custody, server *tunnel.Server, config GatewayConfig) (*GatewayServer, error) {
 	s, output := &GatewayServer{}, cmp.Or(config.Tunnel, Tunnel(server))
 	var configs []GatewayConfig
-	for range server.CountPartitions() {
+	for range server.CountWorkers() {
 		next := config
-		partition := newServer(&next.Config, custody)
-		partition.output = sendqueue.New(partition.Loop, output.Send)
-		next.Tunnel = queuedTunnel{output, partition.output}
-		s.Partitions, configs = append(s.Partitions, partition), append(configs, next)
+		worker := newServer(&next.Config, custody)
+		worker.output = sendqueue.New(worker.Loop, output.Send)
+		next.Tunnel = queuedTunnel{output, worker.output}
+		s.Workers, configs = append(s.Workers, worker), append(configs, next)
 	}
 	group, err := NewGatewayGroup(configs...)
 	if err != nil {
 		return nil, errors.Join(err, server.Close())
 	}
-	s.Partitions[len(configs)-1].devices = []tunnel.Device{server}
-	for index, partition := range s.Partitions {
-		partition.startLoop(group.Partitions[index].Edge)
+	s.Workers[len(configs)-1].devices = []tunnel.Device{server}
+	for index, worker := range s.Workers {
+		worker.startLoop(group.Workers[index].Edge)
 	}
 	server.SetSessionHandler(group)
 	server.SetReceiver(func(packets [][]byte) {
 		isBehind := server.GetBacklogAge() > maxSharedBacklogAge
 		group.SplitPackets(packets, func(index int, packets [][]byte) {
-			partition, gateway := s.Partitions[index], group.Partitions[index]
+			worker, gateway := s.Workers[index], group.Workers[index]
 			if !isBehind {
-				partition.Loop.RunOnCaller(func() { gateway.ReceivePackets(packets) })
+				worker.Loop.RunOnCaller(func() { gateway.ReceivePackets(packets) })
 				return
 			}
-			partition.Loop.RunAlone(func() {
+			worker.Loop.RunAlone(func() {
 				gateway.ReceivePackets(packets)
-				partition.output.Flush()
+				worker.output.Flush()
 			})
 		})
 	})
@@ -68,16 +68,16 @@ func (t queuedTunnel) Disconnect(address netip.Addr) {
 	t.Tunnel.Disconnect(address)
 }
 
-// GetCounters sums Edge.GetCounters over the partitions. It fails if ctx ends first.
+// GetCounters sums Edge.GetCounters over the workers. It fails if ctx ends first.
 func (s *GatewayServer) GetCounters(ctx context.Context) (Counters, error) {
 	sum := Counters{Totals: map[string]uint64{}}
-	for _, partition := range s.Partitions {
-		counters, err := partition.GetCounters(ctx)
+	for _, worker := range s.Workers {
+		counters, err := worker.GetCounters(ctx)
 		if err != nil {
 			return Counters{}, err
 		}
 		sum.OpenConnections, sum.BufferedBytes = sum.OpenConnections+counters.OpenConnections, sum.BufferedBytes+counters.BufferedBytes
-		sum.Totals[deviceDropsName] = 0 // Each partition has the whole tunnel's count.
+		sum.Totals[deviceDropsName] = 0 // Each worker has the whole tunnel's count.
 		for name, count := range counters.Totals {
 			sum.Totals[name] += count
 		}
@@ -85,19 +85,19 @@ func (s *GatewayServer) GetCounters(ctx context.Context) (Counters, error) {
 	return sum, nil
 }
 
-// StopDialling is Server.StopDialling for all partitions.
+// StopDialling is Server.StopDialling for all workers.
 func (s *GatewayServer) StopDialling(ctx context.Context) {
 	var stopping sync.WaitGroup
-	for _, partition := range s.Partitions {
-		stopping.Go(func() { partition.StopDialling(ctx) })
+	for _, worker := range s.Workers {
+		stopping.Go(func() { worker.StopDialling(ctx) })
 	}
 	stopping.Wait()
 }
 
-// Close stops the partitions in order, so that each still handles the notices that the first has forwarded. The last closes the tunnel.
+// Close stops the workers in order, so that each still handles the notices that the first has forwarded. The last closes the tunnel.
 func (s *GatewayServer) Close() (err error) {
-	for _, partition := range s.Partitions {
-		err = errors.Join(err, partition.Close())
+	for _, worker := range s.Workers {
+		err = errors.Join(err, worker.Close())
 	}
 	return err
 }

@@ -78,7 +78,7 @@ func (g *Gateway) recoverMisdirectedDevices() {
 			g.service.NotifyGateway(message.Gateway, shard.Notice{
 				Kind: shard.NoticeVerifyMessage, Gateway: g.config.Name, Endpoint: message.Source, IsFloating: message.IsFloating, Packet: message.Data,
 			})
-		} else if startedCount < maxRecoveryCount/len(g.group.Partitions) && now.Sub(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
+		} else if startedCount < maxRecoveryCount/len(g.group.Workers) && now.Sub(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
 			m.attempts[id] = recoveryAttempt{now, min(last.delay+g.timing.InFlightDuration, g.timing.MaxRecoveryDelay)}
 			startedCount++
 		}

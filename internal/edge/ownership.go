@@ -37,7 +37,7 @@ func (g *Gateway) startMonitor() {
 	})
 	m.ticker = g.startTicker(g.timing.MonitorInterval, func() {
 		g.monitorOwnership()
-		if g.releaseWithheldOutput(); g.isFirstPartition() {
+		if g.releaseWithheldOutput(); g.isFirstWorker() {
 			g.shareSessions()
 		}
 	})

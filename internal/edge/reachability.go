@@ -32,7 +32,7 @@ func (g *Gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 // tryHandshake sends one initiation. An answer claims the device, as any authenticated message does.
 func (g *Gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort, isFloating bool) {
 	address, start := g.findDeviceAddress(id), g.getTime()
-	if !address.IsValid() || g.group.getPartition(address) != g { // The registry may have changed since the partition was selected.
+	if !address.IsValid() || g.group.getWorker(address) != g { // The registry may have changed since the worker was selected.
 		return
 	}
 	g.trials[address] = start

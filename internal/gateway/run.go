@@ -188,7 +188,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
 		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
-		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress, PartitionCount: edgeLoopCount,
+		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress, WorkerCount: edgeLoopCount,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
@@ -200,8 +200,8 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, err
 	}
-	for _, partition := range customerEdge.Partitions {
-		c.load.watchEdge(partition.Loop, server.GetBacklogAge)
+	for _, worker := range customerEdge.Workers {
+		c.load.watchEdge(worker.Loop, server.GetBacklogAge)
 	}
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)

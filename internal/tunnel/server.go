@@ -32,8 +32,8 @@ type ServerConfig struct {
 	// PreviousPrivateKey, unless zero, also serves the clients that do not have PrivateKey's public key yet.
 	PreviousPrivateKey fleet.Key
 	ListenAddress      netip.AddrPort
-	// PartitionCount is the number of sockets on ListenAddress, as far as the platform supports it. The default is 1.
-	PartitionCount int
+	// WorkerCount is the number of sockets on ListenAddress, as far as the platform supports it. The default is 1.
+	WorkerCount int
 	// Socket, if set, is used instead of ListenAddress. It is for simulations.
 	Socket DatagramSocket
 	// FloatingAddress, if valid, is an IPv4 address that this machine holds at times. Initiations are also sent from it.
@@ -95,14 +95,14 @@ func NewServer(config ServerConfig) (*Server, error) {
 	var err error
 	sockets := []DatagramSocket{config.Socket}
 	if config.Socket == nil {
-		if sockets, err = listenServerSockets(config.ListenAddress, min(max(config.PartitionCount, 1), maxServerSocketCount)); err != nil {
+		if sockets, err = listenServerSockets(config.ListenAddress, min(max(config.WorkerCount, 1), maxServerSocketCount)); err != nil {
 			return nil, err
 		}
 	}
 	if s.wireGuard, err = newWireGuard(config.PrivateKey, sockets[0], config.ListenAddress, s); err != nil {
 		return nil, err
 	}
-	s.floatingAddress, s.partitionCount = config.FloatingAddress, len(sockets)
+	s.floatingAddress, s.workerCount = config.FloatingAddress, len(sockets)
 	if config.PreviousPrivateKey != (fleet.Key{}) {
 		s.addIdentity(config.PreviousPrivateKey)
 	}

@@ -59,7 +59,7 @@ func (s *testServer) buildClientConfig() ClientConfig {
 func startServer(t testing.TB) *testServer {
 	server := &testServer{}
 	server.setRevoked(false)
-	server.Server = requireValue(NewServer(ServerConfig{PrivateKey: serverKey, ListenAddress: loopback, PartitionCount: maxServerSocketCount, Registry: server.currentRegistry.Load}))
+	server.Server = requireValue(NewServer(ServerConfig{PrivateKey: serverKey, ListenAddress: loopback, WorkerCount: maxServerSocketCount, Registry: server.currentRegistry.Load}))
 	server.SetSessionHandler(server)
 	server.endpoint = netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 	startEchoHost(t, server)

@@ -9,7 +9,7 @@ import (
 )
 
 // listenServerSockets returns count sockets on one port. The kernel gives all transport messages of a
-// device to that of its partition, so their readers use several cores without reordering.
+// device to that of its worker, so their readers use several cores without reordering.
 func listenServerSockets(address netip.AddrPort, count int) (sockets []DatagramSocket, err error) {
 	// Only a socket that does not share its port fails if another server has it.
 	exclusive, err := listenWireGuard(address)

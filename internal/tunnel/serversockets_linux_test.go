@@ -24,26 +24,26 @@ func TestServerHearsAClientFromEverySourcePort(t *testing.T) {
 	}
 }
 
-func TestMessagesReachTheSocketOfTheirPartition(t *testing.T) {
-	const partitionCount = 3
-	sockets := requireValue(listenServerSockets(netip.MustParseAddrPort("127.0.0.1:0"), partitionCount))
+func TestMessagesReachTheSocketOfTheirWorker(t *testing.T) {
+	const workerCount = 3
+	sockets := requireValue(listenServerSockets(netip.MustParseAddrPort("127.0.0.1:0"), workerCount))
 	timeout := time.AfterFunc(time.Minute, func() { _ = closeSockets(sockets) })
 	defer func() { _, _ = timeout.Stop(), closeSockets(sockets) }()
 	client := requireValue(net.Dial("udp", sockets[0].LocalAddr().String()))
 	defer client.Close()
-	local, counts := &wireGuard{partitionCount: partitionCount, peersByIndex: map[uint32]*peer{}}, [partitionCount]int{}
+	local, counts := &wireGuard{workerCount: workerCount, peersByIndex: map[uint32]*peer{}}, [workerCount]int{}
 	for number := range 60 {
-		address := netip.AddrFrom4([4]byte{10, 144, 0, byte(partitionCount * number)})
-		index, partition := local.newPeer(fleet.Key{}, address).allocateIndex(), SelectPartition(address, partitionCount)
+		address := netip.AddrFrom4([4]byte{10, 144, 0, byte(workerCount * number)})
+		index, worker := local.newPeer(fleet.Key{}, address).allocateIndex(), SelectWorker(address, workerCount)
 		requireValue(client.Write(appendWords(nil, device.MessageTransportType, index)))
 		messages := []ipv4.Message{{Buffers: [][]byte{make([]byte, 8)}}}
-		if requireValue(sockets[partition].ReadBatch(messages, 0)); readWord(messages[0].Buffers[0], 1) != index {
-			t.Fatalf("socket %d did not get the message of %v", partition, address)
+		if requireValue(sockets[worker].ReadBatch(messages, 0)); readWord(messages[0].Buffers[0], 1) != index {
+			t.Fatalf("socket %d did not get the message of %v", worker, address)
 		}
-		counts[partition]++
+		counts[worker]++
 	}
 	if slices.Min(counts[:]) < 15 {
-		t.Errorf("the partitions have %v of the devices with one remainder, expected about 20 each", counts)
+		t.Errorf("the workers have %v of the devices with one remainder, expected about 20 each", counts)
 	}
 }
 

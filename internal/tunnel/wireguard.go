@@ -58,8 +58,8 @@ type wireGuard struct {
 	identities []*identity
 	socket     DatagramSocket
 	workers    sync.WaitGroup
-	// partitionCount is the number of sockets that receive.
-	partitionCount int
+	// workerCount is the number of sockets that receive.
+	workerCount int
 	// previousKeyCount counts the sessions made with an identity other than the first.
 	previousKeyCount atomic.Uint64
 	pathChangeCount  atomic.Uint64
@@ -74,7 +74,7 @@ type wireGuard struct {
 
 // newWireGuard listens on address if socket is nil.
 func newWireGuard(privateKey fleet.Key, socket DatagramSocket, address netip.AddrPort, policy wireGuardPolicy) (*wireGuard, error) {
-	s := &wireGuard{port: newPort(), policy: policy, socket: socket, partitionCount: 1, peersByIndex: map[uint32]*peer{}}
+	s := &wireGuard{port: newPort(), policy: policy, socket: socket, workerCount: 1, peersByIndex: map[uint32]*peer{}}
 	if s.addIdentity(privateKey); socket != nil {
 		return s, nil
 	}

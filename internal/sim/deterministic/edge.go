@@ -31,9 +31,9 @@ func (s *simulation) startEdge(started *process) {
 	if core := started.gateway; core != nil {
 		server := &tunnelServer{simulation: s, process: started, peers: map[netip.Addr]*tunnelPeer{}, sessionsByID: map[uint32]*tunnel.SharedSession{}}
 		configs := []edge.GatewayConfig{{Config: config, Name: target.Name, Registry: core.GetCurrentRegistry, Tunnel: server, Limiter: core.Limiter}}
-		group := requireValue(edge.NewGatewayGroup(slices.Repeat(configs, 1+target.index%3)...)) // Gateways differ in their number of partitions.
+		group := requireValue(edge.NewGatewayGroup(slices.Repeat(configs, 1+target.index%3)...)) // Gateways differ in their number of workers.
 		started.tunnel, server.handler, server.receivePackets = server, group, func(packets [][]byte) {
-			group.SplitPackets(packets, func(index int, packets [][]byte) { group.Partitions[index].ReceivePackets(packets) })
+			group.SplitPackets(packets, func(index int, packets [][]byte) { group.Workers[index].ReceivePackets(packets) })
 		}
 		return
 	}
