@@ -41,23 +41,23 @@ func (p *peer) acceptSYN(request *tcp.Request, finishAdmission func()) {
 	p.lastOpening++
 	o := &opening{peer: p, request: request, sequence: p.lastOpening, finishAdmission: finishAdmission}
 	request.OnRepeat = o.recordRepeat
-	if p.openings[request.Record] = o; p.isEnded {
+	if p.openings[request.Record] = o; p.IsEnded {
 		o.abandonOpening()
 		return
 	}
 	if p.runAfterClaim(o.startOpen); !o.isStarted {
-		p.runAfter(p.timing.ClaimTimeout, o.startOpen)
+		p.RunAfter(p.timing.ClaimTimeout, o.startOpen)
 	}
 }
 
 func (o *opening) recordRepeat() {
 	if p := o.peer; p.edge.side.mayTransmitTo(p.address) {
-		o.waitsUntil.Store(int64(p.loop.Now() + p.timing.RepeatedSYNValidity))
+		o.waitsUntil.Store(int64(p.Loop.Now() + p.timing.RepeatedSYNValidity))
 	}
 }
 
 // isClientWaiting decides when a gateway without a quorum may refuse. It cannot ask custody whether the client has been accepted elsewhere.
-func (o *opening) isClientWaiting() bool { return int64(o.peer.loop.Now()) < o.waitsUntil.Load() }
+func (o *opening) isClientWaiting() bool { return int64(o.peer.Loop.Now()) < o.waitsUntil.Load() }
 
 func (o *opening) startOpen() {
 	if !o.isStarted {
@@ -72,9 +72,9 @@ func (o *opening) openStream(key string) {
 	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(flow.Peer, flow.Local)
 	p.edge.service.OpenStream(request, func(attachment shard.EdgeAttachment, err error) {
 		switch {
-		case p.isEnded && err == nil:
+		case p.IsEnded && err == nil:
 			attachment.CloseUnclaimed()
-		case p.isEnded:
+		case p.IsEnded:
 		case errors.Is(err, shard.ErrFenced):
 			p.endPeer(err)
 		case errors.Is(err, shard.ErrUnavailable): // The client has stopped repeating the SYN here.

@@ -97,7 +97,7 @@ func (d *dialer) retractHandshake(next state) state {
 			return
 		}
 		order := d.order
-		order.queue.commits.acquireSlots(&d.peer.lifetime, retractionSlotCount, func(free func()) {
+		order.queue.commits.AcquireSlots(&d.peer.Scope, retractionSlotCount, func(free func()) {
 			finish := func(err error) {
 				free()
 				done(err)

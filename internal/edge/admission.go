@@ -18,7 +18,7 @@ func (p *peer) submitRequest(kind overload.Kind, cost int, decide func(isAdmitte
 	admission := &overload.Request{Customer: p.customer, Kind: kind}
 	finish := func() { p.edge.limiter.Finish(admission) }
 	admission.Notify = func(verdict overload.Verdict) {
-		p.loop.Post(func() { decide(verdict == overload.Admitted, finish) })
+		p.Loop.Post(func() { decide(verdict == overload.Admitted, finish) })
 	}
 	if verdict := p.edge.limiter.Submit(admission, cost); verdict != overload.Queued {
 		decide(verdict == overload.Admitted, finish)
@@ -30,11 +30,11 @@ func (p *peer) admitSYN(request *tcp.Request) {
 		switch {
 		case isAdmitted:
 			p.acceptSYN(request, finish)
-		case p.isEnded:
+		case p.IsEnded:
 			request.Ignore() // The device's next owner answers a repeat.
 		default:
 			if p.edge.refusedSYNs = append(p.edge.refusedSYNs, request); len(p.edge.refusedSYNs) == 1 {
-				p.edge.runAfter(p.timing.RefusalBatchDelay, p.edge.refuseSYNs)
+				p.edge.RunAfter(p.timing.RefusalBatchDelay, p.edge.refuseSYNs)
 			}
 		}
 	})
@@ -74,7 +74,7 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 	packet, admission := datagram.Packet, &overload.Request{Customer: p.customer, Kind: overload.KindRefusable}
 	admission.Notify = func(verdict overload.Verdict) {
 		if verdict != overload.Admitted {
-			p.loop.Post(func() {
+			p.Loop.Post(func() {
 				release()
 				p.refuseDatagram(datagram, shard.ReasonOverloaded)
 				p.recordRefusedDatagram()
@@ -99,7 +99,7 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 func (p *pump) startAdmission() {
 	if p.writer.Limiter = p.peer.edge.limiter; p.writer.Limiter != nil {
 		s := p.stream
-		p.writer.Request = overload.Request{Customer: s.peer.customer, Kind: overload.KindPausable, Notify: func(overload.Verdict) { s.peer.loop.Post(s.queueStep) }}
+		p.writer.Request = overload.Request{Customer: s.peer.customer, Kind: overload.KindPausable, Notify: func(overload.Verdict) { s.peer.Loop.Post(s.queueStep) }}
 	}
 }
 

@@ -27,7 +27,7 @@ func (s *stream) commitAttachment(leftQueue *dialQueue, onCommit func()) {
 				leftQueue = s.order.queue
 				s.leaveQueue()
 			}
-			p.runAfter(p.timing.RetryInterval, func() { s.commitAttachment(leftQueue, onCommit) })
+			p.RunAfter(p.timing.RetryInterval, func() { s.commitAttachment(leftQueue, onCommit) })
 			return
 		case errors.Is(err, shard.ErrFenced):
 			p.endPeer(err)

@@ -11,7 +11,7 @@ import (
 // starts a handshake, so a client that it cannot reach stays where it is. A device on the floating address moves only with that.
 
 func (g *Gateway) balanceDevices() {
-	now, isHealthy := g.getTime(), g.gate.isOpen() && g.config.CheckHealth() == nil
+	now, isHealthy := g.getTime(), g.gate.IsOpen() && g.config.CheckHealth() == nil
 	if !isHealthy {
 		g.unhealthyAt = now
 	}
@@ -27,7 +27,7 @@ func (g *Gateway) balanceDevices() {
 			loads = append(loads, load)
 		}
 	}
-	if g.gate.isOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
+	if g.gate.IsOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
 		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
 		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
 		// Each worker makes its share of the moves, rounded up.
@@ -54,6 +54,6 @@ func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string) {
 		device.moveStartedAt, receivers = now, receivers[1:]
 		g.counters[startedMoves]++
 		// A client roams at the initiation, even if its response is lost.
-		device.runAfter(g.timing.MoveTimeout, func() { g.repeatConnect(device, endpoint, 0, g.timing.FirstConnectDelay) })
+		device.RunAfter(g.timing.MoveTimeout, func() { g.repeatConnect(device, endpoint, 0, g.timing.FirstConnectDelay) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -35,8 +36,8 @@ type claim struct {
 }
 
 func (g *Gateway) startClaim(device *ownedDevice, adopted *custody.DeviceOwner) {
-	device.runAfter(g.timing.PrefetchDelay, device.prefetchConnections)
-	if device.claim = (claim{adopted: adopted, suspendedAt: g.gate.suspendedAt.Load()}); adopted != nil {
+	device.RunAfter(g.timing.PrefetchDelay, device.prefetchConnections)
+	if device.claim = (claim{adopted: adopted, suspendedAt: g.gate.GetSuspension()}); adopted != nil {
 		g.sendClaim(device)
 	}
 }
@@ -58,7 +59,7 @@ func (g *Gateway) advanceClaim(device *ownedDevice) {
 }
 
 func (g *Gateway) advanceClaimAfter(device *ownedDevice, delay time.Duration) {
-	device.runAfter(delay, func() {
+	device.RunAfter(delay, func() {
 		device.claim.isBusy = false
 		g.advanceClaim(device)
 	})
@@ -66,11 +67,11 @@ func (g *Gateway) advanceClaimAfter(device *ownedDevice, delay time.Duration) {
 
 // getTrafficAge returns the time since the device's latest authenticated message, or 0 if there was none.
 func (g *Gateway) getTrafficAge(device *ownedDevice) time.Duration {
-	lastReceive := device.lastReceive.Load()
+	lastReceive := device.LastReceive.Load()
 	if lastReceive == 0 {
 		return 0
 	}
-	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
+	return time.Duration(max(g.gate.GetTime()-lastReceive, 1))
 }
 
 func (g *Gateway) buildClaim(device *ownedDevice) shard.DeviceClaim {
@@ -83,21 +84,21 @@ func (g *Gateway) buildClaim(device *ownedDevice) shard.DeviceClaim {
 // without traffic succeeds only if the device has not moved since it was listed.
 func (g *Gateway) sendClaim(device *ownedDevice) {
 	c, request := &device.claim, g.buildClaim(device)
-	if c.adopted != nil && (request.TrafficAge == 0 || device.lastReceive.Load() < c.staleBefore) {
+	if c.adopted != nil && (request.TrafficAge == 0 || device.LastReceive.Load() < c.staleBefore) {
 		request.TrafficAge, request.ExpectedEpoch, request.IsFloating = 0, c.adopted.Epoch, c.adopted.IsFloating
 	}
-	c.isBusy, c.sentAt = true, g.gate.getTime()
+	c.isBusy, c.sentAt = true, g.gate.GetTime()
 	g.service.ClaimDevice(request, func(owner custody.DeviceOwner, err error) {
 		switch isFenced := errors.Is(err, shard.ErrFenced); {
-		case device.isEnded:
+		case device.IsEnded:
 		case err == nil:
 			g.finishClaim(device, &owner)
-		case isFenced && device.lastReceive.Load() > c.sentAt: // The device sent here during the call.
+		case isFenced && device.LastReceive.Load() > c.sentAt: // The device sent here during the call.
 			g.sendClaim(device)
 		case isFenced:
 			device.endPeer(err)
 		case request.TrafficAge == 0:
-			device.runAfter(g.timing.RetryInterval, func() { g.sendClaim(device) })
+			device.RunAfter(g.timing.RetryInterval, func() { g.sendClaim(device) })
 		default: // The failed claim may have committed, or the owner may crash. A silent device then needs an adoption.
 			g.advanceClaimAfter(device, g.timing.RetryInterval)
 		}
@@ -107,7 +108,7 @@ func (g *Gateway) sendClaim(device *ownedDevice) {
 // finishClaim starts the recovery of the device's connections.
 func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
 	c := &device.claim
-	device.verifiedSuspension.Store(c.suspendedAt)
+	device.VerifiedSuspension.Store(c.suspendedAt)
 	device.epoch, c.endpoint, c.isFloating, c.isPathCurrent, c.isBusy = owner.Epoch, owner.Endpoint, owner.IsFloating, false, false
 	if c.adopted != nil {
 		g.counters[adoptedDevices]++
@@ -115,7 +116,7 @@ func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
 	if c.adopted != nil || owner.Epoch > 1 {
 		g.startConnecting(device, owner.Endpoint, c.adopted != nil)
 	}
-	runCallbacks(&device.onClaim)
+	lifetime.RunCallbacks(&device.onClaim)
 	device.recoverConnections()
 	g.advanceClaim(device)
 }
@@ -155,17 +156,17 @@ func (g *Gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
 
 // startConnecting makes the client roam here: as soon as it has a connection, and otherwise at idleHandshakeRate.
 func (g *Gateway) startConnecting(device *ownedDevice, committed netip.AddrPort, isAdopted bool) {
-	claimedAt := g.gate.getTime()
+	claimedAt := g.gate.GetTime()
 	device.connect = func() {
 		if g.connectDevice(device, committed); isAdopted {
 			g.searchForPath(device, committed)
 		}
 		g.repeatConnect(device, committed, claimedAt, g.timing.FirstConnectDelay)
 	}
-	if device.lastReceive.Load() != 0 {
+	if device.LastReceive.Load() != 0 {
 		device.startHandshake()
 	} else {
-		device.runAfter(g.reserveIdleHandshake(), device.startHandshake)
+		device.RunAfter(g.reserveIdleHandshake(), device.startHandshake)
 	}
 }
 
@@ -177,18 +178,18 @@ func (g *Gateway) reserveIdleHandshake() time.Duration {
 
 // mayRepeatHandshake charges idleHandshakes if the device has no connection and has not answered.
 func (g *Gateway) mayRepeatHandshake(device *ownedDevice) bool {
-	return device.lastReceive.Load() != 0 || len(device.streams) > 0 || g.idleHandshakes.AllowN(g.getTime(), 1)
+	return device.LastReceive.Load() != 0 || len(device.streams) > 0 || g.idleHandshakes.AllowN(g.getTime(), 1)
 }
 
 func (g *Gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, claimedAt int64, delay time.Duration) {
 	isDue := func() bool {
-		return delay <= g.timing.LastConnectDelay || delay <= g.timing.LastUnansweredDelay && device.lastReceive.Load() == 0
+		return delay <= g.timing.LastConnectDelay || delay <= g.timing.LastUnansweredDelay && device.LastReceive.Load() == 0
 	}
 	if !isDue() {
 		return
 	}
-	device.runAfter(delay+time.Duration(g.random.Int64N(int64(delay/4)+1)), func() {
-		switch lastReceive := device.lastReceive.Load(); {
+	device.RunAfter(delay+time.Duration(g.random.Int64N(int64(delay/4)+1)), func() {
+		switch lastReceive := device.LastReceive.Load(); {
 		case !isDue() || !g.mayRepeatHandshake(device):
 		case lastReceive != 0 && lastReceive < claimedAt: // The client may have left during the claim, and forgotten this session.
 			g.tunnel.RenewSession(device.address, netip.AddrPort{})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -20,7 +21,7 @@ const (
 
 // cutTimer decides when a cut stream gets its RST.
 type cutTimer struct {
-	timing *Timing
+	timing *timeouts.Timing
 	// After the prefix of a cut stream, the RST waits until the peer has sent nothing for lingerTimeout, but for no longer than maxLinger.
 	lingerTimeout, maxLinger time.Duration
 	phase                    cutPhase
@@ -30,7 +31,7 @@ type cutTimer struct {
 	receivedEnd uint64
 }
 
-func newCutTimer(timing *Timing, isOfPayload bool) cutTimer {
+func newCutTimer(timing *timeouts.Timing, isOfPayload bool) cutTimer {
 	if isOfPayload {
 		return cutTimer{timing: timing, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
 	}

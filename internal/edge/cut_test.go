@@ -10,6 +10,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -52,7 +53,7 @@ func TestCompleteReplyEndsWithAFINAlthoughThePayloadsSocketIsGone(t *testing.T) 
 
 func TestRestartedSpacecraftTricklesAtOnce(t *testing.T) {
 	f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(10_000)
-	f.timing = NewTiming()
+	f.timing = timeouts.NewTiming()
 	f.timing.TrickleInterval = time.Hour
 	restartEdge := func() {
 		_ = f.onBoard.Close()

@@ -34,7 +34,7 @@ type outputPacket struct {
 // queueOutput takes ownership of packet.
 func (p *peer) queueOutput(packet outputPacket) {
 	switch o, cost := &p.output, len(packet.data)+outputOverheadBytes; {
-	case p.isEnded:
+	case p.IsEnded:
 		p.reportLoss(packet, shard.ReasonUnreachable)
 	case o.byteCount+cost > maxOutputBytes:
 		p.reportLoss(packet, shard.ReasonQueueFull)

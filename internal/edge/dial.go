@@ -200,7 +200,7 @@ func (d *dialer) awaitCommitTurn() state {
 // commitHandshake fails with shard.ErrConflict if the dial has lost its turn while a retraction was in progress.
 func (d *dialer) commitHandshake(done func(error)) {
 	queue, dial, edge := d.order.queue, &d.order.Dial, d.peer.edge
-	queue.commits.acquireSlots(&d.peer.lifetime, 1, func(free func()) {
+	queue.commits.AcquireSlots(&d.peer.Scope, 1, func(free func()) {
 		after, isStarted := queue.StartCommit(dial)
 		if !isStarted {
 			free()

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
@@ -29,7 +30,7 @@ type dialQueue struct {
 	dialorder.Queue
 	streams map[*dialorder.Dial]*stream
 	// Each commit of a handshake holds one slot of commits, and a retraction holds retractionSlotCount, which is all of them.
-	commits slotPool
+	commits lifetime.SlotPool
 }
 
 // queuedDial is one stream's entry in a dialQueue.
@@ -43,7 +44,7 @@ type queuedDial struct {
 
 func (p *peer) getDialQueue(class dialoffer.Class) *dialQueue {
 	if p.dials[class] == nil {
-		p.dials[class] = &dialQueue{streams: map[*dialorder.Dial]*stream{}, commits: slotPool{freeCount: retractionSlotCount}}
+		p.dials[class] = &dialQueue{streams: map[*dialorder.Dial]*stream{}, commits: lifetime.SlotPool{FreeCount: retractionSlotCount}}
 	}
 	return p.dials[class]
 }
@@ -67,7 +68,7 @@ func (s *stream) leaveQueue() {
 	if s.order = nil; order != nil && order.isCompleting {
 		s.peer.edge.completingCount--
 	}
-	if order == nil || s.peer.isEnded { // The queues end with their peer.
+	if order == nil || s.peer.IsEnded { // The queues end with their peer.
 		return
 	}
 	order.queue.RemoveDial(&order.Dial)

@@ -26,6 +26,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
@@ -42,16 +44,16 @@ type Config struct {
 	// Random also draws the key of the TCP sequence numbers, so it must be unpredictable outside a simulation.
 	Random        *rand.Rand
 	ReadWallClock func() time.Time
-	Timing        *Timing
+	Timing        *timeouts.Timing
 }
 
 // Edge is the part that Gateway and Spacecraft share. Their methods run on the loop, unless they say otherwise.
 type Edge struct {
-	lifetime
+	lifetime.Scope
 	service       shard.EdgeService
 	random        *rand.Rand
 	readWallClock func() time.Time
-	timing        *Timing
+	timing        *timeouts.Timing
 	side          side
 	// limiter is nil on a spacecraft, and readClusterTime and receipts on a gateway.
 	limiter         *overload.Limiter
@@ -59,7 +61,7 @@ type Edge struct {
 	receipts        *receipt.Table
 
 	interfaces                []*netInterface
-	lookupSlots, rebuildSlots slotPool
+	lookupSlots, rebuildSlots lifetime.SlotPool
 	// queuedStreams wait for their steps, from nextStreamIndex on. runSteps is posted while there are any.
 	queuedStreams   []*stream
 	nextStreamIndex int
@@ -130,23 +132,23 @@ type Counters struct {
 
 func newEdge(config Config, side side) (*Edge, error) {
 	e := &Edge{
-		lifetime: lifetime{loop: config.Loop}, service: config.Service, random: config.Random, readWallClock: config.ReadWallClock, timing: config.Timing, side: side,
-		lookupSlots: slotPool{freeCount: maxLookupCount}, rebuildSlots: slotPool{freeCount: maxPacedRebuilds},
+		Scope: lifetime.Scope{Loop: config.Loop}, service: config.Service, random: config.Random, readWallClock: config.ReadWallClock, timing: config.Timing, side: side,
+		lookupSlots: lifetime.SlotPool{FreeCount: maxLookupCount}, rebuildSlots: lifetime.SlotPool{FreeCount: maxPacedRebuilds},
 	}
 	e.runSteps = func() {
 		if e.runQueuedSteps(loop.SliceLength) {
-			e.loop.Post(e.runSteps)
+			e.Loop.Post(e.runSteps)
 		}
 	}
 	return e, config.Timing.Validate()
 }
 
 // getTime returns the loop's time. The zero time.Time is long before it.
-func (e *Edge) getTime() time.Time { return time.Unix(0, 0).Add(e.loop.Now()) }
+func (e *Edge) getTime() time.Time { return time.Unix(0, 0).Add(e.Loop.Now()) }
 
 func (e *Edge) queueStream(s *stream) {
 	if e.queuedStreams = append(e.queuedStreams, s); len(e.queuedStreams) == 1 {
-		e.loop.Post(e.runSteps)
+		e.Loop.Post(e.runSteps)
 	}
 }
 
@@ -189,7 +191,7 @@ func (e *Edge) StopDialling() (isFinished bool) {
 // Stop passes custody the progress that is known, and drops all connections silently, leaving them for a successor to rebuild.
 func (e *Edge) Stop() {
 	e.runQueuedSteps(len(e.queuedStreams))
-	e.endLifetime()
+	e.EndLifetime()
 	for _, p := range e.side.listPeers() {
 		p.endPeer(errStopped)
 	}

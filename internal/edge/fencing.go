@@ -40,7 +40,7 @@ func (s *stream) verifyAttachment(done func(error)) {
 					err = errDetached
 				}
 			} else if !errors.Is(err, shard.ErrFenced) {
-				p.runAfter(p.timing.RetryInterval, func() { s.verifyAttachment(done) })
+				p.RunAfter(p.timing.RetryInterval, func() { s.verifyAttachment(done) })
 				return
 			}
 			done(err)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -48,7 +49,7 @@ type fixture struct {
 	firstServer       *tunnel.Server
 	listener          net.Listener
 	offerLog          offerLog
-	timing            *Timing
+	timing            *timeouts.Timing
 	limiter           *overload.Limiter
 	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
 	floatingAddress netip.Addr

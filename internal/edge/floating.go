@@ -36,9 +36,9 @@ func (g *Gateway) offerDevicesToHolder(holder string, devices []*ownedDevice) {
 	if g.isOffering = index >= 0 && !g.isHolder; !g.isOffering {
 		return
 	}
-	g.runAfter(g.reserveIdleHandshake(), func() {
+	g.RunAfter(g.reserveIdleHandshake(), func() {
 		device := devices[index]
-		if endpoint := g.tunnel.GetEndpoint(device.address); endpoint.IsValid() && !device.isEnded && !g.isHolder {
+		if endpoint := g.tunnel.GetEndpoint(device.address); endpoint.IsValid() && !device.IsEnded && !g.isHolder {
 			g.service.NotifyGateway(holder, shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint, IsFloating: true})
 			device.offeredAt = g.getTime()
 		}

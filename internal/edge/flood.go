@@ -25,7 +25,7 @@ type floodState struct {
 
 func (p *peer) recordRefusedDatagram() {
 	if p.flood.answeredCount++; p.flood.answeredCount == 1 {
-		p.loop.NewTimer(p.endFloodInterval).Reset(p.timing.FloodInterval)
+		p.Loop.NewTimer(p.endFloodInterval).Reset(p.timing.FloodInterval)
 	}
 }
 

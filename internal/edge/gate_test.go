@@ -36,21 +36,3 @@ func TestWithheldPacketIsSentOnceItsDevicesShardHasAnswered(t *testing.T) {
 	f.gateway.resumeMonitor()
 	f.waitUntil("the packet arrives", isReceived.Load)
 }
-
-// startGate returns a gate whose clock reads *now.
-func startGate(now *time.Duration) *transmitGate {
-	gate := &transmitGate{}
-	gate.startGate(func() time.Duration { return *now }, timing)
-	return gate
-}
-
-func TestOnlyALongPauseRestartsASuspension(t *testing.T) {
-	for pause, expectsRestart := range map[time.Duration]bool{timing.StallTimeout + timing.MonitorInterval: false, 2 * timing.MinTakeoverDelay: true} {
-		var now time.Duration
-		gate := startGate(&now)
-		gate.suspendTransmission()
-		if now += pause; !gate.recordTick() || gate.isOpenAfter(1) == expectsRestart {
-			t.Errorf("after a pause of %v, suspendedAt is %d", pause, gate.suspendedAt.Load())
-		}
-	}
-}

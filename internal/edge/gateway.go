@@ -13,6 +13,8 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
+	"github.com/kovarra-orbital/passvpn/internal/edge/transmitgate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -63,13 +65,13 @@ type Gateway struct {
 	tunnel  Tunnel
 	network *netInterface
 	devices map[netip.Addr]*ownedDevice
-	gate    transmitGate
+	gate    transmitgate.Gate
 	// deviceGates has the *deviceGate of each of devices, for mayTransmit.
 	deviceGates sync.Map
 	// withheld has the devices with withheld output.
 	withheld      []*ownedDevice
 	monitor       ownershipMonitor
-	adoptionSlots slotPool
+	adoptionSlots lifetime.SlotPool
 	// idleHandshakes limits the initiations to devices without a connection, most of which are offline.
 	idleHandshakes *rate.Limiter
 	// trials has, by device address, the start of the latest tryHandshake.
@@ -89,7 +91,7 @@ type Gateway struct {
 // ownedDevice is a device that this gateway owns or is claiming.
 type ownedDevice struct {
 	*peer
-	deviceGate
+	transmitgate.DeviceState
 	claim    claim
 	withheld withheldOutput
 	// moveStartedAt belongs to balanceDevices, and offeredAt to offerDevicesToHolder.
@@ -100,22 +102,22 @@ func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err erro
 	count := len(group.Workers)
 	g = &Gateway{
 		group: group, config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
-		adoptionSlots: slotPool{freeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate/rate.Limit(count), idleHandshakeBurst/count),
+		adoptionSlots: lifetime.SlotPool{FreeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate/rate.Limit(count), idleHandshakeBurst/count),
 	}
 	if g.Edge, err = newEdge(config.Config, g); err != nil {
 		return nil, err
 	}
 	g.limiter, g.unhealthyAt, g.holderSeenAt = config.Limiter, g.getTime(), g.getTime()
-	g.gate.startGate(config.Loop.Now, config.Timing)
+	g.gate.Start(config.Loop.Now, config.Timing)
 	g.network = &netInterface{device: g.tunnel, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: g.tunnel.HasUnverifiedPeers}
 	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true, DefersConflicts: true}); err != nil {
 		return nil, err
 	}
 	g.startMonitor()
 	g.startRecoveringMisdirected()
-	g.startTicker(g.timing.HolderNoticeInterval, g.announceFloatingAddress)
+	g.StartTicker(g.timing.HolderNoticeInterval, g.announceFloatingAddress)
 	if config.CheckHealth != nil {
-		g.startTicker(g.timing.BalanceInterval, g.balanceDevices)
+		g.StartTicker(g.timing.BalanceInterval, g.balanceDevices)
 	}
 	return g, nil
 }
@@ -177,7 +179,7 @@ func (g *Gateway) recordActivity(address netip.Addr) *peer {
 	if device == nil {
 		return nil
 	}
-	device.lastReceive.Store(g.gate.getTime())
+	device.LastReceive.Store(g.gate.GetTime())
 	if !device.isClaimed() || g.hasNewPath(device) {
 		device.claim.hasActivity = true
 		g.advanceClaim(device)
@@ -202,8 +204,8 @@ func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) 
 		device.customer = engineer.Customer
 	}
 	g.devices[record.Address] = device
-	g.deviceGates.Store(record.Address, &device.deviceGate)
-	device.onEnd = append(device.onEnd, func() { g.removeDevice(device) })
+	g.deviceGates.Store(record.Address, &device.DeviceState)
+	device.RunAtEnd(func() { g.removeDevice(device) })
 	g.startClaim(device, adopted)
 	return device
 }

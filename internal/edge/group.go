@@ -55,7 +55,7 @@ func (g *GatewayGroup) routeNotice(notice shard.Notice) {
 		if target == first {
 			target.handleNotice(notice)
 		} else {
-			target.post(func() { target.handleNotice(notice) })
+			target.Post(func() { target.handleNotice(notice) })
 		}
 	}
 	switch isWhole := len(notice.Packet) >= header.IPv4MinimumSize; {
@@ -75,7 +75,7 @@ func (g *GatewayGroup) routeNotice(notice shard.Notice) {
 // HandleKeepalive implements tunnel.SessionHandler.
 func (g *GatewayGroup) HandleKeepalive(address netip.Addr) {
 	worker := g.getWorker(address)
-	worker.post(func() { worker.recordActivity(address) })
+	worker.Post(func() { worker.recordActivity(address) })
 }
 
 // HandleMisdirectedMessage implements tunnel.SessionHandler.
@@ -91,7 +91,7 @@ func (g *GatewayGroup) MayTransmit(address netip.Addr, isUnsolicited bool) bool 
 // ResendPackets implements tunnel.SessionHandler.
 func (g *GatewayGroup) ResendPackets(packets [][]byte) {
 	worker := g.getWorker(getDestination(packets[0]))
-	worker.post(func() { worker.sendUnexpired(packets) })
+	worker.Post(func() { worker.sendUnexpired(packets) })
 }
 
 func (g *GatewayGroup) countOnlineDevices() (count int) {

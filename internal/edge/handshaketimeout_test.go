@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -45,7 +46,7 @@ func timeOutHandshake(t *testing.T, hasSuccessor bool) (*fixture, *tunnel.TCPCon
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	service := &observedDetachments{testService: f.newGroundService(), hasSuccessor: hasSuccessor}
-	f.timing = NewTiming()
+	f.timing = timeouts.NewTiming()
 	f.timing.HandshakeTimeout = 3 * time.Second
 	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, service)
 	f.client = requireValue(tunnel.NewClient(f.buildClientConfig(1)))

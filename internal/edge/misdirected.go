@@ -40,13 +40,13 @@ type recoveryAttempt struct {
 func (g *Gateway) startRecoveringMisdirected() {
 	g.misdirected = misdirectedDevices{
 		messages: map[fleet.DeviceID]misdirectedMessage{}, attempts: map[fleet.DeviceID]recoveryAttempt{}, freeTimes: map[fleet.DeviceID]time.Time{},
-		timer: g.loop.NewTimer(g.recoverMisdirectedDevices),
+		timer: g.Loop.NewTimer(g.recoverMisdirectedDevices),
 	}
 }
 
 // handleMisdirectedMessage may be called from any goroutine.
 func (g *Gateway) handleMisdirectedMessage(message tunnel.MisdirectedMessage) {
-	g.post(func() {
+	g.Post(func() {
 		m := &g.misdirected
 		if earlier, exists := m.messages[message.Device]; !exists || earlier.Gateway != "" || message.Gateway == "" {
 			m.messages[message.Device] = misdirectedMessage{message, g.getTime()}
@@ -65,7 +65,7 @@ func (g *Gateway) verifyForwardedMessage(notice shard.Notice) {
 func (g *Gateway) recoverMisdirectedDevices() {
 	m, now := &g.misdirected, g.getTime()
 	defer clear(m.messages)
-	if g.isEnded || !g.gate.isOpen() {
+	if g.IsEnded || !g.gate.IsOpen() {
 		return
 	}
 	maps.DeleteFunc(m.attempts, func(_ fleet.DeviceID, last recoveryAttempt) bool {

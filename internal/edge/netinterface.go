@@ -54,7 +54,7 @@ func (e *Edge) addInterface(network *netInterface, config tcp.Config) (err error
 	}}
 	network.edge, config.MTU, config.Output, config.ReadWallClock = e, network.device.GetMTU(), network.sendPackets, e.readWallClock
 	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(config.ISNKey[:0], e.random.Uint64()), e.random.Uint64())
-	if network.stack, err = tcp.New(config, e.loop, handlers); err == nil {
+	if network.stack, err = tcp.New(config, e.Loop, handlers); err == nil {
 		e.interfaces = append(e.interfaces, network)
 	}
 	return err
@@ -62,7 +62,7 @@ func (e *Edge) addInterface(network *netInterface, config tcp.Config) (err error
 
 // receivePackets retains no packet.
 func (n *netInterface) receivePackets(packets [][]byte) {
-	if n.edge.isEnded {
+	if n.edge.IsEnded {
 		return
 	}
 	var sender *peer

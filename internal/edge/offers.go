@@ -16,7 +16,7 @@ import (
 
 // routeOffers dials the offered streams once the connections of an earlier process are listed.
 func (p *peer) routeOffers() {
-	if p.isEnded || !p.isListed {
+	if p.IsEnded || !p.isListed {
 		return
 	}
 	now := p.edge.getTime()
@@ -72,8 +72,8 @@ func (p *peer) finishProbe(flow tcp.Flow) (isAnswered, isOpen bool) {
 // runProbe passes done the result of finishProbe at the answer, or after Timing.ProbeTimeout, unless the peer ends first.
 func (p *peer) runProbe(target dialorder.Target, done func(isAnswered, isOpen bool)) {
 	flow := p.startProbe(target)
-	timer := p.loop.NewTimer(func() {
-		if !p.isEnded {
+	timer := p.Loop.NewTimer(func() {
+		if !p.IsEnded {
 			done(p.finishProbe(flow))
 		}
 	})
@@ -100,7 +100,7 @@ func (p *peer) probeTargets(class dialoffer.Class) {
 	for index, target := range targets {
 		flows[index] = p.startProbe(target.Key)
 	}
-	p.runAfter(p.timing.ProbeTimeout, func() {
+	p.RunAfter(p.timing.ProbeTimeout, func() {
 		var answering *dialoffer.Target
 		for index, target := range targets {
 			if isAnswered, isOpen := p.finishProbe(flows[index]); isAnswered && p.offers.RecordProbeAnswer(class, target, isOpen, p.startDial) {
@@ -129,6 +129,6 @@ func (p *peer) proveSilence(class dialoffer.Class, answering *dialoffer.Target, 
 		}
 		queue.recordHostAnswer(hostProbe, sentAt, p.edge.getTime())
 		queue.suspendSilentDials()
-		p.runAfter(dialorder.ProbeInterval, func() { p.proveSilence(class, answering, hostProbe, deadline) })
+		p.RunAfter(dialorder.ProbeInterval, func() { p.proveSilence(class, answering, hostProbe, deadline) })
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -26,7 +27,7 @@ type ownershipMonitor struct {
 	nextReconcile, settledAt time.Time
 	hadQuorum                bool
 	// takeover and verification are those of the latest runs, or nil. verifiedSuspension is the suspension that the latter ends.
-	takeover, verification *lifetime
+	takeover, verification *lifetime.Scope
 	verifiedSuspension     int64
 }
 
@@ -35,23 +36,23 @@ func (g *Gateway) startMonitor() {
 	m.known, m.suspicions = map[string]bool{}, handover.NewSuspicionTable(handover.SuspicionConfig{
 		MinTakeoverDelay: g.timing.MinTakeoverDelay, MaxTakeoverDelay: g.timing.MaxTakeoverDelay, FlapMemory: g.timing.FlapMemory,
 	})
-	m.ticker = g.startTicker(g.timing.MonitorInterval, func() {
+	m.ticker = g.StartTicker(g.timing.MonitorInterval, func() {
 		g.monitorOwnership()
 		if g.releaseWithheldOutput(); g.isFirstWorker() {
 			g.shareSessions()
 		}
 	})
-	g.onEnd = append(g.onEnd, m.stopRuns)
+	g.RunAtEnd(m.stopRuns)
 }
 
 func (m *ownershipMonitor) stopRuns() {
-	m.takeover.endLifetime()
-	m.verification.endLifetime()
+	m.takeover.EndLifetime()
+	m.verification.EndLifetime()
 }
 
 func (g *Gateway) monitorOwnership() {
 	m, now := &g.monitor, g.getTime()
-	if g.gate.recordTick() {
+	if g.gate.RecordTick() {
 		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)
 	}
 	if current := g.config.Registry(); current == nil {
@@ -76,10 +77,10 @@ func (g *Gateway) monitorOwnership() {
 	switch {
 	case !hasQuorum && m.hadQuorum:
 		m.stopRuns()
-		g.gate.suspendTransmission()
+		g.gate.SuspendTransmission()
 	case !hasQuorum, slices.Equal(m.live, previousLive) && slices.Equal(m.presumed, previousPresumed) && now.Before(m.nextReconcile):
 	case now.Before(m.settledAt):
-		m.takeover.endLifetime()
+		m.takeover.EndLifetime()
 		m.nextReconcile = m.settledAt
 		g.startVerification()
 	default:
@@ -92,17 +93,17 @@ func (g *Gateway) monitorOwnership() {
 
 // startTakeover adopts this gateway's share of the devices of the known gateways that are not presumed live.
 func (g *Gateway) startTakeover() {
-	m, run := &g.monitor, &lifetime{loop: g.loop}
-	m.takeover.endLifetime()
+	m, run := &g.monitor, &lifetime.Scope{Loop: g.Loop}
+	m.takeover.EndLifetime()
 	m.takeover = run
 	for _, name := range slices.Sorted(maps.Keys(m.known)) {
 		if live := m.live; !slices.Contains(m.presumed, name) {
-			run.repeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.takeOverDevices(run, name, live, done) })
+			run.RepeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.takeOverDevices(run, name, live, done) })
 		}
 	}
 }
 
-func (g *Gateway) takeOverDevices(run *lifetime, absent string, live []string, done func(error)) {
+func (g *Gateway) takeOverDevices(run *lifetime.Scope, absent string, live []string, done func(error)) {
 	var share []custody.DeviceOwner
 	selectShare := func(owners []custody.DeviceOwner) {
 		share = append(share, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool { return live[int(owner.Device)%len(live)] != g.config.Name })...)
@@ -118,19 +119,19 @@ func (g *Gateway) takeOverDevices(run *lifetime, absent string, live []string, d
 // startVerification replaces the run in progress, unless that will end the current suspension. Otherwise
 // gateways that keep leaving and returning would keep this one suspended.
 func (g *Gateway) startVerification() {
-	m, suspendedAt := &g.monitor, g.gate.suspendedAt.Load()
+	m, suspendedAt := &g.monitor, g.gate.GetSuspension()
 	if suspendedAt != 0 && suspendedAt == m.verifiedSuspension {
 		return
 	}
-	run := &lifetime{loop: g.loop}
-	m.verification.endLifetime()
+	run := &lifetime.Scope{Loop: g.Loop}
+	m.verification.EndLifetime()
 	m.verification, m.verifiedSuspension = run, suspendedAt
-	run.repeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.verifyOwnership(run, suspendedAt, done) })
+	run.RepeatUntilSuccess(g.timing.RetryInterval, func(done func(error)) { g.verifyOwnership(run, suspendedAt, done) })
 }
 
 // verifyOwnership fences the devices that have moved, ends the suspension that
 // began at suspendedAt, and adopts the devices that an earlier process of this gateway owned.
-func (g *Gateway) verifyOwnership(run *lifetime, suspendedAt int64, done func(error)) {
+func (g *Gateway) verifyOwnership(run *lifetime.Scope, suspendedAt int64, done func(error)) {
 	unverified := map[fleet.DeviceID]*ownedDevice{}
 	for _, device := range g.devices {
 		if device.isClaimed() {
@@ -141,17 +142,17 @@ func (g *Gateway) verifyOwnership(run *lifetime, suspendedAt int64, done func(er
 	g.service.VisitDevices(g.config.Name, true, func(listed []custody.DeviceOwner) {
 		owners = append(owners, listed...)
 		for _, owner := range listed {
-			if device := unverified[owner.Device]; device != nil && device.epoch == owner.Epoch && !run.isEnded {
-				device.verifiedSuspension.Store(suspendedAt)
+			if device := unverified[owner.Device]; device != nil && device.epoch == owner.Epoch && !run.IsEnded {
+				device.VerifiedSuspension.Store(suspendedAt)
 				delete(unverified, owner.Device)
 			}
 		}
 	}, func(err error) {
-		if err == nil && !run.isEnded {
+		if err == nil && !run.IsEnded {
 			for _, id := range slices.Sorted(maps.Keys(unverified)) {
 				unverified[id].endPeer(shard.ErrFenced)
 			}
-			g.gate.suspendedAt.CompareAndSwap(suspendedAt, 0)
+			g.gate.EndSuspension(suspendedAt)
 		}
 		g.adoptDevices(run, owners, func() { done(err) })
 	})
@@ -159,18 +160,20 @@ func (g *Gateway) verifyOwnership(run *lifetime, suspendedAt int64, done func(er
 
 // adoptDevices limits the claims in flight, so that a slow takeover ends with run if the owner returns.
 // Unless run ends first, it calls done once these and all earlier adoptions have started.
-func (g *Gateway) adoptDevices(run *lifetime, owners []custody.DeviceOwner, done func()) {
+func (g *Gateway) adoptDevices(run *lifetime.Scope, owners []custody.DeviceOwner, done func()) {
 	for _, owner := range owners {
-		g.adoptionSlots.acquireSlots(run, 1, func(free func()) {
+		g.adoptionSlots.AcquireSlots(run, 1, func(free func()) {
 			device := g.addDevice(g.config.Registry().GetDevice(owner.Device), &owner)
 			if device == nil || device.isClaimed() {
 				free()
 				return
 			}
-			device.onClaim, device.onEnd, run.onEnd = append(device.onClaim, free), append(device.onEnd, free), append(run.onEnd, free)
+			device.onClaim = append(device.onClaim, free)
+			device.RunAtEnd(free)
+			run.RunAtEnd(free)
 		})
 	}
-	g.adoptionSlots.acquireSlots(run, 0, func(func()) { done() })
+	g.adoptionSlots.AcquireSlots(run, 0, func(func()) { done() })
 }
 
 func (g *Gateway) removeRevokedDevices(registry *fleet.Registry) {

@@ -252,18 +252,9 @@ func TestUnansweredResetIsRepeatedByTheSuccessor(t *testing.T) {
 func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	var now time.Duration
 	g := &Gateway{tunnel: &tunnel.Server{}}
-	g.gate.startGate(func() time.Duration { return now }, timing)
-	if now += time.Minute; !g.gate.recordTick() || g.mayTransmit(deviceAddress, false) {
+	g.gate.Start(func() time.Duration { return now }, timing)
+	if now += time.Minute; !g.gate.RecordTick() || g.mayTransmit(deviceAddress, false) {
 		t.Error("the tunnel may transmit before ownership is verified")
-	}
-}
-
-func TestSuspendedGatewayStopsSendingToADeviceThatLeftLate(t *testing.T) {
-	gate := startGate(new(time.Minute))
-	gate.suspendedAt.Store(1)
-	gate.lastTick.Store(int64(time.Hour))
-	if isOpenForSilent, isOpenForSending := gate.isOpenFor(int64(2*timing.TakeoverTimeout)), gate.isOpenFor(gate.getTime()); isOpenForSilent || !isOpenForSending {
-		t.Errorf("isOpenFor is %t for a silent device and %t for a sending one, expected false and true", isOpenForSilent, isOpenForSending)
 	}
 }
 

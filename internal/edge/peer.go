@@ -10,7 +10,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/edge/reassembly"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -21,10 +23,10 @@ var errStopped = errors.New("the edge has stopped")
 
 // peer is one local IP host: a payload, or a device for as long as this gateway owns it.
 type peer struct {
-	lifetime
+	lifetime.Scope
 	endCause error
 	edge     *Edge
-	timing   *Timing
+	timing   *timeouts.Timing
 	network  *netInterface
 	address  netip.Addr
 	// device and customer are 0 for a payload.
@@ -67,14 +69,14 @@ type peer struct {
 func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {
 	e := network.edge
 	p := &peer{
-		lifetime: lifetime{loop: e.loop}, edge: e, timing: e.timing, network: network, address: address, device: device,
+		Scope: lifetime.Scope{Loop: e.Loop}, edge: e, timing: e.timing, network: network, address: address, device: device,
 		streams: map[fleet.StreamID]*stream{}, flows: map[tcp.Flow]*stream{}, probes: map[tcp.Flow]*tcp.Conn{}, openings: map[tcp.Record]*opening{},
 		dials: map[dialoffer.Class]*dialQueue{}, confirmations: map[confirmationClass][]*pump{}, resets: map[*tcp.Conn]bool{},
-		pacer:     dialpace.Pacer{Loop: e.loop, IsDistant: device != 0},
-		fragments: reassembly.Reassembler{Loop: e.loop}, outputFragments: reassembly.Reassembler{Loop: e.loop, IsOfLink: true},
+		pacer:     dialpace.Pacer{Loop: e.Loop, IsDistant: device != 0},
+		fragments: reassembly.Reassembler{Loop: e.Loop}, outputFragments: reassembly.Reassembler{Loop: e.Loop, IsOfLink: true},
 		recovery: recovery{isLookupRunning: true, deferredFlows: map[tcp.Flow]bool{}}, // by recoverConnections
 	}
-	p.routeTimer, p.output.timer = e.loop.NewTimer(p.routeOffers), e.loop.NewTimer(p.sendOutput)
+	p.routeTimer, p.output.timer = e.Loop.NewTimer(p.routeOffers), e.Loop.NewTimer(p.sendOutput)
 	p.offers = dialoffer.NewQueue(dialoffer.Config{
 		StallTimeout: e.timing.DialStallTimeout, MinSuspension: e.timing.MinSuspension, OnChange: func() { p.routeTimer.Reset(0) }, IsOfDevice: !p.isPayload(),
 		FindSilentTargets: func(class dialoffer.Class) map[dialorder.Target]bool {
@@ -86,11 +88,11 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 
 // endPeer frees all that the peer holds, and sends it nothing. Further calls do nothing.
 func (p *peer) endPeer(cause error) {
-	if p.isEnded {
+	if p.IsEnded {
 		return
 	}
 	p.endCause, p.onClaim, p.onListing = cause, nil, nil
-	p.endLifetime()
+	p.EndLifetime()
 	p.routeTimer.Stop()
 	for _, o := range slices.SortedFunc(maps.Values(p.openings), func(a, b *opening) int { return cmp.Compare(a.sequence, b.sequence) }) {
 		o.abandonOpening()
@@ -128,12 +130,12 @@ func (p *peer) runAfterListing(callback func()) { p.runIfOrAfter(p.isListed, &p.
 
 func (p *peer) runIfOrAfter(isDue bool, waiting *[]func(), callback func()) {
 	switch {
-	case p.isEnded:
+	case p.IsEnded:
 	case isDue:
 		callback()
 	default:
 		*waiting = append(*waiting, func() {
-			if !p.isEnded {
+			if !p.IsEnded {
 				callback()
 			}
 		})

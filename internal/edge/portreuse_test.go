@@ -88,7 +88,7 @@ func TestSYNWaitsForTheEarlierConnectionOfItsFlow(t *testing.T) {
 	payload, record := f.startStackPayload(interceptedService{f.newSpaceService(), sync.OnceFunc(func() {
 		edgeStack := f.onBoard.edge.interfaces[0].stack
 		earlier := requireValue(edgeStack.Dial(edgeStack.NewDialRecord(tcp.Flow{Local: alertService, Peer: payloadService}), 0))
-		f.onBoard.edge.runAfter(timing.RetryInterval, earlier.Drop)
+		f.onBoard.edge.RunAfter(timing.RetryInterval, earlier.Drop)
 	})})
 	payload.dial(record)
 	if streams := requireValue(f.Space[1].ListStreams(f.ctx, shard.StreamFilter{})); len(streams) != 1 {

@@ -116,7 +116,7 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 // setReadDeadlines has conn transmit no byte while its oldest unacknowledged one is overdue.
 // The cluster clock has one mutex for all loops, so it is read only once the loop's clock shows the deadline.
 func (p *pump) setReadDeadlines(marks custody.ReadDeadlines) {
-	attachment, clock := p.attachment, p.peer.loop
+	attachment, clock := p.attachment, p.peer.Loop
 	localTime, clusterTime := clock.Now(), attachment.GetClusterTime()
 	p.readDeadlines = marks
 	p.conn.SetSendExpiry(func(offset uint64) bool {

@@ -16,17 +16,17 @@ func (g *Gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 	deadline, turn := g.getTime().Add(g.timing.SearchDuration), 0
 	var askNextGateway func()
 	askNextGateway = func() {
-		if device.lastReceive.Load() != 0 || g.getTime().After(deadline) {
+		if device.LastReceive.Load() != 0 || g.getTime().After(deadline) {
 			return
 		}
-		if device.runAfter(g.timing.SearchInterval, askNextGateway); g.mayRepeatHandshake(device) {
+		if device.RunAfter(g.timing.SearchInterval, askNextGateway); g.mayRepeatHandshake(device) {
 			turn++
 			live := g.service.ListLiveGateways()
 			notice := shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint, IsFloating: device.claim.isFloating}
 			g.service.NotifyGateway(live[(slices.Index(live, g.config.Name)+turn)%len(live)], notice)
 		}
 	}
-	device.runAfter(g.timing.SearchDelay, askNextGateway)
+	device.RunAfter(g.timing.SearchDelay, askNextGateway)
 }
 
 // tryHandshake sends one initiation. An answer claims the device, as any authenticated message does.
@@ -37,7 +37,7 @@ func (g *Gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort, isFlo
 	}
 	g.trials[address] = start
 	g.connectEndpoint(address, endpoint, isFloating)
-	g.runAfter(g.timing.TrialTimeout, func() {
+	g.RunAfter(g.timing.TrialTimeout, func() {
 		if !g.trials[address].Equal(start) {
 			return
 		}

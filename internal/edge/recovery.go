@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialoffer"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
@@ -43,15 +44,15 @@ func (p *peer) handleUnknownFlow(request *tcp.Request) {
 	if r := &p.recovery; !p.resolveListedFlow(request) {
 		if r.unknownFlows = append(r.unknownFlows, request); !r.isLookupRunning {
 			r.isLookupRunning = true
-			p.runAfter(0, p.resolveUnknownFlows)
+			p.RunAfter(0, p.resolveUnknownFlows)
 		}
 	}
 }
 
 // acquireSlots is that of slots, which are freed after Timing.MaxSlotDuration at the latest.
-func (p *peer) acquireSlots(slots *slotPool, count int, start func(free func())) {
-	slots.acquireSlots(&p.lifetime, count, func(free func()) {
-		timer := p.loop.NewTimer(free)
+func (p *peer) acquireSlots(slots *lifetime.SlotPool, count int, start func(free func())) {
+	slots.AcquireSlots(&p.Scope, count, func(free func()) {
+		timer := p.Loop.NewTimer(free)
 		timer.Reset(p.timing.MaxSlotDuration)
 		start(func() {
 			timer.Stop()
@@ -65,11 +66,11 @@ func (p *peer) acquireSlots(slots *slotPool, count int, start func(free func()))
 func (p *peer) lookUpConnections(visit func([]custody.StreamInfo), done func(error)) {
 	p.acquireSlots(&p.edge.lookupSlots, 1, func(free func()) {
 		p.edge.service.VisitConnections(p.device, true, func(infos []custody.StreamInfo) {
-			if !p.isEnded {
+			if !p.IsEnded {
 				visit(infos)
 			}
 		}, func(err error) {
-			if free(); !p.isEnded {
+			if free(); !p.IsEnded {
 				done(err)
 			}
 		})
@@ -79,7 +80,7 @@ func (p *peer) lookUpConnections(visit func([]custody.StreamInfo), done func(err
 // prefetchConnections overlaps a lookup with a slow claim, which saves a commit's duration between distant gateways.
 func (p *peer) prefetchConnections() {
 	// If the claim is slow because of the load, a second lookup would raise that.
-	if slots := &p.edge.lookupSlots; p.isClaimed() || slots.freeCount < maxLookupCount/2 {
+	if slots := &p.edge.lookupSlots; p.isClaimed() || slots.FreeCount < maxLookupCount/2 {
 		return
 	}
 	// recoverConnections repeats the lookup, and paces the streams that wait for a pass.
@@ -94,11 +95,11 @@ func (p *peer) recoverConnections() {
 	rebuild := func(infos []custody.StreamInfo) {
 		p.rebuildConnections(infos, !p.isPayload() && len(p.recovery.unknownFlows) == 0, nil)
 	}
-	p.repeatUntilSuccess(p.timing.RetryInterval, func(done func(error)) {
+	p.RepeatUntilSuccess(p.timing.RetryInterval, func(done func(error)) {
 		p.lookUpConnections(rebuild, func(err error) {
 			if err == nil || !p.isPayload() { // A payload's committed handshakes precede all new dials.
 				p.isListed = true
-				runCallbacks(&p.onListing)
+				lifetime.RunCallbacks(&p.onListing)
 				p.routeOffers()
 			}
 			if done(err); err == nil {
@@ -126,7 +127,7 @@ func (p *peer) resolveUnknownFlows() {
 			request.Ignore()
 		}
 		r.unknownFlows = slices.Delete(r.unknownFlows, 0, coveredCount)
-		p.runAfter(p.timing.RetryInterval, p.resolveUnknownFlows)
+		p.RunAfter(p.timing.RetryInterval, p.resolveUnknownFlows)
 	})
 }
 
@@ -194,7 +195,7 @@ func (p *peer) rebuildDeferred() {
 		return
 	}
 	p.acquireSlots(&p.edge.rebuildSlots, count, func(free func()) {
-		batch, next := p.takeDeferred(count), p.loop.NewTimer(p.rebuildDeferred)
+		batch, next := p.takeDeferred(count), p.Loop.NewTimer(p.rebuildDeferred)
 		next.Reset(p.timing.MaxSlotDuration)
 		pendingCount := len(batch) + 1
 		finishCommit := func() {

@@ -114,7 +114,7 @@ func (p *peer) resumeResets(keyPrefix string) {
 
 // repeatReset calls done once the peer has confirmed the RST, or counts as gone, unless it ends first.
 func (p *peer) repeatReset(reset pendingReset, done func()) {
-	if p.isEnded {
+	if p.IsEnded {
 		return
 	}
 	var conn *tcp.Conn
@@ -134,7 +134,7 @@ func (p *peer) repeatReset(reset pendingReset, done func()) {
 			return
 		}
 		delete(p.resets, conn)
-		p.runAfter(0, func() {
+		p.RunAfter(0, func() {
 			if p.edge.getTime().Sub(startedAt) > p.timing.UnconfirmedResetDuration && !reset.wasDeferred {
 				p.deferReset(reset)
 			}
@@ -154,7 +154,7 @@ func (p *peer) deferReset(reset pendingReset) {
 func (p *peer) sendDeferredResets() {
 	if resets := p.deferredResets; resets != nil {
 		p.deferredResets = nil
-		p.runAfter(0, func() {
+		p.RunAfter(0, func() {
 			for _, reset := range resets {
 				p.repeatReset(reset, func() {})
 			}

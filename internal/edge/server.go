@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/sendqueue"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -43,7 +44,7 @@ func newServer(config *Config, custody Custody) *Server {
 	s := &Server{Loop: loop.NewReal()}
 	*config = Config{
 		Loop: s.Loop, Service: custody.NewEdgeService(s.Loop), Random: mathrand.New(mathrand.NewChaCha8(seed)), ReadWallClock: time.Now,
-		Timing: cmp.Or(config.Timing, NewTiming()),
+		Timing: cmp.Or(config.Timing, timeouts.NewTiming()),
 	}
 	return s
 }

@@ -3,13 +3,14 @@ package edge
 import (
 	"net/netip"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-var timing = NewTiming()
+var timing = timeouts.NewTiming()
 
 // testService is a shard.EdgeService for an edge that has yet to start. Tests wrap it to inject faults.
 type testService interface {

@@ -135,7 +135,7 @@ func (s *stream) setTimer(deadline time.Time) {
 		return
 	}
 	if s.timer == nil {
-		s.timer = s.peer.loop.NewTimer(func() {
+		s.timer = s.peer.Loop.NewTimer(func() {
 			s.timerDeadline = time.Time{}
 			s.queueStep()
 		})

@@ -14,6 +14,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -280,7 +281,7 @@ func TestPausedUploadIsHeldBackAndTrickled(t *testing.T) {
 			f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(test.savedBytes)
 			_ = f.onBoard.Close()
 			service := pausedService{f.newSpaceService(), make(chan struct{})}
-			f.timing = NewTiming()
+			f.timing = timeouts.NewTiming()
 			f.timing.TrickleInterval = test.interval
 			f.serveSpacecraft(service, f.listenOnSocket())
 			f.startPayload()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/metrics"
 	"github.com/kovarra-orbital/passvpn/internal/node"
@@ -79,7 +80,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	if devices[fleet.GetUpdateAddress(config.Prefix)], err = updates.startReceiver(ctx); err != nil {
 		return false, err
 	}
-	timing := edge.NewTiming()
+	timing := timeouts.NewTiming()
 	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
 	payloadEdge, err := edge.ServeSpacecraft(core.Shards, devices, edge.SpacecraftConfig{
 		Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime, Receipts: &core.Shards.Receipts,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -24,7 +25,7 @@ func (s *simulation) startEdge(started *process) {
 	target := started.node
 	started.edgeLoop = started.loop.NewChild()
 	config := edge.Config{
-		Loop: started.edgeLoop, Service: observedService{started.shards.NewEdgeService(started.edgeLoop), s, started}, Timing: edge.NewTiming(),
+		Loop: started.edgeLoop, Service: observedService{started.shards.NewEdgeService(started.edgeLoop), s, started}, Timing: timeouts.NewTiming(),
 		Random:        newRandomSource(s.access.random.Uint64()).Rand,
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/edge"
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
@@ -110,7 +110,7 @@ func drawSmallScenario(random randomSource, seed uint64) *scenario {
 	// One last pass has several times the volume of the whole workload, so it is usable for every byte.
 	// It also lasts for gapTimeout.
 	const lastGap, lastPassDuration = 10 * time.Second, 100 * time.Second
-	s.settleTimeout, s.gapTimeout = lastGap+lastPassDuration, edge.NewTiming().GapTimeout
+	s.settleTimeout, s.gapTimeout = lastGap+lastPassDuration, timeouts.NewTiming().GapTimeout
 	for spacecraft := range size.spacecraftCount {
 		for station := range size.stationCount {
 			for start := random.drawDuration(0, 20*time.Second); start < s.faultDuration-2*time.Second; {

@@ -1,4 +1,4 @@
-package edge
+package timeouts
 
 import (
 	"strings"

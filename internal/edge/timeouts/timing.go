@@ -1,4 +1,5 @@
-package edge
+// Package timeouts defines and validates the intervals and timeouts of an edge.
+package timeouts
 
 import (
 	"fmt"

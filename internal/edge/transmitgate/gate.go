@@ -1,0 +1,78 @@
+// Package transmitgate decides when a gateway must not send to its devices, because another may have taken them over.
+package transmitgate
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/edge/timeouts"
+)
+
+// Gate suspends transmission while this gateway may have lost devices without knowing it: after a pause, and without quorum.
+// Any message from a former owner would make the client roam back to it. The loop changes the gate, and the tunnel's goroutines also read it.
+type Gate struct {
+	readClock func() time.Duration
+	timing    *timeouts.Timing
+	// Times are those of GetTime. suspendedAt is 0 while ownership is verified.
+	lastTick, suspendedAt atomic.Int64
+}
+
+// DeviceState is a device's part of the Gate.
+type DeviceState struct {
+	// LastReceive is the time of the latest authenticated message, or 0.
+	LastReceive atomic.Int64
+	// VerifiedSuspension is the start of the latest suspension in which custody has confirmed the ownership.
+	VerifiedSuspension atomic.Int64
+}
+
+// Start must precede all other calls.
+func (g *Gate) Start(readClock func() time.Duration, timing *timeouts.Timing) {
+	g.readClock, g.timing = readClock, timing
+	g.lastTick.Store(g.GetTime())
+}
+
+// GetTime returns the clock's time in nanoseconds, but at least 1.
+func (g *Gate) GetTime() int64 { return max(int64(g.readClock()), 1) }
+
+// SuspendTransmission begins a new suspension.
+func (g *Gate) SuspendTransmission() { g.suspendedAt.Store(g.GetTime()) }
+
+// GetSuspension returns the start of the current suspension, or 0.
+func (g *Gate) GetSuspension() int64 { return g.suspendedAt.Load() }
+
+// EndSuspension ends the suspension that began at suspendedAt, but no later one.
+func (g *Gate) EndSuspension(suspendedAt int64) { g.suspendedAt.CompareAndSwap(suspendedAt, 0) }
+
+// IsOpen reports whether all devices may be answered.
+func (g *Gate) IsOpen() bool { return g.isOpenAfter(0) }
+
+// IsOpenToDevice reports whether a message may be sent to device during a suspension.
+func (g *Gate) IsOpenToDevice(device *DeviceState, isUnsolicited bool) bool {
+	return g.isOpenAfter(device.VerifiedSuspension.Load()) || !isUnsolicited && g.isOpenFor(device.LastReceive.Load())
+}
+
+func (g *Gate) isStalled() bool {
+	return g.GetTime()-g.lastTick.Load() > int64(g.timing.StallTimeout)
+}
+
+// isOpenAfter reports whether a device whose ownership was verified during the suspension that began at suspendedAt may be answered.
+func (g *Gate) isOpenAfter(suspendedAt int64) bool {
+	return !g.isStalled() && g.suspendedAt.Load() == suspendedAt
+}
+
+// isOpenFor reports whether a device that last sent at LastReceive may be answered during a suspension.
+func (g *Gate) isOpenFor(lastReceive int64) bool {
+	return !g.isStalled() && lastReceive > g.suspendedAt.Load()+int64(g.timing.TakeoverTimeout) && g.GetTime()-lastReceive < int64(g.timing.RefusalTimeout)
+}
+
+// RecordTick suspends the gate if the loop has been paused since the last call. A short
+// pause does not restart a suspension, which would then never end on a gateway that lacks CPU time.
+func (g *Gate) RecordTick() (wasStalled bool) {
+	now := g.GetTime()
+	pause := time.Duration(now - g.lastTick.Load())
+	if wasStalled = pause > g.timing.StallTimeout; pause > g.timing.MinTakeoverDelay || wasStalled && g.suspendedAt.Load() == 0 {
+		g.SuspendTransmission()
+	}
+	g.lastTick.Store(now)
+	return wasStalled
+}
