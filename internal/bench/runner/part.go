@@ -31,12 +31,14 @@ type distributedRun struct {
 	Slices     []*workload.Workload `json:"slices"`
 	// GatewayAddresses are those of the machines. With a ground network, Deployment has others.
 	GatewayAddresses []string `json:"gateway_addresses"`
+	// MinDelayMS is the shortest delay in the ground network.
+	MinDelayMS float64 `json:"min_delay_ms"`
 }
 
 // PrepareDistributedRun splits source into sliceCount slices, and writes them to path with a new deployment.
 // See cluster.Fleet.GenerateDeployment for gatewayAddresses.
 func PrepareDistributedRun(path string, source *workload.Workload, gatewayAddresses []string, sliceCount int) (err error) {
-	run := distributedRun{Version: distributedRunVersion, GatewayAddresses: gatewayAddresses}
+	run := distributedRun{Version: distributedRunVersion, GatewayAddresses: gatewayAddresses, MinDelayMS: source.FindMinDelayMS()}
 	run.Slices, err = source.SplitFleet(sliceCount)
 	if err := errors.Join(err, validateFaults(source)); err != nil {
 		return err
@@ -87,7 +89,7 @@ func (o *Options) LoadPart(path, name string, startTime time.Time) error {
 		return fmt.Errorf("%s has version %d, expected %d with a deployment and slices", path, run.Version, distributedRunVersion)
 	}
 	o.Part = &cluster.Part{Deployment: run.Deployment, StartTime: startTime}
-	o.NetworkPart = &ground.Part{GatewayAddresses: run.GatewayAddresses, SliceCount: len(run.Slices)}
+	o.NetworkPart = &ground.Part{GatewayAddresses: run.GatewayAddresses, SliceCount: len(run.Slices), MinDelay: workload.ToDuration(run.MinDelayMS / 1000)}
 	for index, slice := range run.Slices {
 		if name == fmt.Sprint("slice-", index+1) {
 			o.Workload, o.NetworkPart.Index = slice, slice.GatewayCount+index

@@ -3,6 +3,8 @@ package ground
 import (
 	"encoding/binary"
 	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // Each part of a network has a block of 240.0.0.0/4, which is reserved and so exists only in its own namespaces.
@@ -33,6 +35,16 @@ func (p partIndex) getEngineerRange() netip.Prefix {
 func findPart(address netip.Addr) partIndex {
 	octets := address.As4()
 	return partIndex(binary.BigEndian.Uint32(octets[:])>>blockBits) - firstBlock>>blockBits
+}
+
+func getAddresses(packet header.IPv4) (source, destination netip.Addr) {
+	return netip.AddrFrom4([4]byte(packet.SourceAddressSlice())), netip.AddrFrom4([4]byte(packet.DestinationAddressSlice()))
+}
+
+// isOperatorPacket reports whether either end of packet is the operator of some part.
+func isOperatorPacket(packet header.IPv4) bool {
+	isOperator := func(address []byte) bool { return binary.BigEndian.Uint32(address)%(1<<blockBits) == operatorOffset }
+	return isOperator(packet.SourceAddressSlice()) || isOperator(packet.DestinationAddressSlice())
 }
 
 // GetGatewayPartAddress returns the address of the gateway with index, in a network that spans several machines.

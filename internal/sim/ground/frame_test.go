@@ -38,24 +38,22 @@ func TestSegmentsOfAFrameAreImpairedAlone(t *testing.T) {
 	const segmentBytes, segmentCount = 60, 1000
 	content := strings.Repeat("0123456789a", segmentBytes*segmentCount/11)
 	synctest.Test(t, func(t *testing.T) {
-		network, queue, start := &Network{}, newDelayQueue(0), time.Now()
+		network, queue, start := &Network{}, newTimedQueue(), time.Now()
 		// A packet of 100 bytes takes 50 microseconds.
 		path := newShaper(&workload.Path{Loss: 0.05, RateBPS: 16e6}, 1)
 		network.impairFrame(buildFrame(t, header.TCPProtocolNumber, content, segmentBytes), path, queue, start)
 		time.AfterFunc(time.Second, queue.close)
 		arrivedCount, frameCount, previousEnd := 0, 0, 0
-		for batch := range queue.iterateBatches(8) {
-			for _, due := range batch {
-				arrived, isValid := parseFrame(due.data)
-				segment := header.TCP(arrived.getPacket().Payload())
-				offset, end := int(segment.SequenceNumber()), int(segment.SequenceNumber())+len(segment.Payload())
-				lateness := time.Since(start) - time.Duration(end)*50*time.Microsecond/segmentBytes
-				if !isValid || !arrived.getPacket().IsChecksumValid() || offset < previousEnd || string(segment.Payload()) != content[offset:end] ||
-					segment.Flags().Contains(header.TCPFlagFin) != (end == len(content)) || lateness < 0 || lateness > 2*timerResolution {
-					t.Fatalf("the frame of bytes %d to %d is wrong, or %s late", offset, end, lateness)
-				}
-				arrivedCount, frameCount, previousEnd = arrivedCount+arrived.countSegments(), frameCount+1, end
+		for due := range queue.awaitPackets {
+			arrived, isValid := parseFrame(due.data)
+			segment := header.TCP(arrived.getPacket().Payload())
+			offset, end := int(segment.SequenceNumber()), int(segment.SequenceNumber())+len(segment.Payload())
+			lateness := time.Since(start) - time.Duration(end)*50*time.Microsecond/segmentBytes
+			if !isValid || !arrived.getPacket().IsChecksumValid() || offset < previousEnd || string(segment.Payload()) != content[offset:end] ||
+				segment.Flags().Contains(header.TCPFlagFin) != (end == len(content)) || lateness < 0 || lateness > 2*timerResolution {
+				t.Fatalf("the frame of bytes %d to %d is wrong, or %s late", offset, end, lateness)
 			}
+			arrivedCount, frameCount, previousEnd = arrivedCount+arrived.countSegments(), frameCount+1, end
 		}
 		if lostCount := int(network.lostCount.Load()); lostCount < 25 || arrivedCount+lostCount != segmentCount || frameCount > segmentCount/5 {
 			t.Errorf("%d segments arrived in %d frames and %d were lost, expected 5 %% of %d to be lost", arrivedCount, frameCount, lostCount, segmentCount)

@@ -60,25 +60,25 @@ func (n *namespace) runInside(action func() error) error {
 	return runAfterSwitch(func() error { return unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET) }, action)
 }
 
-func createNamespace(address netip.Addr) (created *namespace, err error) {
+func createNamespace(address netip.Addr, isPolled bool) (created *namespace, err error) {
 	err = runAfterSwitch(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() error {
-		created, err = configureNamespace(address)
+		created, err = configureNamespace(address, isPolled)
 		return err
 	})
 	return created, err
 }
 
-func configureOwnNamespace(part partIndex) (*namespace, error) {
+func configureOwnNamespace(part partIndex, isPolled bool) (*namespace, error) {
 	prefix := part.getEngineerRange()
 	engineers := &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), 32)}
-	return configureNamespace(part.getAddress(operatorOffset), toIPNet(part.getAddress(radioOffset)), engineers)
+	return configureNamespace(part.getAddress(operatorOffset), isPolled, toIPNet(part.getAddress(radioOffset)), engineers)
 }
 
 func toIPNet(address netip.Addr) *net.IPNet { return netlink.NewIPNet(address.AsSlice()) }
 
 // configureNamespace sets up the calling thread's namespace. Every address of localRanges becomes local too.
-func configureNamespace(address netip.Addr, localRanges ...*net.IPNet) (*namespace, error) {
-	device, err := openDevice()
+func configureNamespace(address netip.Addr, isPolled bool, localRanges ...*net.IPNet) (*namespace, error) {
+	device, err := openDevice(isPolled)
 	if err != nil {
 		return nil, fmt.Errorf("create a TUN device: %w", err)
 	}
@@ -116,23 +116,27 @@ func addRoute(linkName string, route netlink.Route) error {
 	return nil
 }
 
-// openDevice returns a device of frames, with the offloads of a network card.
-func openDevice() (*os.File, error) {
+// openDevice returns a device of frames, with the offloads of a network card. If isPolled, it is outside the runtime's network poller.
+func openDevice(isPolled bool) (*os.File, error) {
 	request, err := unix.NewIfreq(deviceName)
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	number, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	const tcpOffloads, udpOffloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4, unix.TUN_F_USO4 | unix.TUN_F_USO6
-	if err := cmp.Or(unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request), unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads)); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+	if err := cmp.Or(unix.IoctlIfreq(number, unix.TUNSETIFF, request), unix.IoctlSetInt(number, unix.TUNSETOFFLOAD, tcpOffloads)); err != nil {
+		return nil, errors.Join(err, unix.Close(number))
 	}
-	_ = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads|udpOffloads) // Before Linux 6.2, the kernel segments UDP itself.
-	return os.NewFile(uintptr(descriptor), deviceName), nil
+	_ = unix.IoctlSetInt(number, unix.TUNSETOFFLOAD, tcpOffloads|udpOffloads) // Before Linux 6.2, the kernel segments UDP itself.
+	// os.NewFile registers only a non-blocking descriptor. The calls fail only for an invalid one.
+	_ = unix.SetNonblock(number, !isPolled)
+	device := os.NewFile(uintptr(number), deviceName)
+	_ = unix.SetNonblock(number, true)
+	return device, nil
 }
 
 // connectRadio joins a station to radioAddress in own by a veth pair, which the relay does not see.
@@ -165,16 +169,4 @@ func (n *namespace) countUnreadPackets() (count int64, err error) {
 func (n *namespace) close() {
 	n.device.Close()
 	n.file.Close()
-}
-
-// limitUnsentBytes keeps the backlog of connection out of its socket buffer, where it could not be dropped.
-func limitUnsentBytes(connection *net.TCPConn, limit int) error {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
-	})
-	return errors.Join(err, controlErr)
 }

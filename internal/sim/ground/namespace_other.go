@@ -4,7 +4,6 @@ package ground
 
 import (
 	"errors"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -17,10 +16,21 @@ func RunIsolated(*exec.Cmd) error { return errUnsupported }
 
 type namespace struct{ device *os.File }
 
-func createNamespace(netip.Addr) (*namespace, error)      { return nil, errUnsupported }
-func configureOwnNamespace(partIndex) (*namespace, error) { return nil, errUnsupported }
-func connectRadio(_, _ *namespace, _, _ netip.Addr) error { return errUnsupported }
-func (*namespace) runInside(func() error) error           { return errUnsupported }
-func (*namespace) countUnreadPackets() (int64, error)     { return 0, errUnsupported }
-func limitUnsentBytes(*net.TCPConn, int) error            { return errUnsupported }
-func (*namespace) close()                                 {}
+func createNamespace(netip.Addr, bool) (*namespace, error)      { return nil, errUnsupported }
+func configureOwnNamespace(partIndex, bool) (*namespace, error) { return nil, errUnsupported }
+func connectRadio(_, _ *namespace, _, _ netip.Addr) error       { return errUnsupported }
+func (*namespace) runInside(func() error) error                 { return errUnsupported }
+func (*namespace) countUnreadPackets() (int64, error)           { return 0, errUnsupported }
+func (*namespace) close()                                       {}
+
+type descriptor uintptr
+
+func (descriptor) Read([]byte) (int, error)  { return 0, errUnsupported }
+func (descriptor) Write([]byte) (int, error) { return 0, errUnsupported }
+func (descriptor) Close() error              { return errUnsupported }
+func (descriptor) configureTrunk(int) error  { return errUnsupported }
+
+type pollSet struct{}
+
+func (*pollSet) addDescriptor(descriptor)       {}
+func (*pollSet) iterateReadable(func(int) bool) {}

@@ -13,7 +13,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/rawio"
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
@@ -35,7 +37,9 @@ type Config struct {
 type Network struct {
 	config          Config
 	part            partIndex
-	trunks          map[partIndex]trunk
+	trunks          map[partIndex]*trunk
+	maxHold         time.Duration // How long a trunk may hold a packet. It is 0 without a Part.
+	poller          *rawio.Poller // Nil without a Part.
 	addressByName   map[string]netip.Addr
 	nameByAddress   map[netip.Addr]string
 	hostByName      map[string]*host // The calling process is workload.Engineers.
@@ -72,27 +76,27 @@ func Start(config Config) (*Network, error) {
 		n.Close()
 		return nil, fmt.Errorf("create the ground network: %w", err)
 	}
+	if config.Part != nil {
+		n.startPolling()
+		return n, nil
+	}
 	for _, host := range n.hostByName {
 		n.workers.Go(func() { n.relayPackets(host.device) })
 		n.workers.Go(func() { writePackets(host.arrivals, host.device) })
-	}
-	for _, trunk := range n.trunks {
-		n.workers.Go(func() { n.relayFromTrunk(trunk.connection) })
-		n.workers.Go(func() { trunk.sendPackets(&n.trunkDropCount) })
 	}
 	return n, nil
 }
 
 func newNetwork(config Config) *Network {
 	n := &Network{
-		config: config, trunks: map[partIndex]trunk{},
+		config: config, trunks: map[partIndex]*trunk{},
 		addressByName: map[string]netip.Addr{}, nameByAddress: map[netip.Addr]string{}, hostByName: map[string]*host{},
 	}
 	for index := range config.Paths {
 		n.shapers = append(n.shapers, [2]*shaper{newShaper(&config.Paths[index], uint64(2*index)), newShaper(&config.Paths[index], uint64(2*index+1))})
 	}
 	if config.Part != nil {
-		n.part = partIndex(config.Part.Index)
+		n.part, n.maxHold = partIndex(config.Part.Index), min(max(config.Part.MinDelay, minBatchInterval), maxBatchInterval)
 	}
 	for index, name := range slices.Concat(config.Gateways, config.Stations) {
 		address := n.part.getAddress(firstNodeOffset + index)
@@ -105,20 +109,24 @@ func newNetwork(config Config) *Network {
 }
 
 func (n *Network) createHosts() error {
-	own, err := configureOwnNamespace(n.part)
+	isPolled, newQueue := n.config.Part != nil, newTimedQueue
+	if isPolled {
+		newQueue = newPolledQueue
+	}
+	own, err := configureOwnNamespace(n.part, isPolled)
 	if err != nil {
 		return err
 	}
-	n.hostByName[workload.Engineers] = &host{namespace: own, arrivals: newDelayQueue(0)}
+	n.hostByName[workload.Engineers] = &host{namespace: own, arrivals: newQueue()}
 	for name, address := range n.addressByName {
 		if findPart(address) != n.part {
 			continue
 		}
-		created, err := createNamespace(address)
+		created, err := createNamespace(address, isPolled)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		n.hostByName[name] = &host{namespace: created, arrivals: newDelayQueue(0)}
+		n.hostByName[name] = &host{namespace: created, arrivals: newQueue()}
 		if workload.IsGateway(name) {
 			continue
 		}
@@ -126,20 +134,28 @@ func (n *Network) createHosts() error {
 			return fmt.Errorf("connect %s to the radios: %w", name, err)
 		}
 	}
-	if n.config.Part != nil {
-		return n.inheritTrunks()
+	if !isPolled {
+		return nil
 	}
-	return nil
+	poller, err := rawio.NewPoller()
+	if err != nil {
+		return err
+	}
+	n.poller = poller
+	return n.inheritTrunks()
 }
 
 // Close stops relaying. A host's namespace ends with its last process.
 func (n *Network) Close() {
+	if n.poller != nil { // Its tasks use the descriptors without a lock.
+		n.poller.Close()
+		n.workers.Wait()
+	}
 	for _, host := range n.hostByName {
 		host.arrivals.close()
 		host.close()
 	}
 	for _, trunk := range n.trunks {
-		trunk.departures.close()
 		trunk.connection.Close()
 	}
 	n.workers.Wait()

@@ -1,8 +1,6 @@
 package ground
 
 import (
-	"cmp"
-	"container/heap"
 	"iter"
 	"math/bits"
 	"sync"
@@ -12,13 +10,11 @@ import (
 // timerResolution limits a queue's wake-ups: a packet that is not due at once leaves at the next multiple of it.
 const timerResolution = 500 * time.Microsecond
 
-// packet is one frame in a queue.
+// packet is one frame in a queue. It is due at arrival plus its hold.
 type packet struct {
-	data     []byte
-	arrival  time.Time
-	sequence uint64
-	// lead is how long before its exact time the packet leaves the queue. It is negative if the packet is late.
-	lead time.Duration
+	data    []byte
+	arrival time.Time
+	hold    time.Duration
 }
 
 // packetPools has, at each index, the packets whose data has a capacity of 2 to that power.
@@ -34,107 +30,145 @@ func allocatePacket(byteCount int) *packet {
 	return allocated
 }
 
-// packetHeap implements heap.Interface. Packets with one arrival time keep their order.
-type packetHeap []*packet
+func (p *packet) free() { packetPools[bits.Len(uint(cap(p.data)-1))].Put(p) }
 
-func (h packetHeap) Len() int      { return len(h) }
-func (h packetHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h packetHeap) Less(i, j int) bool {
-	if order := h[i].arrival.Compare(h[j].arrival); order != 0 {
-		return order < 0
+func (p *packet) getDueTime() time.Time { return p.arrival.Add(p.hold) }
+
+// heapEntry holds its key, so that a comparison reads no packet. Packets with one due time keep their order.
+type heapEntry struct {
+	dueOffset time.Duration
+	sequence  uint64
+	packet    *packet
+}
+
+func (e heapEntry) isBefore(other heapEntry) bool {
+	return e.dueOffset < other.dueOffset || e.dueOffset == other.dueOffset && e.sequence < other.sequence
+}
+
+// packetHeap is a binary min-heap. Package container/heap would allocate for each entry.
+type packetHeap []heapEntry
+
+func (h *packetHeap) pushEntry(added heapEntry) {
+	index, entries := len(*h), append(*h, added)
+	for ; index > 0 && added.isBefore(entries[(index-1)/2]); index = (index - 1) / 2 {
+		entries[index] = entries[(index-1)/2]
 	}
-	return cmp.Or(cmp.Compare(h[i].lead, h[j].lead), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
-}
-func (h *packetHeap) Push(value any) { *h = append(*h, value.(*packet)) }
-func (h *packetHeap) Pop() (last any) {
-	last, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
-	return last
+	entries[index], *h = added, entries
 }
 
-// delayQueue holds packets until their arrival times. It has any number of producers and one consumer.
+func (h *packetHeap) popPacket() *packet {
+	entries, count := *h, len(*h)-1
+	first, last, index := entries[0].packet, entries[count], 0
+	for child := 1; child < count; index, child = child, 2*child+1 {
+		if child+1 < count && entries[child+1].isBefore(entries[child]) {
+			child++
+		}
+		if last.isBefore(entries[child]) {
+			break
+		}
+		entries[index] = entries[child]
+	}
+	entries[index] = last
+	entries[count], *h = heapEntry{}, entries[:count]
+	return first
+}
+
+// delayQueue holds packets until they are due. It has any number of producers and one consumer.
 type delayQueue struct {
+	origin time.Time
 	closed chan struct{}
-	// If batchInterval is positive, packets leave only at multiples of it: the last before their arrival time, or else the next.
-	batchInterval time.Duration
 
 	mutex    sync.Mutex
 	packets  packetHeap
 	sequence uint64
-	timer    *time.Timer // It fires at the earliest arrival time.
+	// timer fires at the earliest due time. It is nil if the consumer polls.
+	timer *time.Timer
 }
 
-func newDelayQueue(batchInterval time.Duration) *delayQueue {
-	return &delayQueue{closed: make(chan struct{}), batchInterval: batchInterval, timer: time.NewTimer(0)}
+// newPolledQueue returns a queue for iterateDuePackets.
+func newPolledQueue() *delayQueue {
+	return &delayQueue{origin: time.Now(), closed: make(chan struct{})}
 }
 
-func (q *delayQueue) computeLead(arrival, now time.Time) time.Duration {
-	if q.batchInterval == 0 {
-		return 0
-	}
-	lead := time.Duration(arrival.UnixNano()) % q.batchInterval
-	if lead > arrival.Sub(now) {
-		lead -= q.batchInterval
-	}
-	return lead
+// newTimedQueue returns a queue for awaitPackets.
+func newTimedQueue() *delayQueue {
+	q := newPolledQueue()
+	q.timer = time.NewTimer(0)
+	return q
 }
 
 func (q *delayQueue) close() { close(q.closed) }
 
 // addSegments copies the segments of source from first to end, if there are any, into one packet.
-func (q *delayQueue) addSegments(source frame, first, end int, arrival time.Time) {
+func (q *delayQueue) addSegments(source frame, first, end int, arrival time.Time, hold time.Duration) {
 	if first >= end {
 		return
 	}
 	added := allocatePacket(source.countBytes(first, end))
 	source.copySegments(added.data, first, end)
+	added.arrival, added.hold = arrival, hold
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.sequence++
-	now := time.Now()
-	added.lead = q.computeLead(arrival, now)
-	added.arrival, added.sequence = arrival.Add(-added.lead), q.sequence
-	if heap.Push(&q.packets, added); q.packets[0] == added {
-		q.startTimer(now)
+	if q.packets.pushEntry(heapEntry{arrival.Sub(q.origin) + hold, q.sequence, added}); q.packets[0].packet == added {
+		q.startTimer()
 	}
 }
 
-func (q *delayQueue) startTimer(now time.Time) {
-	arrival := q.packets[0].arrival
-	if arrival.After(now) {
-		arrival = arrival.Add(timerResolution - 1 - (time.Duration(arrival.UnixNano())-1)%timerResolution)
+func (q *delayQueue) startTimer() {
+	if q.timer == nil {
+		return
 	}
-	q.timer.Reset(arrival.Sub(now))
+	dueTime, now := q.packets[0].packet.getDueTime(), time.Now()
+	if dueTime.After(now) {
+		dueTime = dueTime.Add(timerResolution - 1 - (time.Duration(dueTime.UnixNano())-1)%timerResolution)
+	}
+	q.timer.Reset(dueTime.Sub(now))
 }
 
-// iterateBatches yields the packets that are due, until the queue is closed. A batch is valid for one iteration.
-func (q *delayQueue) iterateBatches(maxCount int) iter.Seq[[]*packet] {
-	return func(yield func([]*packet) bool) {
-		for buffer := make([]*packet, 0, maxCount); ; {
-			select {
-			case <-q.closed:
+// awaitPackets yields each packet when it is due, until the queue is closed. A packet is valid for one iteration.
+func (q *delayQueue) awaitPackets(yield func(*packet) bool) {
+	for {
+		select {
+		case <-q.closed:
+			return
+		case <-q.timer.C:
+		}
+		for due := range q.iterateDuePackets(time.Now()) {
+			if !yield(due) {
 				return
-			case <-q.timer.C:
-			}
-			batch := q.takeDuePackets(buffer)
-			if len(batch) > 0 && !yield(batch) {
-				return
-			}
-			for _, delivered := range batch {
-				packetPools[bits.Len(uint(cap(delivered.data)-1))].Put(delivered)
 			}
 		}
 	}
 }
 
-// takeDuePackets appends to batch within its capacity.
-func (q *delayQueue) takeDuePackets(batch []*packet) []*packet {
+// iterateDuePackets removes and yields the packets that are due by limit. A packet is valid for one iteration.
+func (q *delayQueue) iterateDuePackets(limit time.Time) iter.Seq[*packet] {
+	return func(yield func(*packet) bool) {
+		limitOffset := limit.Sub(q.origin)
+		for due := q.takeDuePacket(limitOffset); due != nil; due = q.takeDuePacket(limitOffset) {
+			isContinued := yield(due)
+			if due.free(); !isContinued {
+				return
+			}
+		}
+	}
+}
+
+func (q *delayQueue) takeDuePacket(limitOffset time.Duration) *packet {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for now := time.Now(); len(q.packets) > 0; batch = append(batch, heap.Pop(&q.packets).(*packet)) {
-		if q.packets[0].arrival.After(now) || len(batch) == cap(batch) {
-			q.startTimer(now)
-			break
-		}
+	if len(q.packets) == 0 {
+		return nil
+	} else if q.packets[0].dueOffset > limitOffset {
+		q.startTimer()
+		return nil
 	}
-	return batch
+	return q.packets.popPacket()
+}
+
+func (q *delayQueue) hasPacketBefore(limit time.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.packets) > 0 && q.packets[0].dueOffset < limit.Sub(q.origin)
 }

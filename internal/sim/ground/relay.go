@@ -22,49 +22,56 @@ type router struct {
 	candidates map[[2]string][]*shaper
 }
 
+func (n *Network) newRouter() router { return router{n, map[[2]string][]*shaper{}} }
+
 func (n *Network) relayPackets(device io.Reader) {
-	r := router{n, map[[2]string][]*shaper{}}
+	r := n.newRouter()
 	for buffer := make([]byte, maxFrameBytes); ; {
 		count, err := device.Read(buffer)
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
-		r.routeFrame(buffer[:count], time.Now())
+		r.routeFrame(buffer[:count], time.Now(), nil)
 	}
 }
 
-func (n *Network) relayFromTrunk(input io.Reader) {
-	r := router{n, map[[2]string][]*shaper{}}
-	var sentAt time.Time
-	readTrunk(input, func(data []byte, lead time.Duration) {
-		// Batches that the real network has joined must not overtake each other.
-		if restored := time.Now().Add(lead); restored.After(sentAt) {
-			sentAt = restored
-		}
-		r.routeFrame(data, sentAt)
-	})
-}
-
-// routeFrame relays a frame as if it were sent at now.
-func (r router) routeFrame(data []byte, now time.Time) {
+// routeFrame relays a frame as if it were sent at now. If unordered is set, now may be earlier than that of the last frame.
+// A frame for a path with a rate then goes to unordered, which restores the order that the path's queue depends on.
+func (r router) routeFrame(data []byte, now time.Time, unordered *delayQueue) {
 	sent, isValid := parseFrame(data)
 	if !isValid {
 		return
 	}
-	source, destination := netip.AddrFrom4(sent.getPacket().SourceAddress().As4()), netip.AddrFrom4(sent.getPacket().DestinationAddress().As4())
+	source, destination := getAddresses(sent.getPacket())
 	queue := r.findQueue(destination)
 	if queue == nil {
 		return
 	}
 	// A slice impairs both directions of its paths. Between gateways, the sender does.
 	sourceName, destinationName := r.findName(source), r.findName(destination)
-	if r.isUnimpaired.Load() || sourceName == "" || destinationName == "" || findPart(source) != r.part && workload.IsGateway(destinationName) {
-		queue.addSegments(sent, 0, sent.countSegments(), now)
+	switch {
+	case r.isUnimpaired.Load() || isOperatorPacket(sent.getPacket()) || findPart(source) != r.part && workload.IsGateway(destinationName):
+		queue.addSegments(sent, 0, sent.countSegments(), now, 0)
+		return
+	case sourceName == "" || destinationName == "":
+		queue.addSegments(sent, 0, sent.countSegments(), now, r.maxHold) // The hold is part of the delay that the slice adds.
 		return
 	}
-	sentBytes := r.impairFrame(sent, r.selectShaper(sourceName, destinationName), queue, now)
+	path := r.selectShaper(sourceName, destinationName)
+	if unordered != nil && path.RateBPS > 0 {
+		unordered.addSegments(sent, 0, sent.countSegments(), now, r.maxHold)
+		return
+	}
+	sentBytes := r.impairFrame(sent, path, queue, now)
 	if sender := r.hostByName[sourceName]; sender != nil {
 		sender.sentBytes.Add(int64(sentBytes))
+	}
+}
+
+// routeDuePackets continues routeFrame for the frames that no earlier one can follow any more.
+func (r router) routeDuePackets(unordered *delayQueue, now time.Time) {
+	for due := range unordered.iterateDuePackets(now) {
+		r.routeFrame(due.data, due.arrival, nil)
 	}
 }
 
@@ -77,7 +84,7 @@ func (n *Network) impairFrame(sent frame, path *shaper, queue *delayQueue, now t
 		packetBytes := sent.countBytes(index, index+1) - virtioBytes
 		arrival, result := path.schedulePacket(now, packetBytes)
 		if result != packetDelivered || index == first || arrival.Sub(firstArrival) > coalescingInterval {
-			queue.addSegments(sent, first, index, lastArrival)
+			queue.addSegments(sent, first, index, lastArrival, 0)
 			first, firstArrival = index, arrival
 		}
 		switch lastArrival = arrival; result {
@@ -91,13 +98,16 @@ func (n *Network) impairFrame(sent frame, path *shaper, queue *delayQueue, now t
 		}
 		sentBytes += packetBytes
 	}
-	queue.addSegments(sent, first, count, lastArrival)
+	queue.addSegments(sent, first, count, lastArrival, 0)
 	return sentBytes
 }
 
 func (n *Network) findQueue(destination netip.Addr) *delayQueue {
 	if part := findPart(destination); part != n.part {
-		return n.trunks[part].departures
+		if trunk := n.trunks[part]; trunk != nil {
+			return trunk.departures
+		}
+		return nil
 	}
 	return n.hostByName[cmp.Or(n.nameByAddress[destination], workload.Engineers)].arrivals
 }
@@ -136,10 +146,7 @@ func (n *Network) listShapers(source, destination string) (matching []*shaper) {
 }
 
 func writePackets(queue *delayQueue, device io.Writer) {
-	const batchSize = 64
-	for batch := range queue.iterateBatches(batchSize) {
-		for _, due := range batch {
-			_, _ = device.Write(due.data) // It fails only after Close, or for a malformed frame.
-		}
+	for due := range queue.awaitPackets {
+		_, _ = device.Write(due.data) // It fails only after Close, or for a malformed frame.
 	}
 }

@@ -1,10 +1,8 @@
 package ground
 
 import (
-	"bytes"
-	"encoding/binary"
 	"math"
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,18 +65,16 @@ func TestLastMatchingRowIsSharedForEachDirection(t *testing.T) {
 
 func TestQueueDeliversByArrivalTimeAndThenInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, start := newDelayQueue(0), time.Now()
+		queue, start := newTimedQueue(), time.Now()
 		for _, text := range []string{"3 ", "4 ", "5 ", "1", "2"} {
-			queue.addSegments(buildFrame(t, header.UDPProtocolNumber, text, 0), 0, 1, start.Add(time.Duration(len(text))*time.Second))
+			queue.addSegments(buildFrame(t, header.UDPProtocolNumber, text, 0), 0, 1, start.Add(time.Duration(len(text))*time.Second), 0)
 		}
 		time.AfterFunc(time.Minute, queue.close)
 		var order []byte
-		for batch := range queue.iterateBatches(2) {
-			for _, due := range batch {
-				text := header.UDP(header.IPv4(due.data[virtioBytes:]).Payload()).Payload()
-				if order = append(order, text[0]); time.Since(start) != time.Duration(len(text))*time.Second {
-					t.Errorf("packet %v arrived after %s", due.data, time.Since(start))
-				}
+		for due := range queue.awaitPackets {
+			text := header.UDP(header.IPv4(due.data[virtioBytes:]).Payload()).Payload()
+			if order = append(order, text[0]); time.Since(start) != time.Duration(len(text))*time.Second {
+				t.Errorf("packet %v arrived after %s", due.data, time.Since(start))
 			}
 		}
 		if string(order) != "12345" {
@@ -87,17 +83,18 @@ func TestQueueDeliversByArrivalTimeAndThenInOrder(t *testing.T) {
 	})
 }
 
-func FuzzTrunkYieldsAPrefixOfItsInput(f *testing.F) {
-	packet := slices.Concat([]byte{0, 9}, make([]byte, virtioBytes), []byte{0x45, 0, 0, 24}, make([]byte, 20))
-	f.Add(slices.Concat(packet, packet, packet[:21]))
-	f.Add(make([]byte, 40))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		var output []byte
-		readTrunk(bytes.NewReader(input), func(packet []byte, lead time.Duration) {
-			output = append(binary.BigEndian.AppendUint16(output, uint16(lead.Microseconds())), packet...)
-		})
-		if !bytes.HasPrefix(input, output) || bytes.HasPrefix(input, packet) && len(output) == 0 {
-			t.Errorf("input %x gave the packets %x", input, output)
+func TestHeapSortsByKey(t *testing.T) {
+	var entries packetHeap
+	random := rand.New(rand.NewPCG(1, 1))
+	for sequence := range uint64(1000) {
+		hold := time.Duration(random.IntN(100))
+		entries.pushEntry(heapEntry{hold, sequence, &packet{hold: hold*1000 + time.Duration(sequence)}})
+	}
+	for previous := entries.popPacket(); len(entries) > 0; {
+		current := entries.popPacket()
+		if current.hold <= previous.hold {
+			t.Fatalf("key %d follows %d", current.hold, previous.hold)
 		}
-	})
+		previous = current
+	}
 }

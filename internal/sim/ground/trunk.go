@@ -1,163 +1,133 @@
 package ground
 
 import (
-	"bufio"
-	"cmp"
-	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
-	"net"
-	"os"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 const (
-	trunkBufferBytes   = 256 << 10
-	trunkRetryInterval = 100 * time.Millisecond
-	trunkHelloTimeout  = 5 * time.Second
-	// A trunk sends in batches, because a virtual network is costly for each packet. So that the receiver can restore
-	// the packets' spacing, each is preceded by its lead, a signed number of microseconds.
-	trunkBatchInterval = 5 * time.Millisecond
-	leadBytes          = 2
-	// firstExtraDescriptor is that of exec.Cmd.ExtraFiles[0].
-	firstExtraDescriptor = 3
+	trunkBufferBytes = 256 << 10
+	// A trunk sends in batches, because a virtual network is costly for each packet. They leave at multiples of
+	// minBatchInterval: as late as the first packet allows, but often enough to stay near targetBatchBytes.
+	minBatchInterval = 5 * time.Millisecond
+	maxBatchInterval = 20 * time.Millisecond
+	targetBatchBytes = 128 << 10
+	// So that the receiver can restore the packets' spacing, each is preceded by its lead: the signed
+	// number of microseconds from its batch to its arrival, or to its sending if the receiver impairs it.
+	leadBytes = 4
+	// maxTrunkReadsPerTick bounds how long one trunk's backlog delays the others.
+	maxTrunkReadsPerTick = 8
 )
 
-// Part describes one machine of a network that spans several. Each gateway's machine has a trunk,
-// a TCP connection that carries IP packets, to every other machine.
-type Part struct {
-	// Index counts first the gateways, and then the slices.
-	Index int
-	// GatewayAddresses has the host:port on which each gateway's machine accepts trunks.
-	GatewayAddresses []string
-	SliceCount       int
-}
-
-func (p *Part) listPeers() (indexes []int) {
-	for index := range len(p.GatewayAddresses) + p.SliceCount {
-		if index != p.Index && min(index, p.Index) < len(p.GatewayAddresses) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-// ConnectTrunks waits for the other parts. The files must become the ExtraFiles of the command for RunIsolated.
-func (p *Part) ConnectTrunks(ctx context.Context) (files []*os.File, err error) {
-	peers := p.listPeers()
-	files = make([]*os.File, len(peers))
-	for index, address := range p.GatewayAddresses[:min(p.Index, len(p.GatewayAddresses))] {
-		for files[index], err = p.dialTrunk(ctx, address); err != nil; files[index], err = p.dialTrunk(ctx, address) {
-			if sleep.For(ctx, trunkRetryInterval) != nil {
-				return nil, fmt.Errorf("connect to the part at %s: %w", address, err)
-			}
-		}
-	}
-	if p.Index >= len(p.GatewayAddresses) {
-		return files, nil
-	}
-	listener, err := net.Listen("tcp", p.GatewayAddresses[p.Index])
-	if err != nil {
-		return nil, err
-	}
-	defer listener.Close()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for slices.Contains(files, nil) {
-		if err := acceptTrunk(listener, peers, files); err != nil {
-			return nil, fmt.Errorf("wait for the other parts to connect: %w", cmp.Or(ctx.Err(), err))
-		}
-	}
-	return files, nil
-}
-
-func (p *Part) dialTrunk(ctx context.Context, address string) (*os.File, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	if _, err := connection.Write([]byte{byte(p.Index)}); err != nil {
-		return nil, err
-	}
-	return connection.(*net.TCPConn).File()
-}
-
-// acceptTrunk stores a connection in files at the position of its peer. It ignores one that names none of peers.
-func acceptTrunk(listener net.Listener, peers []int, files []*os.File) error {
-	connection, err := listener.Accept()
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	var hello [1]byte
-	err = connection.SetReadDeadline(time.Now().Add(trunkHelloTimeout))
-	_, readErr := io.ReadFull(connection, hello[:])
-	if position := slices.Index(peers, int(hello[0])); readErr == nil && position >= 0 {
-		files[position], err = connection.(*net.TCPConn).File()
-	}
-	return err
-}
-
-// trunk is the connection to another part, and the packets on their way to it.
+// trunk is the connection to another part, and the packets on their way to it. One goroutine may send while another receives.
 type trunk struct {
-	connection net.Conn
+	// connection never waits. See descriptor.
+	connection io.ReadWriteCloser
 	departures *delayQueue
+	// maxLead is how long before it is due a packet may leave.
+	maxLead time.Duration
+
+	// unsent is the end of output that the connection has not taken.
+	output, unsent []byte
+	// hasBacklog says that the last batch is incomplete.
+	hasBacklog bool
+	batchBytes int
+	// nextSlot is the earliest time of the next batch, and nextFullBatch is when it will probably have targetBatchBytes.
+	lastBatch, nextSlot, nextFullBatch time.Time
+
+	input []byte
+	// The latest restored times. The operator's packets are not impaired, so they overtake the others.
+	lastImpairedTime, lastOperatorTime time.Time
 }
 
-// inheritTrunks opens the files of ConnectTrunks.
-func (n *Network) inheritTrunks() error {
-	for position, peer := range n.config.Part.listPeers() {
-		file := os.NewFile(uintptr(firstExtraDescriptor+position), "trunk")
-		connection, err := net.FileConn(file)
-		if file.Close(); err == nil {
-			err = limitUnsentBytes(connection.(*net.TCPConn), trunkBufferBytes)
+func newTrunk(connection io.ReadWriteCloser, maxLead time.Duration) *trunk {
+	return &trunk{connection: connection, departures: newPolledQueue(), maxLead: maxLead, input: make([]byte, 0, trunkBufferBytes)}
+}
+
+// sendPackets continues or begins a batch. It keeps emptying the queue after the other part has exited.
+// If the real network is too slow, it drops what is maxQueueDelay overdue, as a router would.
+func (t *trunk) sendPackets(now time.Time) (droppedCount int) {
+	if t.writeOutput() && !t.hasBacklog && !now.Before(t.nextSlot) {
+		t.nextSlot = now.Add(minBatchInterval - time.Duration(now.UnixNano())%minBatchInterval)
+		t.hasBacklog = t.departures.hasPacketBefore(t.nextSlot) || t.nextFullBatch.Before(t.nextSlot) && t.batchBytes > 0
+		if t.hasBacklog {
+			t.batchBytes = 0
 		}
-		if err != nil {
-			return fmt.Errorf("open the trunk to part %d: %w", peer, err)
-		}
-		n.trunks[partIndex(peer)] = trunk{connection, newDelayQueue(trunkBatchInterval)}
 	}
-	return nil
+	for t.hasBacklog && len(t.unsent) == 0 {
+		droppedCount += t.fillOutput(now)
+		t.batchBytes += len(t.output)
+		if t.writeOutput(); !t.hasBacklog {
+			elapsed := min(now.Sub(t.lastBatch), maxBatchInterval)
+			t.lastBatch, t.nextFullBatch = now, now.Add(elapsed*targetBatchBytes/time.Duration(t.batchBytes+1))
+		}
+	}
+	return droppedCount
 }
 
-// sendPackets keeps emptying the queue after the other part has exited. If the real network is too slow, it drops
-// what has waited for maxQueueDelay, as a router would, and adds it to droppedCount.
-func (t trunk) sendPackets(droppedCount *atomic.Int64) {
-	var buffer []byte
-	for batch := range t.departures.iterateBatches(trunkBufferBytes / mtu) {
-		buffer = buffer[:0]
-		earliest := time.Now().Add(-maxQueueDelay)
-		for _, due := range batch {
-			if due.arrival.Before(earliest) {
-				dropped, _ := parseFrame(due.data)
-				droppedCount.Add(int64(dropped.countSegments()))
-			} else {
-				buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(due.lead.Microseconds())), due.data...)
+func (t *trunk) fillOutput(now time.Time) (droppedCount int) {
+	t.output, t.hasBacklog = t.output[:0], false
+	for due := range t.departures.iterateDuePackets(now.Add(t.maxLead)) {
+		lead := due.arrival.Sub(now)
+		if lead+due.hold < -maxQueueDelay {
+			dropped, _ := parseFrame(due.data)
+			droppedCount += dropped.countSegments()
+			continue
+		}
+		t.output = append(binary.BigEndian.AppendUint32(t.output, uint32(lead.Microseconds())), due.data...)
+		if t.hasBacklog = len(t.output) >= trunkBufferBytes; t.hasBacklog {
+			break
+		}
+	}
+	t.unsent = t.output
+	return droppedCount
+}
+
+func (t *trunk) writeOutput() (isComplete bool) {
+	if len(t.unsent) > 0 {
+		count, err := t.connection.Write(t.unsent)
+		if t.unsent = t.unsent[count:]; err != nil {
+			t.unsent = nil
+		}
+	}
+	return len(t.unsent) == 0
+}
+
+// receivePackets passes each frame that has arrived to handle, with its restored time.
+func (t *trunk) receivePackets(now time.Time, handle func(data []byte, restored time.Time)) {
+	for range maxTrunkReadsPerTick {
+		free := t.input[len(t.input):cap(t.input)]
+		count, _ := t.connection.Read(free) // After an error, the other part is gone.
+		remainder := splitFrames(t.input[:len(t.input)+count], func(data []byte, lead time.Duration) {
+			// Batches that the real network has joined must not overtake each other.
+			last := &t.lastImpairedTime
+			if isOperatorPacket(data[virtioBytes:]) {
+				last = &t.lastOperatorTime
 			}
-		}
-		_, _ = t.connection.Write(buffer)
-	}
-}
-
-// readTrunk passes each frame of input to handle, until input ends or is malformed.
-func readTrunk(input io.Reader, handle func(data []byte, lead time.Duration)) {
-	const prefixBytes = leadBytes + virtioBytes
-	for reader := bufio.NewReaderSize(input, trunkBufferBytes); ; {
-		data, err := reader.Peek(prefixBytes + header.IPv4MinimumSize)
-		if err == nil {
-			data, err = reader.Peek(prefixBytes + int(header.IPv4(data[prefixBytes:]).TotalLength()))
-		}
-		if err != nil || len(data) < prefixBytes+header.IPv4MinimumSize {
+			if restored := now.Add(lead); restored.After(*last) {
+				*last = restored
+			}
+			handle(data, *last)
+		})
+		if t.input = append(t.input[:0], remainder...); count < len(free) {
 			return
 		}
-		handle(data[leadBytes:], time.Duration(int16(binary.BigEndian.Uint16(data)))*time.Microsecond)
-		_, _ = reader.Discard(len(data)) // The bytes are buffered.
 	}
+}
+
+// splitFrames passes each whole frame of input to handle, and returns the rest.
+func splitFrames(input []byte, handle func(data []byte, lead time.Duration)) (remainder []byte) {
+	const prefixBytes = leadBytes + virtioBytes
+	for len(input) >= prefixBytes+header.IPv4MinimumSize {
+		end := prefixBytes + max(int(header.IPv4(input[prefixBytes:]).TotalLength()), header.IPv4MinimumSize)
+		if end > len(input) {
+			break
+		}
+		handle(input[leadBytes:end], time.Duration(int32(binary.BigEndian.Uint32(input)))*time.Microsecond)
+		input = input[end:]
+	}
+	return input
 }

@@ -70,6 +70,28 @@ func (n Network) FindPath(first, second string, seconds, backhaulDelayMS float64
 	return &Path{}
 }
 
+// FindMinDelayMS returns the shortest delay of any path of the ground network until Duration. Outages have none.
+func (w *Workload) FindMinDelayMS() float64 {
+	stations, _ := w.ListNodes()
+	gateways, minDelayMS := w.ListGateways(), float64(maxDelayMS)
+	for index, gateway := range gateways {
+		for _, peer := range slices.Concat(gateways[:index], stations, []string{Engineers}) {
+			matching, changeTimes := Network{}, []float64{0}
+			for _, path := range w.Network {
+				if path.HasEnds(gateway, peer) {
+					matching, changeTimes = append(matching, path), append(changeTimes, path.Start, path.End)
+				}
+			}
+			for _, seconds := range changeTimes {
+				if path := matching.FindPath(gateway, peer, seconds, w.BackhaulDelayMS); seconds < w.Duration && !path.IsOutage() {
+					minDelayMS = min(minDelayMS, path.DelayMS)
+				}
+			}
+		}
+	}
+	return minDelayMS
+}
+
 // readNetwork needs the other files, which define the stations.
 func (w *Workload) readNetwork(input io.Reader) error {
 	stations, _ := w.ListNodes()
