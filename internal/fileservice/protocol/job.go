@@ -71,7 +71,7 @@ func (r Request) DescribeJob(targets []api.JobTarget, utcOffset time.Duration) a
 	if len(targets) == 1 {
 		job.StreamID = targets[0].StreamID
 	}
-	if r.Operation.IsPush() {
+	if r.Operation.IsPush() && !r.Digest.IsZero() { // An update of only the configuration has no file.
 		job.SHA256 = r.Digest.String()
 	}
 	return job
