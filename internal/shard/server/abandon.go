@@ -38,13 +38,13 @@ func (r *replica) handleAbandon(call *rpc.Incoming[custody.Command, protocol.Str
 			r.handleAbandon(call)
 			return
 		}
-		r.proposeCommand(command, nil, func(*custody.Result) {
+		r.ProposeCommand(command, nil, func(*custody.Result) {
 			if !r.hasAttachment(&command) {
 				call.Reply(protocol.StreamReply{}, nil)
 				return
 			}
 			// An Attach was in the log ahead of the command.
-			r.proposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.Resume{}}, nil, func(*custody.Result) { r.handleAbandon(call) })
+			r.ProposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.Resume{}}, nil, func(*custody.Result) { r.handleAbandon(call) })
 		})
 	})
 	if call.IsPending() {

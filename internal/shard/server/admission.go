@@ -8,17 +8,16 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/estimator"
 )
 
-const (
-	defaultRetryDelay = 10 * time.Minute
-	minRetryDelay     = time.Second
-)
+const defaultRetryDelay = 10 * time.Minute
 
 // admitter decides how much new traffic a queue takes, and records the refusals.
 type admitter struct {
 	*queueContext
-	estimates *estimator
+	estimates *estimator.Estimator
 
 	// creditedBytes sums the credit that writers have not used.
 	creditedBytes map[fleet.CustomerID]int64
@@ -29,7 +28,7 @@ type admitter struct {
 	inherited    inheritedCredit
 }
 
-func newAdmitter(context *queueContext, estimates *estimator) *admitter {
+func newAdmitter(context *queueContext, estimates *estimator.Estimator) *admitter {
 	return &admitter{
 		context, estimates, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
 	}
@@ -67,33 +66,25 @@ func countSmallBytes(offset uint64) int64 {
 	return smallCreditBytes - int64(min(offset, smallCreditBytes))
 }
 
-// getFreeBytes returns the disk space that new payloads of the shard may use.
-func (r *replica) getFreeBytes() int64 {
+// GetFreeBytes returns the disk space that new payloads of the shard may use.
+func (r *replica) GetFreeBytes() int64 {
 	return int64(min(r.host.config.GetShardFreeBytes(r.id), 1<<62))
 }
 
 func (a *admitter) countFreeDiskBytes() int64 {
-	return max(a.shard.getFreeBytes()-a.host.totals.reservedBytes.Load(), 0)
+	return max(a.shard.GetFreeBytes()-a.host.totals.ReservedBytes.Load(), 0)
 }
 
 // countUnpromisedDiskBytes returns the disk space that the customer may add to its credit and reservations.
 func (r *replica) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
 	totals := r.host.totals
-	promisedBytes, own := totals.reservedBytes.Load()+totals.uncreditedBytes.Load(), totals.getCustomerTotals(customer)
-	return r.describeDisk(r.getFreeBytes(), promisedBytes).CountFreeBytes(own.heldBytes.Load() + own.promisedBytes.Load())
-}
-
-// describeDisk returns the state of a disk on which promisedBytes of freeBytes count as used.
-func (r *replica) describeDisk(freeBytes, promisedBytes int64) admission.Disk {
-	return admission.Disk{
-		FreeBytes: freeBytes - promisedBytes, UsedBytes: r.host.totals.heldBytes.Load() + promisedBytes,
-		CustomerCount: len(r.host.config.GetRegistry().Customers),
-	}
+	promisedBytes, own := totals.ReservedBytes.Load()+totals.UncreditedBytes.Load(), totals.GetCustomerTotals(customer)
+	return totals.DescribeDisk(r.host.config.GetRegistry(), r.GetFreeBytes(), promisedBytes).CountFreeBytes(own.HeldBytes.Load() + own.PromisedBytes.Load())
 }
 
 // countUsedBytes returns the bytes that a customer holds, has credit for, or has reserved.
 func (a *admitter) countUsedBytes(customer fleet.CustomerID) int64 {
-	return a.queue.GetCustomerUsage(customer).OutboundBytes + a.creditedBytes[customer] + a.reserved[customer].OutboundBytes
+	return a.Queue.GetCustomerUsage(customer).OutboundBytes + a.creditedBytes[customer] + a.reserved[customer].OutboundBytes
 }
 
 // countFreeQueueBytes applies the queue's limit and the customer's quota. Up to smallBytes of normal priority may use the reserve.
@@ -102,7 +93,7 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 		return max(fleet.UpdateQueueBytes-countUsedBytes(spec.Customer), 0)
 	}
 	sizes := admission.Queue{LimitBytes: a.side.getLimitBytes(), UsedBytes: map[fleet.CustomerID]int64{}}
-	for _, payload := range a.host.config.GetRegistry().ListSpacecraftPayloads(a.spacecraft.ID) {
+	for _, payload := range a.host.config.GetRegistry().ListSpacecraftPayloads(a.Spacecraft.ID) {
 		sizes.UsedBytes[payload.Customer] = countUsedBytes(payload.Customer)
 	}
 	freeBytes := sizes.CountFreeBytes(spec.Customer, spec.Priority == fleet.PriorityExpedited)
@@ -117,7 +108,7 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 
 // findEventQuotaEnd returns when a customer's count of events next falls, or 0 if it is below its quota.
 func (a *admitter) findEventQuotaEnd(customer fleet.CustomerID) fleet.Time {
-	count, decreasesAt := a.shard.machine.CountEvents(a.spacecraft.ID, customer, a.host.config.Clock.Now())
+	count, decreasesAt := a.shard.machine.CountEvents(a.Spacecraft.ID, customer, a.host.config.Clock.Now())
 	if count < uint64(a.host.getQuota(customer).EventCount) {
 		return 0
 	}
@@ -130,11 +121,11 @@ func (a *admitter) buildRefusal(customer fleet.CustomerID, reason string) *shard
 		return &shard.RefusalError{Reason: reason, RetryAt: a.findEventQuotaEnd(customer)}
 	}
 	now := a.host.config.Clock.Now()
-	if reason == shard.ReasonStreamLimit && a.queue.GetCustomerUsage(customer).SumPending() == 0 { // No pass ends those streams.
+	if reason == shard.ReasonStreamLimit && a.Queue.GetCustomerUsage(customer).SumPending() == 0 { // No pass ends those streams.
 		return &shard.RefusalError{Reason: reason, RetryAt: now.Add(defaultRetryDelay)}
 	}
-	retryAt, _ := a.estimates.forecaster.estimateDelivery(guaranteedWindowBytes)
-	return &shard.RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
+	retryAt := a.estimates.EstimateUplink(guaranteedWindowBytes)
+	return &shard.RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(leader.MinRetryDelay))}
 }
 
 // buildOpenRefusal gives no retry time to a length that even an empty queue would refuse, at any time of the plan.
@@ -144,7 +135,7 @@ func (a *admitter) buildOpenRefusal(open *custody.Open, reason string) *shard.Re
 		return &shard.RefusalError{Reason: shard.ReasonQueueFull}
 	}
 	if reason == shard.ReasonContactVolume && open.ExpectedBytes > 0 {
-		windowStart := a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), open.Spec.Lifetime, open.ExpectedBytes)
+		windowStart := a.host.config.GetPlan().FindVolumeWindow(a.Spacecraft.Name, a.host.config.Clock.Now(), open.Spec.Lifetime, open.ExpectedBytes)
 		if refusal.RetryAt = max(refusal.RetryAt, windowStart, a.estimateVolumeRetry(open)); windowStart == 0 {
 			refusal.RetryAt = 0
 		}
@@ -159,7 +150,7 @@ func (a *admitter) logRefusal(event custody.Event, reason string, done func(*sha
 
 // completeRefusalEvent returns event with the fields of refusal.
 func (a *admitter) completeRefusalEvent(event custody.Event, refusal *shard.RefusalError) *custody.Event {
-	event.Kind, event.Reason, event.RetryAt, event.Stream.Spacecraft = custody.EventRefused, refusal.Reason, refusal.RetryAt, a.spacecraft.ID
+	event.Kind, event.Reason, event.RetryAt, event.Stream.Spacecraft = custody.EventRefused, refusal.Reason, refusal.RetryAt, a.Spacecraft.ID
 	if refusal.Reason == shard.ReasonEventQuota {
 		event.RemovePort()
 	}
@@ -168,7 +159,7 @@ func (a *admitter) completeRefusalEvent(event custody.Event, refusal *shard.Refu
 
 func (a *admitter) commitRefusal(event custody.Event, refusal *shard.RefusalError, done func(*shard.RefusalError)) *shard.RefusalError {
 	a.host.Counters.Refusals.Add(1)
-	a.proposeCommand(0, custody.Command{Operation: &custody.AddEvent{Event: *a.completeRefusalEvent(event, refusal)}}, nil, func(*custody.Result) {
+	a.ProposeCommand(0, custody.Command{Operation: &custody.AddEvent{Event: *a.completeRefusalEvent(event, refusal)}}, nil, func(*custody.Result) {
 		if done != nil {
 			done(refusal)
 		}

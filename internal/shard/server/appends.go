@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -88,7 +88,7 @@ func (r *replica) handleAppend(p *pendingAppend) {
 func (p *pendingAppend) acceptAppend(stream *custody.Stream) {
 	t, w := p.table, p.writer
 	switch isNext := w.mayPropose(p); {
-	case p.call.Request.IsShared && (!isNext || t.bulk.mustQueue(stream.ID.Number, p.Append.Offset, len(p.payload))):
+	case p.call.Request.IsShared && (!isNext || t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.payload))):
 		p.sendFailure(protocol.FailureMustWait)
 	case isNext:
 		p.proposeAppend(stream)
@@ -122,8 +122,8 @@ func (p *pendingAppend) proposeAppend(stream *custody.Stream) {
 	}
 	command := custody.Command{Stream: stream.ID, Operation: &p.Append, OwnerEpoch: p.Attachment.OwnerEpoch}
 	switch {
-	case t.bulk.mustQueue(stream.ID.Number, p.Append.Offset, len(p.payload)):
-		t.bulk.proposePayload(stream.ID.Number, p.Append.Offset, command, p.payload, p.ObserveResult)
+	case t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.payload)):
+		t.bulk.ProposePayload(stream.ID.Number, p.Append.Offset, command, p.payload, p.ObserveResult)
 	case p.call.Request.IsOnTick:
 		t.shard.logCommand(command, p.payload, commandlog.UrgencyOnTick, p)
 	default:
@@ -144,12 +144,12 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 	w := t.findOrAttachWriter(stream, p.Attachment.Credit)
 	w.recordAppend(p.Attachment.HandleID, result.HasAppended)
 	if result.IsPlainAppend {
-		t.host.index.keepBytes(mergeKey{t.queueContext, stream.ID.Number, false}, offset, p.payload)
+		t.merges.KeepBytes(stream.ID.Number, offset, p.payload)
 	}
 	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.payload))
 	if isOverlapping {
 		savedBytes := int(w.status.Saved - offset) // Without them, the state machine can compare their hash.
-		p.Append, p.payload = sliceAppend(p.Append, p.payload, savedBytes, len(p.payload), true), p.payload[savedBytes:]
+		p.Append, p.payload = bulk.SliceAppend(p.Append, p.payload, savedBytes, len(p.payload), true), p.payload[savedBytes:]
 	}
 	// With a gap, the bytes before the append came from an edge that was fenced before they applied.
 	if hasGap := w.status.Saved < offset; isOverlapping || hasGap && !w.status.IsWriteCut && !w.status.IsFINSaved {
@@ -166,17 +166,4 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 	}
 	p.finishReply()
 	t.proposeParkedAppends(stream, w)
-}
-
-// sliceAppend returns the append of payload[start:end], given that of the whole payload.
-func sliceAppend(whole custody.Append, payload []byte, start, end int, isHashed bool) custody.Append {
-	part, hash := whole, api.ContentHash(whole.StartHash)
-	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(payload)
-	if isHashed {
-		_, _ = hash.Write(payload[:start])
-		part.StartHash = uint64(hash)
-		_, _ = hash.Write(payload[start:end])
-		part.EndHash = uint64(hash)
-	}
-	return part
 }

@@ -47,7 +47,7 @@ func (a *archiver) archiveBatch() {
 	switch {
 	case len(batches) > 0 && batches[0].GetExpiry() <= now:
 		a.proposeBatch(history.Batch{})
-	case recent.CountRecords() < minLength || a.shard.getFreeBytes() == 0: // A full disk could not index the batch.
+	case recent.CountRecords() < minLength || a.shard.GetFreeBytes() == 0: // A full disk could not index the batch.
 		a.timer.Reset(archiveInterval)
 	default:
 		var batch history.Batch
@@ -62,5 +62,5 @@ func (a *archiver) archiveBatch() {
 }
 
 func (a *archiver) proposeBatch(batch history.Batch) {
-	a.shard.proposeCommand(custody.Command{Operation: &batch.Command}, batch.Payload, func(*custody.Result) { a.archiveBatch() })
+	a.shard.ProposeCommand(custody.Command{Operation: &batch.Command}, batch.Payload, func(*custody.Result) { a.archiveBatch() })
 }

@@ -27,7 +27,7 @@ func withBarrier[Request, Response any](handler func(*replica, *rpc.Incoming[Req
 func (r *replica) proposeBarrier(reads []func()) {
 	next := &barrierQueue{}
 	r.barriers = next
-	r.submitProposal(custody.Command{}, nil, func(result *custody.Result) {
+	r.SubmitProposal(custody.Command{}, nil, func(result *custody.Result) {
 		if r.barriers != next {
 			return
 		}

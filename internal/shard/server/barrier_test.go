@@ -3,7 +3,6 @@ package server
 import (
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -22,9 +21,7 @@ type manualGroup struct {
 func addManualShard(host *Host) (*queueLeader, *manualGroup) {
 	group := &manualGroup{}
 	group.shard = &replica{group: group, host: host, machine: custody.NewMachine(1, false)}
-	group.shard.writeWindow = credit.NewWindow(host.config.Loop, host.budgets.writeReplication)
-	group.shard.receiveWindow = credit.NewWindow(host.config.Loop, host.budgets.receiveReplication)
-	group.shard.log = host.flusher.NewLog(group, func(_ uint64, _ *custody.Command, _ int, observer commandlog.Observer) {
+	group.shard.openLog(func(_ uint64, _ *custody.Command, _ int, observer commandlog.Observer) {
 		observer.ObserveResult(&custody.Result{})
 	})
 	group.shard.log.StartLeading()

@@ -11,6 +11,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -38,10 +40,10 @@ func (queues chunkQueues) handleChangeBlobs(r *replica, call *blobChangeCall) {
 	}
 }
 
-// requestCredit admits chunks to the log as a bulkProposer does the bytes of uploads.
+// requestCredit admits chunks to the log as a bulk.Proposer does the bytes of uploads.
 func (queues chunkQueues) requestCredit(r *replica) {
 	if r.IsServing() && r.group.IsThrottled(true) {
-		r.host.config.Loop.NewTimer(func() { queues.requestCredit(r) }).Reset(bulkRetryInterval)
+		r.host.config.Loop.NewTimer(func() { queues.requestCredit(r) }).Reset(bulk.RetryInterval)
 		return
 	}
 	calls := queues[r]
@@ -51,12 +53,12 @@ func (queues chunkQueues) requestCredit(r *replica) {
 		transfer.OnStart = func() {
 			r.proposeBlobCommand(call, func(result *custody.Result) {
 				if result != nil {
-					r.recordBulkDelay(r.writeWindow, len(call.Payload), true)
+					r.writeWindow.RecordBulkDelay(len(call.Payload), true)
 				}
 				transfer.Finish()
 			})
 		}
-		r.addBulkTransfer(r.writeWindow, transfer)
+		r.writeWindow.AddBulkTransfer(transfer)
 	}
 }
 
@@ -72,7 +74,7 @@ func (r *replica) proposeBlobCommand(call *blobChangeCall, done func(*custody.Re
 		call.Reply(protocol.BlobReply{Refusal: &shard.RefusalError{Reason: shard.ReasonDiskFull, RetryAt: r.host.config.Clock.Now().Add(defaultRetryDelay)}}, nil)
 		done(nil)
 	default:
-		r.submitProposal(custody.Command{Operation: &custody.ChangeBlobs{Command: command}}, call.Payload, func(result *custody.Result) {
+		r.SubmitProposal(custody.Command{Operation: &custody.ChangeBlobs{Command: command}}, call.Payload, func(result *custody.Result) {
 			if result != nil {
 				call.Reply(protocol.BlobReply{Result: result.Blob}, nil)
 			}
@@ -116,7 +118,7 @@ func (r *replica) ReadBlob(location shard.BlobLocation, done func(data []byte)) 
 	r.log.ReadPayloads([]commandlog.Payload{{Reference: chunk.Reference, Length: int(chunk.End - start)}}, func(parts [][]byte, mayRetry bool) {
 		if !mayRetry && r.observeRead(chunk.Reference, parts[0] != nil) {
 			loss := &blobtable.Command{Customer: location.Customer, Lose: &blobtable.Lose{Digest: location.Digest, Reference: chunk.Reference}}
-			r.proposeCommand(custody.Command{Operation: &custody.ChangeBlobs{Command: *loss}}, nil, nil)
+			r.ProposeCommand(custody.Command{Operation: &custody.ChangeBlobs{Command: *loss}}, nil, nil)
 		}
 		if parts[0] == nil {
 			done(nil)
@@ -136,7 +138,7 @@ func (r *replica) handleReadBlob(call *rpc.Incoming[shard.BlobLocation, protocol
 			if r.findBlob(call.Request) == nil {
 				call.Reply(protocol.ReplyNotFound.Failure, nil)
 			} else if call.IsPending() {
-				r.host.config.Loop.NewTimer(func() { r.handleReadBlob(call) }).Reset(readRetryDelay)
+				r.host.config.Loop.NewTimer(func() { r.handleReadBlob(call) }).Reset(leader.ReadRetryDelay)
 			}
 		})
 	})
@@ -163,7 +165,7 @@ func (r *replica) handleCallBlobLeader(call *rpc.Incoming[protocol.BlobLeaderCal
 			target.Post(func() { call.Reply(reply, nil) })
 		}()
 	} else if call.IsPending() { // The gateway is starting.
-		target.NewTimer(func() { r.handleCallBlobLeader(call) }).Reset(readRetryDelay)
+		target.NewTimer(func() { r.handleCallBlobLeader(call) }).Reset(leader.ReadRetryDelay)
 	}
 }
 

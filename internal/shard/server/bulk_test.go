@@ -12,6 +12,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
 )
@@ -28,7 +30,7 @@ func newManualHost(scheduler *loop.Scheduler, config Config) *Host {
 }
 
 // windowCount is the number of full payloads for which a single customer has credit.
-const windowCount = replicationBytes * 2 / 3 / protocol.MaxAppendBytes
+const windowCount = leader.ReplicationBytes * 2 / 3 / protocol.MaxAppendBytes
 
 func TestStalledShardsDoNotStopAnother(t *testing.T) {
 	const shardCount, backlogCount = 8, 100
@@ -39,7 +41,7 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 		q, group := addManualShard(host)
 		groups = append(groups, group)
 		for range backlogCount {
-			q.bulk.proposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { appliedCount++ })
+			q.bulk.ProposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { appliedCount++ })
 		}
 	}
 	scheduler.RunFor(credit.LeaseTime)
@@ -55,9 +57,9 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 			t.Fatalf("shard %d applied %d payloads, expected %d", index, appliedCount, backlogCount)
 		}
 	}
-	host.budgets.writeReplication.ExtendCapacity(0, host.config.Loop.Now()+time.Hour)
-	if freeBytes := host.budgets.writeReplication.CountFreeBytes(); freeBytes != replicationBytes {
-		t.Fatalf("%d bytes are free, expected %d", freeBytes, replicationBytes)
+	host.budgets.WriteReplication.ExtendCapacity(0, host.config.Loop.Now()+time.Hour)
+	if freeBytes := host.budgets.WriteReplication.CountFreeBytes(); freeBytes != leader.ReplicationBytes {
+		t.Fatalf("%d bytes are free, expected %d", freeBytes, leader.ReplicationBytes)
 	}
 }
 
@@ -67,7 +69,7 @@ func TestBulkWindow(t *testing.T) {
 	q, group := addManualShard(host)
 	var applied []int
 	proposeBytes := func(number uint64, byteCount, label int) {
-		q.receiver.bulk.proposePayload(number, 0, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })
+		q.receiver.Bulk.ProposePayload(number, 0, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })
 	}
 	proposeBacklog := func() {
 		for label := range bulkCount {
@@ -81,7 +83,7 @@ func TestBulkWindow(t *testing.T) {
 		for group.countProposals() > 0 {
 			group.commitNext()
 		}
-		if window := q.shard.receiveWindow; window.CountFreeBytes() != replicationBytes || window.HasBacklog() || len(q.receiver.bulk.waiting) != 0 {
+		if window := q.shard.receiveWindow; window.CountFreeBytes() != leader.ReplicationBytes || window.HasBacklog() || !q.receiver.Bulk.IsIdle() {
 			t.Fatalf("after error %v the window is %+v, expected it empty", err, window)
 		}
 	}
@@ -103,7 +105,7 @@ func TestBulkWindow(t *testing.T) {
 		t.Fatalf("%d payloads precede a new session, expected %d", group.countProposals(), bulkCount)
 	}
 	proposeBacklog()
-	q.receiver.releaseMemory()
+	q.receiver.ReleaseMemory()
 	finishProposals(replication.ErrNotLeader)
 }
 
@@ -114,7 +116,7 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	d.receiveChunks(3)
 	d.requireCounts(1, 1, 0) // the start of the stream
 	isCommitted := false
-	d.getLeader().proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) { isCommitted = true })
+	d.getLeader().ProposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Millisecond); !isCommitted {
 		t.Fatal("a command without a payload waited for the follower")
 	}
@@ -124,7 +126,7 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	d.requireCounts(3, 3, 0)
 
 	group.isThrottled = true
-	d.getLeader().queue.GetStream(d.handle.GetInfo().ID.Number).Spec.Priority = fleet.PriorityExpedited
+	d.getLeader().Queue.GetStream(d.handle.GetInfo().ID.Number).Spec.Priority = fleet.PriorityExpedited
 	d.receiveChunks(2)
 	d.requireCounts(5, 5, 0)
 }
@@ -132,9 +134,9 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 	d := startDownload(t, nil)
 	d.host.replicas[1].group.(*postingGroup).delay = time.Second
-	d.receiveChunks(2 * replicationBytes / testChunkBytes)
+	d.receiveChunks(2 * leader.ReplicationBytes / testChunkBytes)
 	isCommitted := false
-	d.getLeader().bulk.proposePayload(1<<20, 0, custody.Command{Operation: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
+	d.getLeader().bulk.ProposePayload(1<<20, 0, custody.Command{Operation: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Second + time.Millisecond); !isCommitted {
 		t.Fatal("the append waited for the window of the received bytes")
 	}
@@ -143,7 +145,7 @@ func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 func TestLaggingFollowerDoesNotStarveAnUpload(t *testing.T) {
 	for _, isHashed := range []bool{false, true} {
 		d := startDownload(t, nil)
-		group, stream := d.host.replicas[1].group.(*postingGroup), d.getLeader().queue.GetStream(d.handle.GetInfo().ID.Number)
+		group, stream := d.host.replicas[1].group.(*postingGroup), d.getLeader().Queue.GetStream(d.handle.GetInfo().ID.Number)
 		group.isThrottled, stream.Out.IsHashed = true, isHashed
 		d.handle.Close()
 		d.host.StartAttach(stream.ID, 0, func(handle *client.Handle, _ error) { d.handle = handle })
@@ -151,7 +153,7 @@ func TestLaggingFollowerDoesNotStarveAnUpload(t *testing.T) {
 		content := fuzzinput.GenerateSeed(1, 5*protocol.MaxAppendBytes)
 		d.handle.Write(0, content)
 		d.handle.CloseWrite(uint64(len(content)))
-		if d.scheduler.RunFor(2500 * time.Millisecond); d.handle.PeekStatus().Saved != protocol.MaxAppendBytes+2*progressPieceBytes {
+		if d.scheduler.RunFor(2500 * time.Millisecond); d.handle.PeekStatus().Saved != protocol.MaxAppendBytes+2*bulk.ProgressPieceBytes {
 			t.Fatalf("%d bytes were saved in 2.5 s, expected the first append and 2 pieces", d.handle.PeekStatus().Saved)
 		}
 		var saved []byte
@@ -169,7 +171,7 @@ func TestSmallPiecesOfAnUploadWaitForALaggingFollower(t *testing.T) {
 		d, isCommitted := startDownload(t, nil), false
 		d.host.replicas[1].group.(*postingGroup).isThrottled = true
 		command := custody.Command{Operation: &custody.Append{Offset: protocol.MaxAppendBytes}}
-		d.getLeader().bulk.proposePayload(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
+		d.getLeader().bulk.ProposePayload(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
 		if d.scheduler.RunFor(time.Second); isCommitted != isExpected {
 			t.Errorf("isCommitted is %t for %d bytes, expected %t", isCommitted, byteCount, isExpected)
 		}

@@ -10,6 +10,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/extentcache"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -22,7 +24,7 @@ func TestCacheServesTwoReadersInRunsOfExtents(t *testing.T) {
 	for range writeCount {
 		data := make([]byte, 1+scheduler.Random.IntN(20))
 		_, _ = source.Read(data)
-		q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: uint64(len(content))}}, data, nil)
+		q.ProposeCommand(number, custody.Command{Operation: &custody.Append{Offset: uint64(len(content))}}, data, nil)
 		content = append(content, data...)
 	}
 	var received [2][]byte
@@ -33,15 +35,16 @@ func TestCacheServesTwoReadersInRunsOfExtents(t *testing.T) {
 		reader := &received[min(scheduler.Random.IntN(3), 1)]
 		*reader = append(*reader, q.store.ReadStream(number, uint64(len(*reader)), 1+scheduler.Random.IntN(500))...)
 	}
-	if scheduler.RunFor(3 * cacheSweepInterval); !bytes.Equal(received[0], content) || !bytes.Equal(received[1], content) || len(q.store.streams) > 0 {
-		t.Errorf("a reader got other bytes than were written, or %d streams remain cached", len(q.store.streams))
+	scheduler.RunFor(3 * extentcache.SweepInterval)
+	if streamCount, _ := q.store.CountCached(); !bytes.Equal(received[0], content) || !bytes.Equal(received[1], content) || streamCount > 0 {
+		t.Errorf("a reader got other bytes than were written, or %d streams remain cached", streamCount)
 	}
 }
 
 func TestP5BytesPastTheirDeadlineAreNotReadForTheLink(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
 	number := streams[0].ID.Number
-	q.proposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("command"), nil)
+	q.ProposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("command"), nil)
 	for range 2 {
 		q.store.ReadStream(number, 0, 1)
 		scheduler.RunFor(20 * time.Millisecond)
@@ -61,9 +64,9 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 	q := l.replicas[1].queues[1]
 	var number uint64
 	open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-	q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { number = result.Stream.ID.Number })
+	q.ProposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { number = result.Stream.ID.Number })
 	l.RunFor(time.Second)
-	q.proposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
+	q.ProposeCommand(number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
 	l.RunFor(time.Second)
 	for _, hasReadError := range []bool{true, false} {
 		l.group.readErrors = map[uint64]error{}
@@ -74,7 +77,7 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 		}
 		for range 4 {
 			q.store.ReadStream(number, 0, 1)
-			l.RunFor(2 * readRetryDelay)
+			l.RunFor(2 * leader.ReadRetryDelay)
 		}
 		if view, _ := q.store.GetStream(number); view.IsUnreadable != hasReadError {
 			t.Errorf("IsUnreadable is %t, expected %t", view.IsUnreadable, hasReadError)
@@ -83,20 +86,21 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 }
 
 func TestReleasedBytesAreReadOnlyAsTheLinkTakesThem(t *testing.T) {
-	const extentBytes, savedBytes = 256 << 10, maxPrefetchBytes + 4*maxReadAheadBytes
+	const extentBytes, savedBytes = 256 << 10, extentcache.MaxPrefetchBytes + 4*extentcache.MaxReadAheadBytes
 	scheduler, q, streams := startIndexFixture(t)
 	number, content := streams[0].ID.Number, make([]byte, extentBytes)
 	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
-		q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: offset}}, content, nil)
+		q.ProposeCommand(number, custody.Command{Operation: &custody.Append{Offset: offset}}, content, nil)
 		scheduler.RunFor(10 * time.Millisecond)
 	}
 	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
-		q.store.prefetchRange(number, offset, offset+extentBytes)
+		q.store.PrefetchRange(number, offset, offset+extentBytes)
 	}
 	for offset := uint64(0); offset < savedBytes; offset += extentBytes {
 		scheduler.RunFor(10 * time.Millisecond)
-		if expected := min(maxPrefetchBytes, savedBytes-offset); q.store.byteCount != expected {
-			t.Fatalf("the cache has %d bytes at offset %d, expected %d", q.store.byteCount, offset, expected)
+		_, byteCount := q.store.CountCached()
+		if expected := min(extentcache.MaxPrefetchBytes, savedBytes-offset); byteCount != expected {
+			t.Fatalf("the cache has %d bytes at offset %d, expected %d", byteCount, offset, expected)
 		}
 		if data := q.store.ReadStream(number, offset, extentBytes); len(data) != extentBytes {
 			t.Fatalf("ReadStream returned %d bytes at offset %d, expected %d", len(data), offset, extentBytes)

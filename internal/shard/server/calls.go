@@ -82,7 +82,7 @@ func (r *replica) buildCommandReply(result *custody.Result, isAttaching bool) pr
 func (r *replica) sendCommandReply(result *custody.Result, isAttaching bool, send func(protocol.StreamReply, []byte)) {
 	if reply := r.buildCommandReply(result, isAttaching); isAttaching && reply.Info != nil && reply.Status == nil {
 		retained := &custody.Result{Stream: result.Stream}
-		r.proposeCommand(custody.Command{}, nil, func(*custody.Result) { r.sendCommandReply(retained, true, send) })
+		r.ProposeCommand(custody.Command{}, nil, func(*custody.Result) { r.sendCommandReply(retained, true, send) })
 	} else {
 		send(reply, nil)
 	}
@@ -93,7 +93,7 @@ func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, protocol.Str
 		detach := *requested // A caller on this node shares the original.
 		detach.IsInContact, call.Request.Operation = !q.side.isOutOfContact(), &detach
 	}
-	r.proposeCommand(call.Request, nil, func(result *custody.Result) {
+	r.ProposeCommand(call.Request, nil, func(result *custody.Result) {
 		if result.Failure == custody.FailureNotFound && r.host.hasHistory() {
 			recallStream(r, call, call.Request.Stream, r.handleCommand)
 		} else if custody.IsOperation[custody.MarkDelivered](&call.Request) || custody.IsOperation[custody.Confirm](&call.Request) {
@@ -127,9 +127,9 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 	if q.admission.isAtStreamLimit(&open.Spec, request.FullCallerLimit) {
 		reason = shard.ReasonStreamLimit
 	}
-	isRepeat := q.queue.GetStreamByKey(open.Engineer, open.Key) != nil ||
+	isRepeat := q.Queue.GetStreamByKey(open.Engineer, open.Key) != nil ||
 		slices.ContainsFunc(recalled, func(stream custody.Stream) bool { return stream.Engineer == open.Engineer && stream.Key == open.Key })
-	refusal := q.estimates.findDependencyRefusal(open)
+	refusal := q.estimates.FindDependencyRefusal(open)
 	if reason == "" && refusal != nil && refusal.RetryAt == 0 { // A longer plan may have an arrival, so only the length can rule out a retry.
 		reason = refusal.Reason
 	}
@@ -138,7 +138,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 	}
 	if refusal != nil && !isRepeat {
 		_ = q.admission.commitRefusal(protocol.BuildRefusalEvent(&open.Spec, open.Engineer), refusal, func(refusal *shard.RefusalError) {
-			if q.queue.GetStreamByKey(open.Engineer, open.Key) != nil { // An earlier call with this key was proposed, but not yet applied.
+			if q.Queue.GetStreamByKey(open.Engineer, open.Key) != nil { // An earlier call with this key was proposed, but not yet applied.
 				r.admitStream(call, recalled)
 				return
 			}
@@ -155,7 +155,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 	}
 	open.IsUnattended = open.IsUnattended || q.side.isOutOfContact()
 	isDependency := func(stream custody.Stream) bool { return stream.ID.Number == open.Dependency }
-	if !isRepeat && open.Dependency != 0 && q.queue.GetStream(open.Dependency) == nil && !slices.ContainsFunc(recalled, isDependency) {
+	if !isRepeat && open.Dependency != 0 && q.Queue.GetStream(open.Dependency) == nil && !slices.ContainsFunc(recalled, isDependency) {
 		r.runAfterBarrier(func() { call.Reply(protocol.ReplyNotFound, nil) })
 		return
 	}
@@ -163,7 +163,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 		open.ExpectedBytes = 0
 	}
 	free := q.writers.reservations.reserveForOpen(open, isRepeat)
-	q.proposeCommand(0, custody.Command{Operation: open, OwnerEpoch: request.OwnerEpoch, Recalled: recalled}, nil, func(result *custody.Result) {
+	q.ProposeCommand(0, custody.Command{Operation: open, OwnerEpoch: request.OwnerEpoch, Recalled: recalled}, nil, func(result *custody.Result) {
 		if free(); open.ExpectedBytes > 0 && result.Failure == custody.FailureNone {
 			q.writers.reservations.reserveRemainder(result.Stream.ID.Number)
 		}

@@ -9,6 +9,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/merge"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -33,8 +37,9 @@ type writerTable struct {
 	*queueContext
 	admission    *admitter
 	reservations *reservationTable
-	receiver     *receiver
-	bulk         *bulkProposer
+	receiver     *receive.Receiver
+	bulk         *bulk.Proposer
+	merges       *merge.Queue
 
 	memory   credit.Accounts
 	byStream map[uint64]*writer
@@ -48,7 +53,7 @@ type writerTable struct {
 // writer is the leader's state of a stream that has an attachment.
 type writer struct {
 	customer      fleet.CustomerID
-	totals        *customerTotals
+	totals        *leader.CustomerTotals
 	credit        uint64
 	reservedBytes int64
 	holders       creditHolders
@@ -76,9 +81,9 @@ type writer struct {
 }
 
 func newWriterTable(q *queueLeader) *writerTable {
-	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, byStream: map[uint64]*writer{}}
-	t.starved, t.unwatched = loop.NewWorkQueue(t.loop, creditRetryInterval, t.publishWriter), loop.NewWorkQueue(t.loop, watchGracePeriod, t.sweepWriter)
-	t.memory = credit.NewAccounts(t.host.budgets.writeMemory)
+	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, merges: q.merges, byStream: map[uint64]*writer{}}
+	t.starved, t.unwatched = loop.NewWorkQueue(t.Loop, creditRetryInterval, t.publishWriter), loop.NewWorkQueue(t.Loop, watchGracePeriod, t.sweepWriter)
+	t.memory = credit.NewAccounts(t.host.budgets.WriteMemory)
 	t.retained, t.reservations = map[uint64]*retainedCredit{}, newReservationTable(q.admission, t.getCredit)
 	return t
 }
@@ -95,7 +100,7 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 		}
 		t.byStream[number] = w
 	}
-	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()
+	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.Loop.Now()
 	if len(w.watches) == 0 {
 		t.unwatched.Add(number)
 	}
@@ -125,7 +130,7 @@ func (t *writerTable) sweepWriter(number uint64) {
 	if w == nil || len(w.watches) > 0 {
 		return
 	}
-	if t.loop.Now()-w.lastSeenAt >= watchGracePeriod {
+	if t.Loop.Now()-w.lastSeenAt >= watchGracePeriod {
 		t.removeWriter(number)
 	}
 	t.unwatched.Add(number)
@@ -144,11 +149,11 @@ func (t *writerTable) returnAllCredit() {
 
 func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 	if w.totals == nil {
-		w.totals = t.host.totals.getCustomerTotals(w.customer)
+		w.totals = t.host.totals.GetCustomerTotals(w.customer)
 	}
 	t.admission.creditedBytes[w.customer] += byteCount - w.reservedBytes
-	t.host.totals.reservedBytes.Add(byteCount - w.reservedBytes)
-	w.totals.promisedBytes.Add(byteCount - w.reservedBytes)
+	t.host.totals.ReservedBytes.Add(byteCount - w.reservedBytes)
+	w.totals.PromisedBytes.Add(byteCount - w.reservedBytes)
 	t.memory.ChargeBytes(w.customer, max(byteCount, guaranteedWindowBytes)-max(w.reservedBytes, guaranteedWindowBytes))
 	w.reservedBytes = byteCount
 }
@@ -157,7 +162,7 @@ func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 func (t *writerTable) refreshWriter(number uint64) {
 	t.updateRetainedCredit(number)
 	t.reservations.updateReservation(number)
-	w, stream := t.byStream[number], t.queue.GetStream(number)
+	w, stream := t.byStream[number], t.Queue.GetStream(number)
 	if w == nil || stream == nil {
 		return
 	}
@@ -174,7 +179,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 	if w.refusal == nil {
 		w.loggedRefusal = nil
 	}
-	in, readable := &stream.In, t.receiver.getReadableEnd(stream)
+	in, readable := &stream.In, t.receiver.GetReadableEnd(stream)
 	status := shard.Status{
 		Saved: stream.Out.Saved, IsFINSaved: stream.Out.End == custody.EndFIN,
 		Credit: w.credit, Refusal: w.loggedRefusal, IsWriteCut: isWriteCut,
@@ -182,7 +187,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectOverdue: stream.IsConnectOverdue,
 		IsUnconfirmed: t.shard.machine.PostponesReset(stream), ReadDeadlines: in.ListReadDeadlines(), OverdueAt: t.shard.machine.GetProgressRequest(stream),
-		IsUnattended: t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
+		IsUnattended: t.side.IsIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if status.IsReadPostponed = t.mustPostponeRead(stream, readable); status.IsReadPostponed {
 		if t.host.config.Clock.Now() == 0 {
@@ -194,9 +199,9 @@ func (t *writerTable) refreshWriter(number uint64) {
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
 	}
-	if status.HasMore && t.side.passesThrough() {
+	if status.HasMore && t.side.PassesThrough() {
 		w.status.Delivered = status.Delivered // During a download it waits for another change.
-		if in.PeerSaved >= protocol.MinDirectBytes && t.receiver.hasCurrentReader(stream) {
+		if in.PeerSaved >= protocol.MinDirectBytes && t.receiver.HasCurrentReader(stream) {
 			status.Announced, status.IsAnnouncedFinal = in.PeerSaved, in.PeerEnd != custody.EndNone
 		}
 	}
@@ -215,14 +220,14 @@ func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) 
 	}
 	now := t.host.config.Clock.Now()
 	if now == 0 {
-		return !t.side.passesThrough() && in.CountHeldBytes() > 0
+		return !t.side.PassesThrough() && in.CountHeldBytes() > 0
 	}
 	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
 }
 
 func (t *writerTable) publishWriter(number uint64) {
 	t.refreshWriter(number)
-	t.shard.wakeWaiters(t.buildID(number))
+	t.shard.wakeWaiters(t.BuildID(number))
 }
 
 // isRefusalPending reports whether the status must wait for the decision on a refusal, or for the commit of its event.
@@ -233,7 +238,7 @@ func (w *writer) isRefusalPending() bool {
 // needsCredit reports whether a lack of further credit refuses a byte. A TCP sender cannot say whether it has one, so its zero window
 // always counts. A dialled host may only be receiving, so its edge leaves the window open until it sends.
 func (t *writerTable) needsCredit(stream *custody.Stream, w *writer) bool {
-	if t.side.isIncoming(stream.ID) && stream.Out.Saved == 0 {
+	if t.side.IsIncoming(stream.ID) && stream.Out.Saved == 0 {
 		return w.credit < w.blockedEnd
 	}
 	return stream.Spec.DeviceAddress.Port() != 0 || w.credit < max(stream.ExpectedBytes, w.blockedEnd)

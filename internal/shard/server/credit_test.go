@@ -82,7 +82,7 @@ func TestNewLeaderLearnsTheCreditThatAppendsWereGiven(t *testing.T) {
 
 func TestBurstOfDatagramsStopsAtTheLimit(t *testing.T) {
 	g := startGroundLeader(t)
-	usage := g.replicas[1].queues[1].queue.GetCustomerUsage(1)
+	usage := g.replicas[1].queues[1].Queue.GetCustomerUsage(1)
 	usage.DatagramCount = admission.MaxDatagramCount - 3
 	for range 10 {
 		g.SendDatagram(shard.Datagram{DeviceAddress: g.request.DeviceAddress, PayloadAddress: g.request.PayloadAddress, Packet: []byte{1}}, func(error) {})

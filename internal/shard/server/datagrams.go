@@ -38,7 +38,7 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch,
 		}
 		request.Save.BatchStart = call.Request.Datagrams[0].Save.Counter
 		// The log decides, because a repeat of the call may find the queue fuller or emptier.
-		q.proposeCommand(0, custody.Command{Operation: &request.Save}, packet, func(result *custody.Result) {
+		q.ProposeCommand(0, custody.Command{Operation: &request.Save}, packet, func(result *custody.Result) {
 			if free(); result.HasRefused {
 				r.host.Counters.Refusals.Add(1)
 			}
@@ -50,5 +50,5 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch,
 			refusals = append(refusals, refusal)
 		})
 	}
-	r.proposeCommand(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
+	r.ProposeCommand(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
 }

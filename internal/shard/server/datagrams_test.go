@@ -36,7 +36,7 @@ func TestDatagramFloodDoesNotDisplaceAnotherCustomer(t *testing.T) {
 
 func TestDownlinkBacklogWaitsForTheLookupOfItsOwner(t *testing.T) {
 	l := startLocalLeader(0, nil)
-	l.group.machine.(*replica).proposeCommand(custody.Command{Operation: &custody.ClaimDevice{Device: 1, Gateway: "node"}}, nil, nil)
+	l.group.machine.(*replica).ProposeCommand(custody.Command{Operation: &custody.ClaimDevice{Device: 1, Gateway: "node"}}, nil, nil)
 	l.RunFor(time.Second)
 	const datagramCount = 16384
 	for range datagramCount {

@@ -13,6 +13,6 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 		return
 	}
 	h.IsDraining.Store(true)
-	q.store.lockDatagrams()
+	q.store.LockDatagrams()
 	q.proposeUptime(func(*custody.Result) { done() })
 }

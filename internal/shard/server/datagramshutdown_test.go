@@ -14,7 +14,7 @@ import (
 
 func TestDatagramForADeviceOfAStoppedGatewayHasAnEventBeforeShutdown(t *testing.T) {
 	g := startGroundLeader(t)
-	g.replicas[1].proposeCommand(custody.Command{Operation: &custody.ClaimDevice{Device: 1, Gateway: "stopped"}}, nil, func(*custody.Result) {})
+	g.replicas[1].ProposeCommand(custody.Command{Operation: &custody.ClaimDevice{Device: 1, Gateway: "stopped"}}, nil, func(*custody.Result) {})
 	g.RunFor(time.Second)
 	packet := make(header.IPv4, header.IPv4MinimumSize)
 	packet.Encode(&header.IPv4Fields{

@@ -10,7 +10,7 @@ import (
 // ShareDataKey implements link.Store.
 func (s *linkStore) ShareDataKey(key session.DataKey) {
 	s.dataKey = key
-	s.shard.wakeWaiters(s.buildID(0))
+	s.shard.wakeWaiters(s.BuildID(0))
 }
 
 func (r *replica) handleWatchDataKey(call *rpc.Incoming[protocol.DataKeyRequest, session.DataKey]) {

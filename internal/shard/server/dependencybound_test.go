@@ -29,17 +29,17 @@ func TestDependentIsRefusedOnlyForUnreleasedBytesOfItsDependency(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		q.estimates.forecaster.config.GetPlan = func() *plan.Plan { return contactPlan }
+		q.host.config.GetPlan = func() *plan.Plan { return contactPlan }
 		saveUpload(l, q, test.earlierBytes)
 		number := saveUpload(l, q, test.dependencyBytes).ID.Number
-		q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: test.releasedBytes}}, nil, nil)
+		q.ProposeCommand(number, custody.Command{Operation: &custody.Release{Limit: test.releasedBytes}}, nil, nil)
 		l.RunFor(0)
 
 		spec := custody.Spec{Lifetime: 10 * time.Minute}
-		if refusal := q.estimates.findDependencyRefusal(&custody.Open{Spec: spec, Dependency: number}); (refusal != nil) != test.isRefused {
+		if refusal := q.estimates.FindDependencyRefusal(&custody.Open{Spec: spec, Dependency: number}); (refusal != nil) != test.isRefused {
 			t.Errorf("%s: the refusal is %v, expected one: %t", name, refusal, test.isRefused)
 		}
-		if byteCount, isKnown := q.estimates.countDependentVolume(&custody.Stream{Spec: spec, Dependency: number}); !isKnown || (byteCount == 0) != test.isRefused {
+		if byteCount, isKnown := q.estimates.CountDependentVolume(&custody.Stream{Spec: spec, Dependency: number}); !isKnown || (byteCount == 0) != test.isRefused {
 			t.Errorf("%s: the volume for credit is %d bytes (known: %t), expected none: %t", name, byteCount, isKnown, test.isRefused)
 		}
 	}
@@ -58,11 +58,11 @@ func TestDependentThatArrivesJustBeforeLOSIsAdmitted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	q.estimates.forecaster.config.GetPlan = func() *plan.Plan { return contactPlan }
+	q.host.config.GetPlan = func() *plan.Plan { return contactPlan }
 	spec, number := custody.Spec{Lifetime: 10 * time.Minute}, saveUpload(l, q, 1).ID.Number
 	passBytes, _ := contactPlan.GetUplinkVolume("sat-1", estimateTestTime, estimateTestTime.Add(spec.Lifetime))
 	for byteCount, isRefused := range map[uint64]bool{passBytes - 2000: false, passBytes + 2000: true} {
-		if refusal := q.estimates.findDependencyRefusal(&custody.Open{Spec: spec, Dependency: number, ExpectedBytes: byteCount}); (refusal != nil) != isRefused {
+		if refusal := q.estimates.FindDependencyRefusal(&custody.Open{Spec: spec, Dependency: number, ExpectedBytes: byteCount}); (refusal != nil) != isRefused {
 			t.Errorf("the refusal of %d bytes for a pass of %d is %v, expected one: %t", byteCount, passBytes, refusal, isRefused)
 		}
 	}

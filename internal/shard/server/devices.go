@@ -14,7 +14,7 @@ func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, prot
 	if device := registry.GetDevice(call.Request.Device); device != nil && device.HasSession() && r.machine.GetDeviceOwner(device.ID).Epoch == 0 {
 		call.Request.ReplacedDevices = r.machine.SelectDevices(registry.IsDeviceReplaced)
 	}
-	r.proposeCommand(custody.Command{Operation: &call.Request}, nil, func(result *custody.Result) {
+	r.ProposeCommand(custody.Command{Operation: &call.Request}, nil, func(result *custody.Result) {
 		if previous, owner := result.PreviousOwner, result.Owner; previous.Gateway != "" && previous.Gateway != owner.Gateway {
 			protocol.NoticeNotification.Send(r.host.router, previous.Gateway, shard.Notice{Kind: shard.NoticeDeviceLost, Device: owner.Device, OwnerEpoch: owner.Epoch})
 		}

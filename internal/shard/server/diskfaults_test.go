@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -26,7 +27,7 @@ func TestQuorumWithoutDiskSpaceTakesOnlyGuaranteedBytes(t *testing.T) {
 	if q.store.HasSpace(1, 0, false) || !q.store.HasSpace(1, 0, true) {
 		t.Error("expected a customer that holds nothing to have space for small streams only")
 	}
-	d.receiveChunks(guaranteedReceiveBytes/testChunkBytes + 1)
+	d.receiveChunks(receive.GuaranteedReceiveBytes/testChunkBytes + 1)
 	if d.scheduler.RunFor(protocol.CongestedBufferTimeout); q.store.HasSpace(1, 0, true) {
 		t.Error("HasSpace is true beyond guaranteedReceiveBytes")
 	}
@@ -35,7 +36,7 @@ func TestQuorumWithoutDiskSpaceTakesOnlyGuaranteedBytes(t *testing.T) {
 func TestCustomerAtItsLimitHasNoSpace(t *testing.T) {
 	d := startDownload(t, nil)
 	q := d.getLeader()
-	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	q.Spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
 	for _, step := range []struct {
 		chunkCount int
 		expected   [2]bool
@@ -103,10 +104,10 @@ func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
 			q := l.replicas[1].queues[1]
 			var stream *custody.Stream
 			open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-			q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { stream = result.Stream })
+			q.ProposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { stream = result.Stream })
 			l.RunFor(time.Second)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Receive{}}, []byte("reply"), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, []byte("request"), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Receive{}}, []byte("reply"), nil)
 			l.RunFor(time.Second)
 			l.group.readErrors = map[uint64]error{}
 			for index := range l.group.payloads {
@@ -136,7 +137,7 @@ func TestRestoredKeysIncludeARemovedSpacecraft(t *testing.T) {
 
 func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 	const uploadCount, uploadBytes = 6, 512 << 10
-	for unreadBytes, expected := range map[uint64]bool{0: true, guaranteedReceiveBytes / uploadCount: false} {
+	for unreadBytes, expected := range map[uint64]bool{0: true, receive.GuaranteedReceiveBytes / uploadCount: false} {
 		l := startLocalLeader(1, nil)
 		l.addFlow()
 		l.group.store.StartSession(custody.PeerBoot{})
@@ -147,12 +148,12 @@ func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 			q.receiver.SaveData(number, 0, make([]byte, uploadBytes))
 			l.RunFor(time.Second)
 			deliveredBytes := uploadBytes - custody.ComputeHoldBackBytes(spec.Lifetime) - unreadBytes
-			q.proposeCommand(number, custody.Command{Operation: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
+			q.ProposeCommand(number, custody.Command{Operation: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
 			l.RunFor(time.Second)
 		}
 		l.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }
-		if q.receiver.pressure.updatePressure(); q.store.HasSpace(1, 0, true) != expected {
-			t.Errorf("with %d bytes on board, HasSpace for a small stream is %t", q.queue.GetCustomerUsage(1).InboundBytes, !expected)
+		if q.receiver.Pressure.UpdatePressure(); q.store.HasSpace(1, 0, true) != expected {
+			t.Errorf("with %d bytes on board, HasSpace for a small stream is %t", q.Queue.GetCustomerUsage(1).InboundBytes, !expected)
 		}
 	}
 }

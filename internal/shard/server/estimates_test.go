@@ -61,9 +61,9 @@ func startEstimateLeader(t *testing.T, firstDelay time.Duration, routes fixedRou
 
 func saveUpload(l *localLeader, q *queueLeader, byteCount int) (stream *custody.Stream) {
 	open := &custody.Open{Spec: custody.Spec{Lifetime: fleet.MaxLifetime}, RegistryVersion: 1 << 20}
-	q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
+	q.ProposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
 		stream = result.Stream
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, byteCount), nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, byteCount), nil)
 	})
 	l.RunFor(0)
 	return stream
@@ -82,7 +82,7 @@ func TestEstimateOmitsSilentContacts(t *testing.T) {
 		"silent spacecraft":   {-time.Minute, fixedRoutes{isReachable: true, hasLock: true}, 2 * time.Hour},
 	} {
 		l, q := startEstimateLeader(t, test.firstDelay, test.routes)
-		if actual := q.estimates.describeStream(saveUpload(l, q, 4)).EstimatedDelivery.Sub(estimateTestTime).Round(time.Second); actual != test.expected {
+		if actual := q.estimates.DescribeStream(saveUpload(l, q, 4)).EstimatedDelivery.Sub(estimateTestTime).Round(time.Second); actual != test.expected {
 			t.Errorf("%s: delivery is estimated in %s, expected %s", name, actual, test.expected)
 		}
 	}
@@ -92,10 +92,10 @@ func TestEstimateCountsOnTheSpoolOfACutOffStation(t *testing.T) {
 	const stagedBytes = 2 * 970_000 // 2 s
 	l, q := startEstimateLeader(t, 7*time.Second, fixedRoutes{stagedBytes: stagedBytes})
 	staged, later := saveUpload(l, q, stagedBytes-4), saveUpload(l, q, 4)
-	q.proposeCommand(staged.ID.Number, custody.Command{Operation: &custody.Release{Limit: stagedBytes}}, nil, nil)
+	q.ProposeCommand(staged.ID.Number, custody.Command{Operation: &custody.Release{Limit: stagedBytes}}, nil, nil)
 	l.RunFor(0)
 	for stream, expected := range map[*custody.Stream]time.Duration{staged: 9 * time.Second, later: 2 * time.Hour} {
-		if actual := q.estimates.describeStream(stream).EstimatedDelivery.Sub(estimateTestTime).Round(time.Second); actual != expected {
+		if actual := q.estimates.DescribeStream(stream).EstimatedDelivery.Sub(estimateTestTime).Round(time.Second); actual != expected {
 			t.Errorf("delivery of stream %s is estimated in %s, expected %s", stream.ID, actual, expected)
 		}
 	}
@@ -113,7 +113,7 @@ func TestEstimateInALongQueueRunsNoScheduler(t *testing.T) {
 	for _, index := range []int{0, streamCount / 2, streamCount} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		info := q.estimates.describeStream(streams[index])
+		info := q.estimates.DescribeStream(streams[index])
 		runtime.ReadMemStats(&after)
 		actual, expected := info.EstimatedDelivery.Sub(estimateTestTime).Round(time.Millisecond), time.Minute+time.Duration(index+1)*time.Millisecond
 		if allocationCount := after.Mallocs - before.Mallocs; actual != expected || allocationCount >= streamCount {
@@ -124,8 +124,8 @@ func TestEstimateInALongQueueRunsNoScheduler(t *testing.T) {
 
 func TestUplinkOnlyContactIsNotSilent(t *testing.T) {
 	_, q := startEstimateLeader(t, -time.Minute, fixedRoutes{isReachable: true, hasLock: true})
-	q.estimates.forecaster.config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = 0
-	if silent := q.estimates.forecaster.listSilentContacts(); len(silent) > 0 {
+	q.host.config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = 0
+	if silent := q.estimates.DescribeQueue(0, nil).SilentContacts; len(silent) > 0 {
 		t.Errorf("the contacts %v are silent, expected none", silent)
 	}
 }
@@ -133,8 +133,8 @@ func TestUplinkOnlyContactIsNotSilent(t *testing.T) {
 func TestSlipFromTheFirstReportedEstimateIsLogged(t *testing.T) {
 	for _, removed := range [][]fleet.ContactID{nil, {"gs-1"}, {"gs-1", "gs-2"}} {
 		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
-		q.estimates.describeStream(saveUpload(l, q, 4))
-		config := q.estimates.forecaster.config
+		q.estimates.DescribeStream(saveUpload(l, q, 4))
+		config := &q.host.config
 		changed := config.GetPlan().OmitContacts("sat-1", removed)
 		config.GetPlan = func() *plan.Plan { return changed }
 		l.RunFor(3 * estimate.EstimateInterval)
@@ -148,14 +148,14 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 	for _, removed := range [][]fleet.ContactID{nil, {"gs-1"}, {"gs-1", "gs-2"}} {
 		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
 		id := saveUpload(l, q, 4).ID
-		q.proposeCommand(id.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+		q.ProposeCommand(id.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
 		l.RunFor(0)
 		hasReplied := false
 		protocol.MethodGetStream.Call(l.router, 1, protocol.GetStreamRequest{Stream: id}, rpc.Options{}, func(protocol.StreamReply, []byte, error) { hasReplied = true })
 		if !l.RunUntil(time.Second, func() bool { return hasReplied }) {
 			t.Fatal("timeout waiting for the estimate")
 		}
-		config := q.estimates.forecaster.config
+		config := &q.host.config
 		changed := config.GetPlan().OmitContacts("sat-1", removed)
 		config.GetPlan = func() *plan.Plan { return changed }
 		l.restartLeadership()
@@ -168,8 +168,8 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 
 func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing.T) {
 	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{})
-	config, stream := q.estimates.forecaster.config, saveUpload(l, q, 4)
-	q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+	config, stream := &q.host.config, saveUpload(l, q, 4)
+	q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
 	l.RunFor(3*estimate.EstimateInterval - time.Second)
 	config.Routes = fixedRoutes{isReachable: true}
 	l.RunFor(time.Second)
@@ -187,14 +187,14 @@ func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing
 
 func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
 	l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 200_000})
-	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Operation: &custody.Release{Limit: 200_000}}, nil, nil)
-	config, start := q.estimates.forecaster.config, l.Now()
+	q.ProposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Operation: &custody.Release{Limit: 200_000}}, nil, nil)
+	config, start := &q.host.config, l.Now()
 	config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 	l.ObserveRoutes(1)
 	l.RunFor(10 * time.Minute)
 	later := saveUpload(l, q, 4)
 	l.RunFor(2 * estimate.EstimateInterval)
-	q.proposeCommand(later.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+	q.ProposeCommand(later.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
 	l.RunFor(0)
 	changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
 	config.GetPlan = func() *plan.Plan { return changed }
@@ -215,10 +215,10 @@ func TestDelayedFollowsEachEstimatedPassThatEndsUnconfirmed(t *testing.T) {
 	} {
 		for _, hasNewLeader := range []bool{false, true} {
 			l, q := startEstimateLeader(t, 3*time.Second, test.routes)
-			config, start, stream := q.estimates.forecaster.config, l.Now(), saveUpload(l, q, 4)
+			config, start, stream := &q.host.config, l.Now(), saveUpload(l, q, 4)
 			config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = test.downlinkBPS
 			config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
 			l.ObserveRoutes(1)
 			if l.RunFor(8 * time.Minute); countDelayedEvents(l, stream) > 0 && test.routes != (fixedRoutes{isReachable: true}) {
 				t.Errorf("%s: the stream is delayed during its pass", name)
@@ -243,7 +243,7 @@ func TestListingGivesEachStreamItsOwnEstimate(t *testing.T) {
 		t.Fatalf("%d streams are listed, expected 3", len(infos))
 	}
 	for _, info := range infos {
-		if expected := q.estimates.describeStream(q.queue.GetStream(info.ID.Number)).EstimatedDelivery; info.EstimatedDelivery != expected {
+		if expected := q.estimates.DescribeStream(q.Queue.GetStream(info.ID.Number)).EstimatedDelivery; info.EstimatedDelivery != expected {
 			t.Errorf("stream %s is listed with the estimate %s, expected %s", info.ID, info.EstimatedDelivery, expected)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -29,7 +30,7 @@ func (r *replica) handleListEvents(call *rpc.Incoming[protocol.EventsRequest, []
 			return pages
 		})
 	default:
-		replyFromHistory(r, call, readPage)
+		historyindex.ReplyFromHistory(r.indexer, call, readPage)
 	}
 }
 
@@ -42,6 +43,6 @@ func (r *replica) scheduleRepeats() {
 // publishRepeats logs an empty command, since any command ends the repeat window.
 func (r *replica) publishRepeats() {
 	if r.IsServing() && r.machine.HasUnpublishedRepeats() {
-		r.proposeCommand(custody.Command{}, nil, nil)
+		r.ProposeCommand(custody.Command{}, nil, nil)
 	}
 }

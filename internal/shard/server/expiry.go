@@ -26,7 +26,7 @@ type expirer struct {
 
 func newExpirer(context *queueContext) *expirer {
 	e := &expirer{queueContext: context}
-	e.timer = e.loop.NewTimer(e.runExpiry)
+	e.timer = e.Loop.NewTimer(e.runExpiry)
 	return e
 }
 
@@ -49,7 +49,7 @@ func (c *queueContext) saveUptime() { c.proposeUptime(nil) }
 
 func (c *queueContext) proposeUptime(done func(*custody.Result)) {
 	c.savedUptime = c.host.getUptime()
-	c.proposeCommand(0, custody.Command{Operation: &custody.SaveUptime{ProcessID: c.host.Incarnation}}, nil, done)
+	c.ProposeCommand(0, custody.Command{Operation: &custody.SaveUptime{ProcessID: c.host.Incarnation}}, nil, done)
 }
 
 func (c *queueContext) saveUptimeIfDue() {
@@ -59,15 +59,15 @@ func (c *queueContext) saveUptimeIfDue() {
 }
 
 func (e *expirer) runExpiry() {
-	if e.host.config.Clock.Now() == 0 && e.queue.HasRelativeDeadline() {
+	if e.host.config.Clock.Now() == 0 && e.Queue.HasRelativeDeadline() {
 		e.saveUptimeIfDue()
 	}
 	if e.host.config.Clock.Now() < e.nextDeadline {
 		e.armExpiryTimer()
 		return
 	}
-	e.proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) {
+	e.ProposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) {
 		e.nextDeadline = 0
-		e.scheduleExpiry(e.shard.machine.FindNextDeadline(e.queue))
+		e.scheduleExpiry(e.shard.machine.FindNextDeadline(e.Queue))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 )
 
 const exportChunkBytes = 64 << 10
@@ -41,7 +42,7 @@ func (f *exportFixture) receiveChunk(index uint64) {
 func (f *exportFixture) requireState(t *testing.T, expectedDurableBytes, expectedStoredBytes uint64) {
 	t.Helper()
 	f.RunFor(time.Second)
-	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.buildID(1))
+	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.BuildID(1))
 	if isAnswered := stream.Out.End == custody.EndFIN; stream.In.Saved != expectedDurableBytes || stream.In.CountHeldBytes() != expectedStoredBytes || isAnswered != (expectedDurableBytes == 2*exportChunkBytes) {
 		t.Fatalf("the stream has %+v and isAnswered %t, expected %d durable and %d stored bytes", stream.In, isAnswered, expectedDurableBytes, expectedStoredBytes)
 	}
@@ -49,8 +50,8 @@ func (f *exportFixture) requireState(t *testing.T, expectedDurableBytes, expecte
 
 func (f *exportFixture) requireFreeMemory(t *testing.T) {
 	t.Helper()
-	if usedBytes := f.leader.host.budgets.exportMemory.CountUsedBytes(); usedBytes != 0 || len(f.leader.receiver.exports.openings) > 0 {
-		t.Errorf("the exports hold %d bytes and the openings %v", usedBytes, f.leader.receiver.exports.openings)
+	if usedBytes := f.leader.host.budgets.ExportMemory.CountUsedBytes(); usedBytes != 0 || f.leader.receiver.CountExportOpenings() > 0 {
+		t.Errorf("the exports hold %d bytes and %d openings", usedBytes, f.leader.receiver.CountExportOpenings())
 	}
 }
 
@@ -67,7 +68,7 @@ func TestBufferedStreamIsDurableOnlyOnceItIsExportedOrStored(t *testing.T) {
 
 func TestStreamThatStallsIsStoredUntilItContinues(t *testing.T) {
 	f := startExport(t, fleet.PriorityNormal)
-	f.RunFor(exportStallTimeout)
+	f.RunFor(receive.ExportStallTimeout)
 	f.requireState(t, exportChunkBytes, exportChunkBytes)
 	f.receiveChunk(1)
 	if f.requireState(t, exportChunkBytes, exportChunkBytes); f.offered[0].Offset != exportChunkBytes || len(f.offered[0].Chunks) != 1 {
@@ -81,7 +82,7 @@ func TestStreamThatStallsIsStoredUntilItContinues(t *testing.T) {
 func TestStreamIsStoredWhileItsExportHangs(t *testing.T) {
 	f := startExport(t, fleet.PriorityNormal)
 	f.receiveChunk(1)
-	f.RunFor(exportTimeout)
+	f.RunFor(receive.ExportTimeout)
 	f.requireState(t, 2*exportChunkBytes, 2*exportChunkBytes)
 	f.offered[0].Finish(true)
 	f.requireState(t, 2*exportChunkBytes, 0)
@@ -106,14 +107,14 @@ func TestBytesOfAnUnconfirmedExportAreInDoubt(t *testing.T) {
 	f := startExport(t, fleet.PriorityNormal)
 	var readLimits []uint64
 	f.leader.host.SetExportHandler(func(shard.BufferedStream) {
-		readLimits = append(readLimits, f.leader.queue.GetStream(1).In.GetReadLimit())
+		readLimits = append(readLimits, f.leader.Queue.GetStream(1).In.GetReadLimit())
 	})
 	if f.receiveChunk(1); !slices.Equal(readLimits, []uint64{2 * exportChunkBytes}) {
 		t.Errorf("the committed read limits at the offers are %v, expected one of %d", readLimits, 2*exportChunkBytes)
 	}
-	f.leader.proposeCommand(1, custody.Command{Operation: &custody.Cancel{}}, nil, nil)
+	f.leader.ProposeCommand(1, custody.Command{Operation: &custody.Cancel{}}, nil, nil)
 	f.RunFor(time.Second)
-	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.buildID(1))
+	stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.BuildID(1))
 	if event := stream.BuildEvent(custody.EventKind(stream.State)); stream.State != custody.StateCancelled || event.InDoubtBytes != 2*exportChunkBytes {
 		t.Errorf("the outcome is %+v, expected a cancellation with %d bytes in doubt", event, 2*exportChunkBytes)
 	}

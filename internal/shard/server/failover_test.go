@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -53,7 +54,7 @@ func TestOnlyACurrentLeaderDescribesStreamsAndQueues(t *testing.T) {
 }
 
 func (l *localLeader) commitCommand(number uint64, command custody.Command) {
-	l.replicas[1].queues[1].proposeCommand(number, command, nil, nil)
+	l.replicas[1].queues[1].ProposeCommand(number, command, nil, nil)
 	l.RunFor(time.Second)
 }
 
@@ -78,7 +79,7 @@ func TestConnectionWithoutAnEdgeIsOfferedToTheOwner(t *testing.T) {
 			l.group.machine.StopLeading()
 			l.group.machine.StartLeading(fleet.Fence{Term: 2})
 		}
-		if l.RunFor(2 * orphanOfferDelay); !slices.Contains(l.offered, id.Number) {
+		if l.RunFor(2 * offer.OrphanOfferDelay); !slices.Contains(l.offered, id.Number) {
 			t.Errorf("with changesLeader %t, offered streams are %v, expected %d", changesLeader, l.offered, id.Number)
 		}
 	}

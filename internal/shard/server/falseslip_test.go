@@ -26,16 +26,16 @@ func TestEstimateIsTheBaselineOnlyForBytesFromBeforeItsPassEnded(t *testing.T) {
 		expectedCount  int
 	}{"all delivered": {4, false, 0}, "one byte missed the pass": {3, false, 1}, "the later write slips": {4, true, 1}} {
 		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
-		config, stream := q.estimates.forecaster.config, saveUpload(l, q, 4)
+		config, stream := &q.host.config, saveUpload(l, q, 4)
 		l.RunFor(estimate.EstimateInterval)
 		report := custody.Report{Number: stream.ID.Number, Durable: test.deliveredBytes, Delivered: test.deliveredBytes}
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
-		q.proposeCommand(0, custody.Command{Operation: &custody.SaveReports{Reports: []custody.PeerReport{{Report: report}}}}, nil, nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+		q.ProposeCommand(0, custody.Command{Operation: &custody.SaveReports{Reports: []custody.PeerReport{{Report: report}}}}, nil, nil)
 		l.RunFor(estimate.EstimateInterval)
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(time.Hour) })
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
 		if l.RunFor(0); test.isPassRemoved {
-			q.estimates.describeStream(stream)
+			q.estimates.DescribeStream(stream)
 			changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
 			config.GetPlan = func() *plan.Plan { return changed }
 		}
@@ -50,12 +50,12 @@ func TestFadeDelaysOnlyAStreamThatWasEstimatedBeforeIt(t *testing.T) {
 		for hasLock, expectedCount := range map[bool]int{false: 0, true: 1} {
 			l, q := startEstimateLeader(t, -time.Minute, fixedRoutes{isReachable: true, hasLock: hasLock, isConfirmed: hasLock})
 			stream := saveUpload(l, q, 4)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: isLogged}}, nil, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: isLogged}}, nil, nil)
 			l.RunFor(0)
-			q.estimates.logBaseline(stream, q.side.estimateDelivery(stream), func() {})
+			q.estimates.LogBaseline(stream, q.side.EstimateDelivery(stream), func() {})
 			l.RunFor(0)
-			q.estimates.describeStream(stream)
-			q.estimates.forecaster.config.Routes = fixedRoutes{isReachable: true}
+			q.estimates.DescribeStream(stream)
+			q.host.config.Routes = fixedRoutes{isReachable: true}
 			if l.RunFor(3 * estimate.EstimateInterval); countDelayedEvents(l, stream) != expectedCount {
 				t.Errorf("isLogged = %t, hasLock = %t: there are %d delayed events, expected %d", isLogged, hasLock, countDelayedEvents(l, stream), expectedCount)
 			}
@@ -73,7 +73,7 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 	} {
 		const firstBytes, laterBytes = 10_000, 600_000
 		l, q := startEstimateLeader(t, 0, fixedRoutes{isReachable: true, hasLock: true})
-		config, start := q.estimates.forecaster.config, l.Now()
+		config, start := &q.host.config, l.Now()
 		oneWay := *config.GetPlan().GetContact("sat-1", "gs-1")
 		oneWay.Rates = []fleet.RateSegment{{Start: oneWay.Start, UplinkBPS: 8000}}
 		contactPlan, err := plan.New(2, 0, []fleet.Contact{oneWay, *config.GetPlan().GetContact("sat-1", "gs-2")})
@@ -84,11 +84,11 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 		l.ObserveRoutes(1)
 		stream := saveUpload(l, q, firstBytes)
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: firstBytes}}, nil, nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: firstBytes}}, nil, nil)
 		l.RunFor(time.Second + test.interval)
 		number := saveUpload(l, q, laterBytes).ID.Number
-		q.proposeCommand(number, custody.Command{Operation: &custody.SetPriority{Priority: fleet.PriorityExpedited}}, nil, nil)
-		q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: laterBytes}}, nil, nil)
+		q.ProposeCommand(number, custody.Command{Operation: &custody.SetPriority{Priority: fleet.PriorityExpedited}}, nil, nil)
+		q.ProposeCommand(number, custody.Command{Operation: &custody.Release{Limit: laterBytes}}, nil, nil)
 		if l.RunFor(7 * time.Minute); countDelayedEvents(l, stream) != test.expectedCount {
 			t.Errorf("%s: there are %d delayed events, expected %d", name, countDelayedEvents(l, stream), test.expectedCount)
 		}
@@ -99,7 +99,7 @@ func TestEstimateCountsWhatAnUplinkOnlyPassHasCarried(t *testing.T) {
 	const byteCount = 700_000 // A pass carries about 400,000.
 	for hasLock, expectedCount := range map[bool]int{true: 0, false: 1} {
 		l, q := startEstimateLeader(t, 2*time.Second, fixedRoutes{isReachable: true, hasLock: hasLock})
-		config, start := q.estimates.forecaster.config, l.Now()
+		config, start := &q.host.config, l.Now()
 		contacts := []fleet.Contact{*config.GetPlan().GetContact("sat-1", "gs-1"), *config.GetPlan().GetContact("sat-1", "gs-2")}
 		for index, contact := range contacts {
 			contacts[index].Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: 8000}}
@@ -112,11 +112,11 @@ func TestEstimateCountsWhatAnUplinkOnlyPassHasCarried(t *testing.T) {
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 		l.ObserveRoutes(1)
 		stream := saveUpload(l, q, byteCount)
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 560_000}}, nil, nil)
-		expected := q.estimates.describeStream(stream).EstimatedDelivery
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 560_000}}, nil, nil)
+		expected := q.estimates.DescribeStream(stream).EstimatedDelivery
 		for range 10 {
 			l.RunFor(63 * time.Second)
-			if actual := q.estimates.describeStream(stream).EstimatedDelivery; hasLock && (expected == 0 || actual.Sub(expected).Abs() > 2*time.Second) {
+			if actual := q.estimates.DescribeStream(stream).EstimatedDelivery; hasLock && (expected == 0 || actual.Sub(expected).Abs() > 2*time.Second) {
 				t.Errorf("after %s the estimate is %s, expected %s", l.Now()-start, actual, expected)
 			}
 		}

@@ -9,47 +9,46 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/estimator"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/passobserver"
+)
+
+// These are read-only, and save a scan an allocation for each stream.
+var (
+	cancelRevokedCommand = &custody.Command{Operation: &custody.Cancel{Reason: leader.ReasonDeviceRevoked}}
+	forbidCommand        = &custody.Command{Operation: &custody.Forbid{}}
+	endLinkCommand       = &custody.Command{Operation: &custody.EndLink{}}
+	forbidDeviceCommand  = &custody.Command{Operation: &custody.ForbidDevice{}}
 )
 
 // groundSide is the queueSide of a gateway.
 type groundSide struct {
-	*queueContext
-	admission *admitter
-	changes   *changeNotifier
-	isolation *isolator
-
-	estimates *estimator
-	onboard   *onboardEstimator
-	passes    *passObserver
-	orphans   *orphanFinder
+	*queueLeader
+	onboard *estimator.Onboard
+	passes  *passobserver.Observer
+	orphans *offer.OrphanFinder
 	// deferredCloses has the streams for which deferClose was true.
 	deferredCloses *loop.WorkQueue[uint64]
 }
 
 func newGroundSide(q *queueLeader) *groundSide {
-	g := &groundSide{
-		queueContext: q.queueContext, admission: q.admission, changes: q.changes, isolation: q.isolation, estimates: q.estimates,
-		onboard: newOnboardEstimator(q.queueContext), passes: newPassObserver(q.queueContext), orphans: newOrphanFinder(q.queueContext, q.writers),
-	}
-	g.deferredCloses = loop.NewWorkQueue(g.loop, fullGatewayTimeout, g.retryDeferredClose)
+	g := &groundSide{queueLeader: q, onboard: estimator.NewOnboard(q.Context), passes: passobserver.New(q.Context, q.host.router, q.host.isPlanCurrent), orphans: offer.NewOrphanFinder(q.Context, q.isAttached)}
+	g.deferredCloses = loop.NewWorkQueue(g.Loop, fullGatewayTimeout, g.retryDeferredClose)
 	return g
 }
 
 func (g *groundSide) startSide() {
 	g.observeContacts()
-	g.estimates.scheduleUpdate()
+	g.estimates.ScheduleUpdate()
 }
 
 func (g *groundSide) observeResult(command *custody.Command, result *custody.Result) {
-	if len(result.Changed)+len(result.FreedPayloads) > 0 || custody.IsOperation[custody.SaveDatagram](command) {
-		g.estimates.isCurrent = false
-	}
-	if custody.IsOperation[custody.Append](command) || custody.IsOperation[custody.Fill](command) {
-		g.estimates.scheduleUpdate()
-	}
+	g.estimates.ObserveResult(command, result)
 }
 
-func (g *groundSide) observeWaiting(_ uint64, stream *custody.Stream, _ bool) {
+func (g *groundSide) ObserveWaiting(_ uint64, stream *custody.Stream, _ bool) {
 	if stream != nil && stream.IsEstablished {
 		// The edge that dialled may have lost the device to one that has already listed its connections.
 		g.host.Notices.SendNotice(shard.Notice{Kind: shard.NoticeStream, Stream: stream.ID, Device: stream.Device})
@@ -57,35 +56,35 @@ func (g *groundSide) observeWaiting(_ uint64, stream *custody.Stream, _ bool) {
 }
 
 func (g *groundSide) observeContacts() {
-	g.passes.observePasses()
-	g.onboard.scheduleUpdate()
+	g.passes.ObservePasses()
+	g.onboard.ScheduleUpdate()
 }
 
-func (g *groundSide) observeWriterRemoval(number uint64) { g.orphans.trackOrphan(number) }
+func (g *groundSide) observeWriterRemoval(number uint64) { g.orphans.TrackOrphan(number) }
 
 func (*groundSide) observeRelease(uint64) {}
 
 func (g *groundSide) getLimitBytes() int64 {
-	return int64(cmp.Or(g.spacecraft.QueueLimitBytes, fleet.DefaultQueueLimitBytes))
+	return int64(cmp.Or(g.Spacecraft.QueueLimitBytes, fleet.DefaultQueueLimitBytes))
 }
 
-func (g *groundSide) getReceiveShareBytes(customerCount int) int64 {
+func (g *groundSide) GetReceiveShareBytes(customerCount int) int64 {
 	return g.getDownlinkLimitBytes() / int64(max(customerCount, 1))
 }
 
-func (g *groundSide) isOutOfContact() bool { return !g.host.config.IsInContact(g.spacecraft.ID) }
+func (g *groundSide) isOutOfContact() bool { return !g.host.config.IsInContact(g.Spacecraft.ID) }
 
 func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return grant }
 
-func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
+func (g *groundSide) FindIsolationCut(stream *custody.Stream) *custody.Command {
 	switch registry := g.host.config.GetRegistry(); {
-	case registry.IsSpacecraftRemoved(g.spacecraft.ID):
+	case registry.IsSpacecraftRemoved(g.Spacecraft.ID):
 		if !stream.IsLinkDone || !stream.State.IsOutcome() {
 			return endLinkCommand
 		}
 	case !stream.Out.MaySend() && !stream.In.IsReceiving():
 	case registry.Version < stream.RegistryVersion: // Only a later registry can tell.
-		g.isolation.requireScan()
+		g.isolation.RequireScan()
 	case g.host.HasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
 	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
@@ -106,7 +105,7 @@ func (g *groundSide) deferDuringReplay(registry *fleet.Registry, stream *custody
 	if registry.Recovery.Suspension != fleet.SuspensionReplaying || registry.GetLastChange().Version >= stream.RegistryVersion {
 		return cut
 	}
-	g.isolation.requireScan()
+	g.isolation.RequireScan()
 	return nil
 }
 
@@ -115,35 +114,30 @@ func (g *groundSide) countFreeVolume(spec *custody.Spec, smallBytes int64) (int6
 }
 
 func (g *groundSide) countDependentVolume(stream *custody.Stream) (uint64, bool) {
-	return g.estimates.countDependentVolume(stream)
+	return g.estimates.CountDependentVolume(stream)
 }
 
 func (*groundSide) isAtPayloadStreamLimit(*custody.Spec) bool { return false }
 
-func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
-	if !awaitsDelivery(stream) {
-		return 0
-	}
-	position := g.estimates.buildPosition(stream)
-	estimate, _ := g.estimates.getProgress().EstimatePosition(g.estimates.forecaster.getForecast(), position)
-	return estimate
+func (g *groundSide) EstimateDelivery(stream *custody.Stream) fleet.Time {
+	return g.estimates.EstimateArrival(stream)
 }
 
-// mayTransmit covers a new leader, which can resend released bytes before its first Expire command cuts the stream.
-func (g *groundSide) mayTransmit(stream *custody.Stream) bool {
+// MayTransmit covers a new leader, which can resend released bytes before its first Expire command cuts the stream.
+func (g *groundSide) MayTransmit(stream *custody.Stream) bool {
 	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now())
 }
 
-func (*groundSide) passesThrough() bool { return true }
+func (*groundSide) PassesThrough() bool { return true }
 
-func (*groundSide) isIncoming(id fleet.StreamID) bool { return id.IsFromSpace() }
+func (*groundSide) IsIncoming(id fleet.StreamID) bool { return id.IsFromSpace() }
 
-func (*groundSide) mayAccept(*custody.Stream) bool { return true }
+func (*groundSide) MayAccept(*custody.Stream) bool { return true }
 
-func (*groundSide) mustDelayOffer(*custody.Stream) bool { return false }
+func (*groundSide) MustDelayOffer(*custody.Stream) bool { return false }
 
-// sendOffer includes an attached stream, because that edge may not know that it has lost the device.
-func (g *groundSide) sendOffer(stream *custody.Stream, _ bool) bool {
+// SendOffer includes an attached stream, because that edge may not know that it has lost the device.
+func (g *groundSide) SendOffer(stream *custody.Stream, _ bool) bool {
 	g.host.Notices.SendNotice(buildOfferNotice(stream))
 	return false
 }
@@ -174,8 +168,8 @@ func (g *groundSide) deferClose(stream *custody.Stream) bool {
 }
 
 func (g *groundSide) retryDeferredClose(number uint64) {
-	if stream := g.queue.GetStream(number); stream == nil || !g.deferClose(stream) {
-		g.changes.notifyLink(number)
+	if stream := g.Queue.GetStream(number); stream == nil || !g.deferClose(stream) {
+		g.Changes.NotifyLink(number)
 	}
 }
 
@@ -193,10 +187,10 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 			spec.Lifetime = fleet.InboxRetention
 		}
 		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
-		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.buildID(report.Number), &spec, nil)
+		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.BuildID(report.Number), &spec, nil)
 		return result
 	}
-	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.spacecraft.ID {
+	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.Spacecraft.ID {
 		result.Spec = nil
 		return result
 	}
@@ -212,14 +206,14 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 
 func (g *groundSide) authorizeFromSpace(deviceAddress, payloadAddress netip.Addr) (fleet.Flow, bool) {
 	flow, isAllowed := g.host.config.GetRegistry().AuthorizeFlow(deviceAddress, payloadAddress)
-	if !isAllowed || flow.Device.Session.IsOutboundOnly || flow.Payload.Spacecraft != g.spacecraft.ID {
+	if !isAllowed || flow.Device.Session.IsOutboundOnly || flow.Payload.Spacecraft != g.Spacecraft.ID {
 		g.host.Counters.ForbiddenFromSpace.Add(1)
 		return fleet.Flow{}, false
 	}
 	return flow, true
 }
 
-func (g *groundSide) authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (fleet.DeviceID, bool) {
+func (g *groundSide) AuthorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (fleet.DeviceID, bool) {
 	flow, isAllowed := g.authorizeFromSpace(destination, source)
 	if !isAllowed || shard.CheckDatagram(g.host.config.GetRegistry(), flow.Device.Engineer, g.host.FindDiscardedFirstFragment(packet), true) != nil {
 		return 0, false

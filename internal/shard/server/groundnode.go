@@ -9,6 +9,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
+// A gateway is congested while its commits take this much longer than their shard's shortest one, on average.
+const congestedCommitDelay = 40 * time.Millisecond
+
 // groundNode is the nodeSide of a gateway.
 type groundNode struct{}
 
@@ -25,7 +28,7 @@ func (groundNode) newQueueSide(q *queueLeader) queueSide { return newGroundSide(
 
 func (groundNode) describeCurrentStream(shard *replica, call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
 	if q, stream := shard.findStream(call.Request.Stream); q != nil && stream != nil {
-		q.estimates.logBaseline(stream, q.side.estimateDelivery(stream), func() {}) // It shares the barrier's commit.
+		q.estimates.LogBaseline(stream, q.side.EstimateDelivery(stream), func() {}) // It shares the barrier's commit.
 	}
 	shard.describeAfterBarrier(call)
 }

@@ -114,7 +114,7 @@ func TestP5HistoryOutlastsABurstAndLastsForItsRetention(t *testing.T) {
 	if reply := callLocalLeader(g, protocol.MethodCommand, custody.Command{Stream: fleet.StreamID{Spacecraft: 1, Number: 4}, Operation: &custody.Cancel{}}); reply.Info == nil || reply.Info.State != custody.StateExpired {
 		t.Errorf("cancelling an archived stream gave %+v, expected its outcome", reply)
 	}
-	if err := g.replicas[1].indexer.table.Clear(); err != nil {
+	if err := g.replicas[1].indexer.Table.Clear(); err != nil {
 		t.Fatal(err)
 	}
 	if repeat := g.requireOpen("api:first").GetInfo(); repeat.ID != first.GetInfo().ID {

@@ -15,7 +15,7 @@ import (
 func TestHistoryScansWaitOnlyForTheirOwnCustomer(t *testing.T) {
 	g := startGroundLeader(t)
 	var finishScan func()
-	g.addHistoryScan(1, func(onIdle func()) { finishScan = onIdle })
+	g.historyScans.AddScan(1, func(onIdle func()) { finishScan = onIdle })
 	var answered []fleet.CustomerID
 	for _, customer := range []fleet.CustomerID{1, 2} {
 		protocol.MethodListStreams.Call(g.router, 1, shard.StreamFilter{Customer: customer}, rpc.Options{}, func([]custody.StreamInfo, []byte, error) { answered = append(answered, customer) })

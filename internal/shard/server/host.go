@@ -5,6 +5,7 @@
 // log to a custody.Machine. While the replica leads, a queueLeader for each of
 // its spacecraft holds what need not survive a crash: credit, waiting calls,
 // cached bytes, pass-through buffers and timers, each in a part of its own.
+// The parts that admit traffic and serve attachments are in this package, and the others are subpackages of leader.
 //
 // Every status and report shows committed state, so nothing that a deposed
 // leader said becomes false. The exception is Status.Readable, which includes
@@ -28,6 +29,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/merge"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -96,15 +100,15 @@ type Host struct {
 	Receipts receipt.Table
 	config   Config
 	router   *rpc.Router
-	budgets  *nodeBudgets
-	totals   *nodeTotals
+	budgets  *leader.Budgets
+	totals   *leader.Totals
 	replicas map[fleet.GroupID]*replica
 
 	usage        *usageMeter
 	flusher      *commandlog.Flusher
-	index        *extentIndex
+	index        *merge.Index
 	streamLimit  *streamLimiter
-	historyScans historyScanQueue
+	historyScans *historyindex.ScanQueue
 }
 
 // NewHost returns the only host of a new node.
@@ -143,7 +147,8 @@ func (h *Host) start(caller *client.Host) {
 	h.Host, h.router, h.replicas = caller, h.config.Router, map[fleet.GroupID]*replica{}
 	h.usage, h.flusher = newUsageMeter(h), commandlog.NewFlusher(h.config.Loop, h.config.Clock, h.getDeferralInterval())
 	h.flusher.GetPathDelay = func() time.Duration { return h.router.GetLongestRoundTrip() / 2 }
-	h.index, h.streamLimit = newExtentIndex(h.config.Loop, h.totals), newStreamLimiter(h)
+	h.index, h.streamLimit = merge.NewIndex(h.config.Loop, h.totals), newStreamLimiter(h)
+	h.historyScans = historyindex.NewScanQueue(h.config.Loop)
 	h.registerHandlers()
 	h.registerReportHandlers()
 }
@@ -157,10 +162,24 @@ func (h *Host) UpdateRegistry() {
 	}
 }
 
+func (h *Host) isPlanCurrent() bool { return h.config.IsPlanCurrent() }
+
 // findQueueLeader returns nil unless this node serves the spacecraft's shard.
 func (h *Host) findQueueLeader(id fleet.SpacecraftID) *queueLeader {
 	if shard := h.replicas[h.FindShard(id)]; shard != nil {
 		return shard.queues[id]
 	}
 	return nil
+}
+
+// IsCongested reports whether the commits of the shards that this gateway leads are delayed. Call it on the loop.
+func (h *Host) IsCongested() bool {
+	return h.isCongested(h.flusher.GetCommitDelay())
+}
+
+// ObserveRoutes updates the pass records after a change of a spacecraft's routes. It runs on the loop.
+func (h *Host) ObserveRoutes(spacecraft fleet.SpacecraftID) {
+	if q := h.findQueueLeader(spacecraft); q != nil {
+		q.side.observeContacts()
+	}
 }

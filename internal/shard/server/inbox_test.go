@@ -22,7 +22,7 @@ func TestInboxAnswerChangesWithEachOverride(t *testing.T) {
 		q := leader.queues[1]
 		q.store.SaveReports([]custody.Report{{Number: number, Saved: 700, End: custody.EndFIN}})
 		f.RunFor(time.Second)
-		out, answer := q.queue.GetStream(number).Out, ""
+		out, answer := q.Queue.GetStream(number).Out, ""
 		if out.Saved > 0 {
 			q.store.ReadStream(number, 0, int(out.Saved)) // It starts the load.
 			f.RunFor(time.Second)
@@ -38,19 +38,19 @@ func TestInboxAnswerChangesWithEachOverride(t *testing.T) {
 func TestEachPriorityOfInboxStreamsLeavesRoomForTheHigherOnes(t *testing.T) {
 	f := startStreamLimitFixture(t, "")
 	q := f.hosts["leader"].replicas[1].queues[1]
-	q.spacecraft.DownlinkLimitBytes = 3 * 1600
+	q.Spacecraft.DownlinkLimitBytes = 3 * 1600
 	for index, priority := range []fleet.Priority{fleet.PriorityBulk, fleet.PriorityNormal, fleet.PriorityExpedited} {
 		spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: priority}
 		q.store.SaveReports([]custody.Report{{Number: uint64(2*index + 1), Spec: spec, Saved: 700}})
 	}
 	f.RunFor(time.Second)
 	for heldBytes, expected := range map[int64][3]bool{1299: {}, 1300: {true}, 1400: {true, true}, 1599: {true, true}, 1600: {true, true, true}} {
-		q.queue.GetCustomerUsage(1).InboundBytes = heldBytes
-		q.receiver.pressure.updatePressure()
+		q.Queue.GetCustomerUsage(1).InboundBytes = heldBytes
+		q.receiver.Pressure.UpdatePressure()
 		for index := range expected {
 			number := uint64(2*index + 1)
 			isDiscarded := q.store.GetStorageClass(1, number, true) == admission.StorageNone
-			if isPaused := q.receiver.pressure.isPaused(q.queue.GetStream(number)); isPaused != expected[index] || isDiscarded != isPaused {
+			if isPaused := q.receiver.Pressure.IsPaused(q.Queue.GetStream(number)); isPaused != expected[index] || isDiscarded != isPaused {
 				t.Errorf("with %d bytes held, stream %d has isPaused %t and isDiscarded %t, expected %t", heldBytes, number, isPaused, isDiscarded, expected[index])
 			}
 		}

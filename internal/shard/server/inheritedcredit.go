@@ -4,6 +4,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
 // inheritedCredit bounds the credit that earlier leaders granted, until each stream's attachment reports it or watchGracePeriod ends.
@@ -48,7 +49,7 @@ func (a *admitter) limitByInheritedCredit(spec *custody.Spec, offset uint64, byt
 	}
 	return min(byteCount, a.countFreeQueueBytes(spec, countSmallBytes(offset), func(customer fleet.CustomerID) int64 {
 		bound := a.inherited.byCustomer[customer]
-		return a.countUsedBytes(customer) + bound.guaranteedBytes + min(bound.budgetedBytes, writeMemoryBytes)
+		return a.countUsedBytes(customer) + bound.guaranteedBytes + min(bound.budgetedBytes, leader.WriteMemoryBytes)
 	}))
 }
 
@@ -57,7 +58,7 @@ func (a *admitter) deferForInheritedCredit(spec *custody.Spec, byteCount int64, 
 	if a.limitByInheritedCredit(spec, 0, byteCount) == byteCount {
 		return false
 	}
-	a.loop.NewTimer(retry).Reset(creditRetryInterval)
+	a.Loop.NewTimer(retry).Reset(creditRetryInterval)
 	return true
 }
 

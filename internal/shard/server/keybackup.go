@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -35,7 +36,7 @@ func (r *replica) handleListRecentKeys(call *rpc.Incoming[struct{}, []custody.Ke
 }
 
 func (r *replica) handleListArchivedKeys(call *rpc.Incoming[custody.KeyRecord, []custody.KeyRecord]) {
-	replyFromHistory(r, call, func(reader history.Reader) ([]custody.KeyRecord, error) {
+	historyindex.ReplyFromHistory(r.indexer, call, func(reader history.Reader) ([]custody.KeyRecord, error) {
 		return reader.ListKeys(call.Request, keyPageLength)
 	})
 }
@@ -62,7 +63,7 @@ func (r *replica) restoreKeys() bool {
 		return true
 	}
 	command := &custody.RestoreKeys{Offset: offset, Records: records[offset:min(offset+loop.SliceLength, len(records))]}
-	r.proposeCommand(custody.Command{Operation: command}, nil, func(*custody.Result) { r.startServing() })
+	r.ProposeCommand(custody.Command{Operation: command}, nil, func(*custody.Result) { r.startServing() })
 	return false
 }
 

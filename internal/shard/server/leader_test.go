@@ -19,7 +19,7 @@ func (l *localLeader) restartLeadership() {
 func (l *localLeader) openConnections(count int) {
 	for range count {
 		open := &custody.Open{Spec: custody.Spec{Lifetime: time.Hour}, Connection: []byte{1}, BootID: l.config.BootID}
-		l.replicas[1].proposeCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: 1}, Operation: open}, nil, nil)
+		l.replicas[1].ProposeCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: 1}, Operation: open}, nil, nil)
 	}
 	l.RunFor(time.Second)
 }

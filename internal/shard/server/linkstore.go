@@ -10,6 +10,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/datagramstore"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/extentcache"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/passobserver"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 )
 
 const (
@@ -20,63 +25,69 @@ const (
 // linkStore is a queue as its link uses it.
 type linkStore struct {
 	*queueContext
-	*changeNotifier
-	*extentCache
-	*datagramStore
-	*receiver
+	// Context is that of queueContext and of each part, whose copies would be ambiguous.
+	*leader.Context
+	*leader.ChangeNotifier
+	*extentcache.Cache
+	*datagramstore.Store
+	*receive.Receiver
+	*receive.Backpressure
 
 	peer           custody.PeerBoot
 	dataKey        session.DataKey
 	downlinkSource fleet.ContactID
 	// unknown has the latest streams that only the peer knows. They stay until
 	// they are displaced, because the report may have to wait for the next pass.
-	unknown         recentSet
+	unknown         leader.RecentSet
 	requestedLimits map[uint64]uint64
 	// tallies wait for the next SaveReports.
 	tallies []passlog.Tally
 }
 
-var _ link.Store = (*linkStore)(nil)
+var (
+	_ link.Store     = (*linkStore)(nil)
+	_ link.DiskStore = (*linkStore)(nil)
+)
 
-func newLinkStore(context *queueContext, changes *changeNotifier, receiver *receiver) *linkStore {
+func newLinkStore(context *queueContext, receiver *receive.Receiver) *linkStore {
 	return &linkStore{
-		queueContext: context, changeNotifier: changes, extentCache: newExtentCache(context, changes), receiver: receiver,
-		datagramStore: &datagramStore{queueContext: context, taken: map[custody.Class]*takenDatagrams{}},
-		peer:          context.queue.GetLastBoot().GetPeer(), unknown: recentSet{capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
+		queueContext: context, Context: context.Context, ChangeNotifier: context.Changes, Receiver: receiver, Backpressure: receiver.Pressure,
+		Cache: extentcache.New(context.Context, context.side.MayTransmit),
+		Store: datagramstore.New(context.Context, context.shard.datagramRemovals, context.side.AuthorizeDatagram),
+		peer:  context.Queue.GetLastBoot().GetPeer(), unknown: leader.RecentSet{Capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
 	}
 }
 
 func (s *linkStore) reportUnknown(number uint64) {
-	if evicted := s.unknown.addNumber(number); evicted != 0 {
-		s.changes.notifyLink(evicted)
+	if evicted := s.unknown.AddNumber(number); evicted != 0 {
+		s.Changes.NotifyLink(evicted)
 	}
-	s.changes.notifyLink(number)
+	s.Changes.NotifyLink(number)
 }
 
 func (s *linkStore) StartSession(peer custody.PeerBoot) {
-	s.flushBuffers()
-	s.bulk.proposeAll()      // The reports of a new boot must be compared with all bytes of the previous one.
+	s.FlushBuffers()         // The reports of a new boot must be compared with all bytes of the previous one.
 	clear(s.requestedLimits) // A release that is still being committed may predate this boot.
-	s.peer, s.unknown = s.side.identifyBoot(peer), recentSet{capacity: maxUnknownCount}
+	s.peer, s.unknown = s.side.identifyBoot(peer), leader.RecentSet{Capacity: maxUnknownCount}
 }
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
-	s.proposeCommand(0, custody.Command{Operation: &custody.SaveBoot{Boot: boot}}, nil, nil)
+	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveBoot{Boot: boot}}, nil, nil)
 }
 
-func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }
+func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.Queue.GetLastBoot() }
 
 func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
 	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
-	s.proposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions}}, nil, nil)
+	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions}}, nil, nil)
 }
 
-func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.queue.GetOneWayProgress() }
+func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.Queue.GetOneWayProgress() }
 
-func (s *linkStore) CountUnheardBytes() uint64 { return s.queue.CountUnheardBytes() }
+func (s *linkStore) CountUnheardBytes() uint64 { return s.Queue.CountUnheardBytes() }
 
 func (s *linkStore) OpenCursor() link.StreamCursor {
-	readStreams := s.queue.OpenCursor()
+	readStreams := s.Queue.OpenCursor()
 	return func(limit int) (numbers []uint64, isLast bool) {
 		streams, isLast := readStreams(limit)
 		for _, stream := range streams {
@@ -89,21 +100,21 @@ func (s *linkStore) OpenCursor() link.StreamCursor {
 }
 
 func (s *linkStore) GetStream(number uint64) (custody.LinkStream, bool) {
-	if stream := s.queue.GetStream(number); stream != nil && stream.NeedsLink() {
+	if stream := s.Queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := s.shard.machine.BuildLinkStream(stream, s.peer)
 		view.Report = s.side.completeReport(stream, view.Report)
-		view.Report.IsPaused = view.IsReceiving && s.pressure.isPaused(stream)
-		view.IsUnreadable = s.isUnreadable(number)
+		view.Report.IsPaused = view.IsReceiving && s.IsPaused(stream)
+		view.IsUnreadable = s.IsUnreadable(number)
 		return view, true
 	}
 	report := s.side.buildUnknownReport(number)
-	return custody.LinkStream{IsReleased: true, Report: report}, s.unknown.containsNumber(number)
+	return custody.LinkStream{IsReleased: true, Report: report}, s.unknown.ContainsNumber(number)
 }
 
 func (s *linkStore) ReleaseStream(number, limit uint64) { s.StageStream(number, limit, 0) }
 
 func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
-	stream := s.queue.GetStream(number)
+	stream := s.Queue.GetStream(number)
 	if stream == nil {
 		return
 	}
@@ -113,8 +124,8 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	}
 	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
 	s.requestedLimits[number] = limit
-	s.prefetchRange(number, stream.Out.SendLimit, limit)
-	s.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
+	s.PrefetchRange(number, stream.Out.SendLimit, limit)
+	s.ProposeCommand(number, custody.Command{Operation: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)
 		}
@@ -123,7 +134,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 
 func (s *linkStore) SaveTallies(tallies []passlog.Tally) {
 	for _, tally := range tallies {
-		tally.Unobserved = s.findUnobservedContact(tally)
+		tally.Unobserved = passobserver.FindUnobservedContact(s.Context, tally)
 		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
 			s.tallies = append(s.tallies, tally)
 		}
@@ -133,16 +144,16 @@ func (s *linkStore) SaveTallies(tallies []passlog.Tally) {
 func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
 	if contact != s.downlinkSource {
 		s.downlinkSource = contact
-		s.proposeCommand(0, custody.Command{Operation: &custody.SetDownlinkSource{Contact: contact}}, nil, nil)
+		s.ProposeCommand(0, custody.Command{Operation: &custody.SetDownlinkSource{Contact: contact}}, nil, nil)
 	}
 }
 
 func (s *linkStore) SetCarrier(number uint64, carrier passlog.Carrier) {
-	s.proposeCommand(number, custody.Command{Operation: &custody.SetCarrier{Carrier: carrier}}, nil, nil)
+	s.ProposeCommand(number, custody.Command{Operation: &custody.SetCarrier{Carrier: carrier}}, nil, nil)
 }
 
 func (s *linkStore) HasStreamEnded(number uint64) bool {
-	return s.shard.machine.HasStreamEnded(s.buildID(number))
+	return s.shard.machine.HasStreamEnded(s.BuildID(number))
 }
 
 func (s *linkStore) SaveReports(reports []custody.Report) {
@@ -150,32 +161,26 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 	s.tallies = nil
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)
-		s.exports.observeReport(&command.Reports[index])
+		s.ObserveReport(&command.Reports[index])
 	}
-	s.proposeCommand(0, custody.Command{Operation: command}, nil, nil)
+	s.ProposeCommand(0, custody.Command{Operation: command}, nil, nil)
 }
 
 func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
-	if stream := s.queue.GetStream(number); stream != nil {
+	if stream := s.Queue.GetStream(number); stream != nil {
 		return stream.ListOutboundDeadlines(start, end)
 	}
 	return nil
 }
 
 func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
-	stream := s.queue.GetStream(number)
+	stream := s.Queue.GetStream(number)
 	isMissing := func(mark custody.DeadlineMark) bool {
 		return stream.In.LacksPeerDeadline(mark)
 	}
 	if stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, isMissing) {
-		s.proposeCommand(number, custody.Command{Operation: &custody.SaveDeadlines{Marks: marks}}, nil, nil)
+		s.ProposeCommand(number, custody.Command{Operation: &custody.SaveDeadlines{Marks: marks}}, nil, nil)
 	}
-}
-
-func (s *linkStore) IsBufferFull() bool { return s.memory.CountFreeBytes() < -maxOverdraftBytes }
-
-func (s *linkStore) HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
-	return s.pressure.hasSpace(customer, precedingBytes, isSmall)
 }
 
 func (s *linkStore) GetCongestionDelay() time.Duration {

@@ -52,7 +52,7 @@ func getFirstStream(number uint64) uint64 { return min(number-2, 2) }
 func getPreviousStream(number uint64) uint64 { return number - 2 }
 
 func (q *longQueue) proposeCommand(number uint64, command custody.Command, payload []byte) {
-	q.findQueueLeader(1).proposeCommand(number, command, payload, nil)
+	q.findQueueLeader(1).ProposeCommand(number, command, payload, nil)
 }
 
 func (q *longQueue) addPayload() {
@@ -145,7 +145,7 @@ func TestReleaseFollowsDeferredCuts(t *testing.T) {
 		q.UpdateRegistry()
 		q.group.store.ReleaseStream(released, 0)
 		q.RunFor(time.Second)
-		streams := q.findQueueLeader(1).queue.ListStreamsWithHistory(func(stream *custody.Stream) bool { return stream.State == custody.StateCancelled && !stream.IsReleased })
+		streams := q.findQueueLeader(1).Queue.ListStreamsWithHistory(func(stream *custody.Stream) bool { return stream.State == custody.StateCancelled && !stream.IsReleased })
 		if expected := lastNumber/2 - 1; len(streams) != expected {
 			t.Errorf("release of stream %d: %d streams were cancelled unreleased, expected %d", released, len(streams), expected)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/merge"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
 )
@@ -54,7 +55,7 @@ func startIndexFixture(t *testing.T) (scheduler *loop.Scheduler, q *queueLeader,
 	q = host.replicas[1].queues[1]
 	for _, payload := range records.Payloads {
 		open := &custody.Open{Spec: custody.Spec{Customer: payload.Customer, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
-		q.proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.ProposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
 	scheduler.RunFor(time.Second)
 	return scheduler, q, streams
@@ -66,11 +67,11 @@ func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
 	stream, content := streams[0], make([]byte, writeBytes*writeCount)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	for offset := uint64(0); offset < uint64(len(content)); offset += writeBytes {
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
 		q.receiver.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
 		scheduler.RunFor(5 * time.Millisecond)
 	}
-	scheduler.RunFor(maxCollectionTime + 3*mergeDelay)
+	scheduler.RunFor(merge.MaxCollectionTime + 3*merge.Delay)
 	for _, isInbound := range []bool{false, true} {
 		var stored []byte
 		extents := stream.GetBuffer(isInbound).Extents
@@ -79,22 +80,22 @@ func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
 			t.Errorf("with isInbound %t, %d extents hold %d bytes; expected at most 16 with the written content", isInbound, len(extents), len(stored))
 		}
 	}
-	if state := q.host.index; len(state.scheduled) != 0 || state.activeBytes != 0 || state.timer.IsArmed() {
+	if state := q.host.index; !state.IsIdle() {
 		t.Errorf("the merge state is %+v, expected it idle", state)
 	}
 }
 
 func TestFullIndexRefusesOnlyCustomersAboveTheGuarantee(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
-	usage := q.queue.GetCustomerUsage(1)
+	usage := q.Queue.GetCustomerUsage(1)
 	for _, extentCount := range []int{10_000, 400_000, 10_000} {
 		usage.OutboundExtentCount, usage.InboundExtentCount = extentCount, extentCount
-		q.queue.GetCustomerUsage(2).OutboundExtentCount = 100
+		q.Queue.GetCustomerUsage(2).OutboundExtentCount = 100
 		q.host.usage.scheduleUpdate()
 		scheduler.RunFor(usageUpdateInterval)
-		q.receiver.pressure.updatePressure()
+		q.receiver.Pressure.UpdatePressure()
 		for _, stream := range streams {
-			isRefused, isPaused := q.admission.findRefusalReason(&stream.Spec, 1, false) == shard.ReasonQueueFull, q.receiver.pressure.byCustomer[stream.Spec.Customer].storage == admission.PressureFull
+			isRefused, isPaused := q.admission.findRefusalReason(&stream.Spec, 1, false) == shard.ReasonQueueFull, q.receiver.Pressure.GetStoragePressure(stream.Spec.Customer) == admission.PressureFull
 			if expected := extentCount == 400_000 && stream.Spec.Customer == 1; isRefused != expected || isPaused != expected {
 				t.Errorf("with %d extents, customer %d has isRefused %t and isPaused %t, expected %t", extentCount, stream.Spec.Customer, isRefused, isPaused, expected)
 			}
@@ -107,14 +108,14 @@ func TestSlowWritersDoNotFillTheIndex(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
 	spec := streams[0].Spec
 	for range streamCount {
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
 	for offset := range uint64(writeCount) {
 		if scheduler.RunFor(time.Second); q.admission.findRefusalReason(&spec, 1, false) != "" {
-			t.Fatalf("a new stream is refused after %d writes to each, with %d extents", offset, q.host.totals.extentCount.Load())
+			t.Fatalf("a new stream is refused after %d writes to each, with %d extents", offset, q.host.totals.ExtentCount.Load())
 		}
 		for _, stream := range streams {
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{byte(offset)}, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{byte(offset)}, nil)
 		}
 	}
 }
@@ -125,16 +126,16 @@ func TestSlowWritersAreMergedWithoutNetworkCredit(t *testing.T) {
 	spec := streams[0].Spec
 	spec.Lifetime = 24 * time.Hour
 	for range streamCount {
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec}}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
 	}
-	q.queue.GetCustomerUsage(2).OutboundExtentCount = largeIndexExtentCount
+	q.Queue.GetCustomerUsage(2).OutboundExtentCount = merge.LargeIndexExtentCount
 	for range 2 {
 		q.shard.receiveWindow.AddTransfer(&credit.Transfer{ByteCount: 1 << 30, OnStart: func() {}})
 	}
 	for index := range uint64(writeCount) {
 		scheduler.RunFor(time.Second)
 		for _, stream := range streams {
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
 		}
 	}
 	for _, stream := range streams {
@@ -150,15 +151,15 @@ func TestSkippedRunsAreMergedLater(t *testing.T) {
 		freeBytes := uint64(0)
 		q.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return freeBytes }
 		for offset := range uint64(100) {
-			q.proposeCommand(streams[0].ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{1}, nil)
+			q.ProposeCommand(streams[0].ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{1}, nil)
 		}
-		if scheduler.RunFor(3 * mergeDelay); hasLeaderChanged {
+		if scheduler.RunFor(3 * merge.Delay); hasLeaderChanged {
 			q.stop()
-			scheduler.RunFor(3 * mergeDelay)
-			q.shard.queues[1] = startQueueLeader(q.shard, q.spacecraft)
+			scheduler.RunFor(3 * merge.Delay)
+			q.shard.queues[1] = startQueueLeader(q.shard, q.Spacecraft)
 		}
 		freeBytes = 1 << 40
-		if scheduler.RunFor(3 * mergeDelay); len(streams[0].Out.Extents) != 1 {
+		if scheduler.RunFor(3 * merge.Delay); len(streams[0].Out.Extents) != 1 {
 			t.Errorf("with hasLeaderChanged %t, the stream has %d extents, expected 1", hasLeaderChanged, len(streams[0].Out.Extents))
 		}
 	}
@@ -166,7 +167,7 @@ func TestSkippedRunsAreMergedLater(t *testing.T) {
 
 func TestFullIndexAdmitsAnExpeditedCommand(t *testing.T) {
 	scheduler, q, _ := startIndexFixture(t)
-	q.queue.GetCustomerUsage(1).OutboundExtentCount = 1_000_000
+	q.Queue.GetCustomerUsage(1).OutboundExtentCount = 1_000_000
 	q.host.usage.scheduleUpdate()
 	scheduler.RunFor(usageUpdateInterval)
 	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1, Priority: fleet.PriorityExpedited}, 0, false); reason != "" {
@@ -177,7 +178,7 @@ func TestFullIndexAdmitsAnExpeditedCommand(t *testing.T) {
 func TestMergesOfSlowWritersKeepEveryByteAndReadFewExtents(t *testing.T) {
 	const streamCount, writeCount = 20, 200
 	g := startGroundLeader(t)
-	g.replicas[1].queues[1].queue.GetCustomerUsage(99).OutboundExtentCount = largeIndexExtentCount
+	g.replicas[1].queues[1].Queue.GetCustomerUsage(99).OutboundExtentCount = merge.LargeIndexExtentCount
 	handles, contents := make([]*client.Handle, streamCount), make([][]byte, streamCount)
 	for index := range handles {
 		handles[index] = g.requireOpen("")
@@ -194,14 +195,14 @@ func TestMergesOfSlowWritersKeepEveryByteAndReadFewExtents(t *testing.T) {
 		}
 		g.RunFor(time.Second)
 	}
-	if g.RunFor(3 * maxCollectionTime); group.readCount > streamCount*writeCount/2 || len(g.index.scheduled) > 0 {
-		t.Errorf("%d writes caused %d reads, and left %d tasks", streamCount*writeCount, group.readCount, len(g.index.scheduled))
+	if g.RunFor(3 * merge.MaxCollectionTime); group.readCount > streamCount*writeCount/2 || !g.index.IsIdle() {
+		t.Errorf("%d writes caused %d reads, and left the merge state %+v", streamCount*writeCount, group.readCount, g.index)
 	}
 	for index, handle := range handles {
 		var saved []byte
 		stream := g.replicas[1].machine.GetStream(handle.GetInfo().ID)
 		g.replicas[1].ReadExtents(stream.ID, stream.Out.Extents, 0, func(data []byte) { saved = data })
-		if g.RunFor(0); !bytes.Equal(saved, contents[index]) || len(stream.Out.Extents) > mergeBatchLength {
+		if g.RunFor(0); !bytes.Equal(saved, contents[index]) || len(stream.Out.Extents) > merge.BatchLength {
 			t.Errorf("stream %d has %d bytes in %d extents, expected the %d that were written", index, len(saved), len(stream.Out.Extents), len(contents[index]))
 		}
 	}

@@ -7,13 +7,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
 // Node is one node's custody: its replicas and its client. It is safe for concurrent use.
 type Node struct {
 	*client.Node
 	hosts  []*Host
-	totals nodeTotals
+	totals leader.Totals
 	// blobHandler is that of SetBlobLeaderHandler.
 	blobHandler   atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
 	exportHandler atomic.Pointer[func(shard.BufferedStream)]
@@ -21,7 +22,7 @@ type Node struct {
 
 // NewNode returns a node without replicas. It takes one configuration, or one for each of fleet.PartitionCount.
 func NewNode(configs ...Config) *Node {
-	node, budgets, side := &Node{}, newNodeBudgets(), newNodeSide(&configs[0])
+	node, budgets, side := &Node{}, leader.NewBudgets(), newNodeSide(&configs[0])
 	clientConfigs := make([]client.Config, len(configs))
 	for index, config := range configs {
 		node.hosts = append(node.hosts, &Host{Node: node, config: config.withDefaults(), nodeSide: side, budgets: budgets, totals: &node.totals})
@@ -61,3 +62,9 @@ var (
 	_ shard.Reporter    = (*Node)(nil)
 	_ shard.RecordStore = (*Node)(nil)
 )
+
+// SetExportHandler implements RecordStore.
+func (n *Node) SetExportHandler(handler func(shard.BufferedStream)) { n.exportHandler.Store(&handler) }
+
+// SetExportHandler implements RecordStore.
+func (h *Host) SetExportHandler(handler func(shard.BufferedStream)) { h.Node.SetExportHandler(handler) }

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -27,7 +28,7 @@ func TestSuccessorOfAFinishedConnectionIsOfferedAfterARestart(t *testing.T) {
 	l.group.machine.StopLeading()
 	l.offered = nil
 	l.group.machine.StartLeading(fleet.Fence{Term: 2})
-	if l.RunFor(3 * offerRepeatInterval); !slices.Contains(l.offered, 4) {
+	if l.RunFor(3 * offer.RepeatInterval); !slices.Contains(l.offered, 4) {
 		t.Errorf("offered streams are %v, expected 4", l.offered)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -184,7 +185,7 @@ func TestNoStreamIsOfferedWithoutAClock(t *testing.T) {
 		t.Errorf("offered streams are %v without a clock, expected none", l.offered)
 	}
 	now = 1
-	if l.RunFor(2 * offerRepeatInterval); !slices.Contains(l.offered, 2) || !slices.Contains(l.offered, 4) {
+	if l.RunFor(2 * offer.RepeatInterval); !slices.Contains(l.offered, 2) || !slices.Contains(l.offered, 4) {
 		t.Errorf("offered streams are %v with a clock, expected 2 and 4", l.offered)
 	}
 }
@@ -206,7 +207,7 @@ func TestStreamIsOfferedOnceItsUntransmittedPredecessorHasExpired(t *testing.T) 
 		t.Errorf("offered streams are %v before the deadline, expected none", l.offered)
 	}
 	now = 101
-	if l.RunFor(2 * offerRepeatInterval); len(l.offered) < 2 || !slices.Equal(l.offered[:2], []uint64{6, 8}) || slices.Contains(l.offered, 14) {
+	if l.RunFor(2 * offer.RepeatInterval); len(l.offered) < 2 || !slices.Equal(l.offered[:2], []uint64{6, 8}) || slices.Contains(l.offered, 14) {
 		t.Errorf("offered streams are %v after the deadline, expected only 6 and 8", l.offered)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
 const (
@@ -22,13 +23,10 @@ const (
 
 // onboardSide is the queueSide of a spacecraft.
 type onboardSide struct {
-	*queueContext
-	datagrams *datagramStore
-	admission *admitter
-	pressure  *backpressure
+	*queueLeader
 
 	// tombstones has the streams deleted in this boot, which neither a delayed frame nor the ground after a recovery override may create again.
-	tombstones closedSet
+	tombstones leader.ClosedSet
 	// ingestReadyAt is when the throttled bytes granted so far are paid for.
 	ingestReadyAt time.Duration
 	// releasedBytes is about what the link took in the releaseDecayTime before releasedAt.
@@ -39,30 +37,28 @@ type onboardSide struct {
 	activeUntil time.Duration
 }
 
-func newOnboardSide(q *queueLeader) *onboardSide {
-	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, pressure: q.receiver.pressure}
-}
+func newOnboardSide(q *queueLeader) *onboardSide { return &onboardSide{queueLeader: q} }
 
 func (o *onboardSide) startSide() {
-	if o.queue.MarkRestart(); o.host.flusher.Counter != nil {
-		o.host.flusher.Counter.RaiseMark(o.queue.FindHighestGroundNumber())
+	if o.Queue.MarkRestart(); o.host.flusher.Counter != nil {
+		o.host.flusher.Counter.RaiseMark(o.Queue.FindHighestGroundNumber())
 	}
-	o.datagrams.resumeDatagrams()
-	if o.queue.HasSavedUptime() {
+	o.store.ResumeDatagrams()
+	if o.Queue.HasSavedUptime() {
 		o.saveUptime()
 	}
 }
 
 func (*onboardSide) observeResult(*custody.Command, *custody.Result) {}
 
-func (*onboardSide) observeWaiting(uint64, *custody.Stream, bool) {}
+func (*onboardSide) ObserveWaiting(uint64, *custody.Stream, bool) {}
 
 func (*onboardSide) observeContacts() {}
 
 func (*onboardSide) observeWriterRemoval(uint64) {}
 
 func (o *onboardSide) observeRelease(byteCount uint64) {
-	now := o.loop.Now()
+	now := o.Loop.Now()
 	o.releasedBytes, o.releasedAt = o.releasedBytes*math.Exp(float64(o.releasedAt-now)/float64(releaseDecayTime))+float64(byteCount), now
 	if byteCount > 0 {
 		o.activeUntil = now + releaseDecayTime
@@ -71,8 +67,8 @@ func (o *onboardSide) observeRelease(byteCount uint64) {
 
 func (o *onboardSide) getLimitBytes() int64 { return o.getDownlinkLimitBytes() }
 
-// getReceiveShareBytes is unlimited, because the ground's queue limit already bounds and divides the undelivered bytes.
-func (*onboardSide) getReceiveShareBytes(int) int64 { return 1 << 60 }
+// GetReceiveShareBytes is unlimited, because the ground's queue limit already bounds and divides the undelivered bytes.
+func (*onboardSide) GetReceiveShareBytes(int) int64 { return 1 << 60 }
 
 func (*onboardSide) isOutOfContact() bool { return false }
 
@@ -82,17 +78,17 @@ func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
 		return grant
 	}
 	// Between passes no commit is urgent, and the next pass may need more files than the limited rate can save until then.
-	if stream.Spec.IsToInbox() && o.loop.Now() >= o.activeUntil {
+	if stream.Spec.IsToInbox() && o.Loop.Now() >= o.activeUntil {
 		return grant
 	}
 	var precedingBytes int64
 	for priority := stream.Spec.Priority; priority <= fleet.PriorityExpedited; priority++ {
-		precedingBytes += o.queue.GetCustomerUsage(stream.Spec.Customer).GetPending(priority)
+		precedingBytes += o.Queue.GetCustomerUsage(stream.Spec.Customer).GetPending(priority)
 	}
 	if o.observeRelease(0); precedingBytes < ingestThrottleBytes+int64(o.releasedBytes) {
 		return grant
 	}
-	now := o.loop.Now()
+	now := o.Loop.Now()
 	if o.ingestReadyAt > now+creditRetryInterval {
 		return 0
 	}
@@ -101,8 +97,8 @@ func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
 	return grant
 }
 
-func (o *onboardSide) findIsolationCut(stream *custody.Stream) *custody.Command {
-	if stream.IsDetached || o.mayAccept(stream) {
+func (o *onboardSide) FindIsolationCut(stream *custody.Stream) *custody.Command {
+	if stream.IsDetached || o.MayAccept(stream) {
 		return nil
 	}
 	return &custody.Command{Operation: &custody.Detach{Stop: custody.StopForbidden}}
@@ -113,38 +109,38 @@ func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return
 func (*onboardSide) countDependentVolume(*custody.Stream) (uint64, bool) { return 0, false }
 
 func (o *onboardSide) isAtPayloadStreamLimit(spec *custody.Spec) bool {
-	usage, reservedCount := o.queue.GetCustomerUsage(spec.Customer), o.admission.reserved[spec.Customer].StreamCount
+	usage, reservedCount := o.Queue.GetCustomerUsage(spec.Customer), o.admission.reserved[spec.Customer].StreamCount
 	if spec.IsToInbox() {
 		return usage.InboxStreamCount+reservedCount >= admission.CountMaxInboxStreams(o.getLimitBytes(), spec.Priority)
 	}
 	return usage.PayloadStreamCount-usage.InboxStreamCount+reservedCount >= admission.MaxPayloadStreamCount
 }
 
-func (*onboardSide) estimateDelivery(*custody.Stream) fleet.Time { return 0 }
+func (*onboardSide) EstimateDelivery(*custody.Stream) fleet.Time { return 0 }
 
-func (*onboardSide) mayTransmit(*custody.Stream) bool { return true }
+func (*onboardSide) MayTransmit(*custody.Stream) bool { return true }
 
-func (*onboardSide) passesThrough() bool { return false }
+func (*onboardSide) PassesThrough() bool { return false }
 
-func (*onboardSide) isIncoming(id fleet.StreamID) bool { return !id.IsFromSpace() }
+func (*onboardSide) IsIncoming(id fleet.StreamID) bool { return !id.IsFromSpace() }
 
-// mayAccept refuses a stream that the ground sent to another customer's payload.
-func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
-	return !o.isIncoming(stream.ID) || !o.host.HasOtherOwner(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer)
+// MayAccept refuses a stream that the ground sent to another customer's payload.
+func (o *onboardSide) MayAccept(stream *custody.Stream) bool {
+	return !o.IsIncoming(stream.ID) || !o.host.HasOtherOwner(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer)
 }
 
-// mustDelayOffer covers the time from a reboot until the next pass, when a spacecraft cannot tell whether a deadline has passed.
+// MustDelayOffer covers the time from a reboot until the next pass, when a spacecraft cannot tell whether a deadline has passed.
 // It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out.
-func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
+func (o *onboardSide) MustDelayOffer(stream *custody.Stream) bool {
 	in := &stream.In
-	needsReader := in.Saved == 0 && o.pressure.isPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
+	needsReader := in.Saved == 0 && o.receiver.Pressure.IsPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
 	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
 	lacksSpace := in.IsReceiving() && !isCommand && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
 	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0
 }
 
-func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {
+func (o *onboardSide) SendOffer(stream *custody.Stream, isAttached bool) bool {
 	if !isAttached {
 		o.host.Notices.SendNotice(buildOfferNotice(stream))
 	}
@@ -157,7 +153,7 @@ func (o *onboardSide) identifyBoot(peer custody.PeerBoot) custody.PeerBoot {
 }
 
 func (o *onboardSide) buildUnknownReport(number uint64) custody.Report {
-	return o.queue.BuildUnknownReport(number)
+	return o.Queue.BuildUnknownReport(number)
 }
 
 func (*onboardSide) completeReport(_ *custody.Stream, report custody.Report) custody.Report {
@@ -166,14 +162,14 @@ func (*onboardSide) completeReport(_ *custody.Stream, report custody.Report) cus
 
 func (o *onboardSide) authorizeReport(report custody.Report) custody.PeerReport {
 	if report.IsClosed {
-		o.tombstones.addNumber(report.Number)
+		o.tombstones.AddNumber(report.Number)
 	}
-	if o.tombstones.containsNumber(report.Number) {
+	if o.tombstones.ContainsNumber(report.Number) {
 		report.Spec = nil
 	}
 	return custody.PeerReport{Report: report}
 }
 
-func (o *onboardSide) authorizeDatagram(customer fleet.CustomerID, _, destination netip.Addr, _ []byte) (fleet.DeviceID, bool) {
+func (o *onboardSide) AuthorizeDatagram(customer fleet.CustomerID, _, destination netip.Addr, _ []byte) (fleet.DeviceID, bool) {
 	return 0, o.host.checkDatagramOwner(destination, customer)
 }

@@ -15,7 +15,7 @@ func TestIngestThrottleSparesAStreamThatTheLinkWaitsFor(t *testing.T) {
 	g := startGroundLeader(t)
 	handle := g.requireOpen("")
 	q := g.findQueueLeader(handle.GetInfo().ID.Spacecraft)
-	getStream := func() custody.Stream { return *q.queue.GetStream(handle.GetInfo().ID.Number) }
+	getStream := func() custody.Stream { return *q.Queue.GetStream(handle.GetInfo().ID.Number) }
 	for offset := 0; offset < savedBytes; {
 		content := make([]byte, min(max(offset, minWindowBytes), protocol.MaxAppendBytes))
 		handle.Write(uint64(offset), content)

@@ -33,20 +33,20 @@ func TestStreamThatWaitsOnBoardUntilALaterPassIsDelayed(t *testing.T) {
 		"closed port has one event": {isPortClosed: true, expectedCount: 1},
 	} {
 		l, q := startEstimateLeader(t, -time.Second, fixedRoutes{isReachable: true, hasLock: true, isConfirmed: true})
-		config, start := q.estimates.forecaster.config, l.Now()
+		config, start := &q.host.config, l.Now()
 		config.GetPlan = func() *plan.Plan { return contactPlan }
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return origin.Add(l.Now() - start) })
 		l.ObserveRoutes(1)
 		number := saveUpload(l, q, 4).ID.Number
 		reportProgress := func(durableBytes, deliveredBytes uint64) {
-			q.proposeCommand(number, custody.Command{Operation: &custody.Release{Limit: durableBytes}}, nil, nil)
+			q.ProposeCommand(number, custody.Command{Operation: &custody.Release{Limit: durableBytes}}, nil, nil)
 			q.store.SaveReports([]custody.Report{{Number: number, Durable: durableBytes, Delivered: deliveredBytes, IsPortClosed: test.isPortClosed}})
 		}
 		reportProgress(4, 0)
 		l.RunFor(2*time.Hour + 3*time.Second)
 		config.Routes = fixedRoutes{isReachable: true, hasLock: true, isConfirmed: !test.isUnconfirmed}
 		if reportProgress(4, test.deliveredBytes); test.hasLaterWrite {
-			q.proposeCommand(number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
+			q.ProposeCommand(number, custody.Command{Operation: &custody.Append{Offset: 4}}, make([]byte, 4), nil)
 			reportProgress(8, 4)
 		}
 		l.RunFor(time.Minute)

@@ -15,7 +15,7 @@ func (s *linkStore) GetEventBatch() []custody.LocalEvent { return s.shard.machin
 // ConfirmEvents implements link.EventStore.
 func (s *linkStore) ConfirmEvents(last custody.EventID) {
 	if len(s.GetEventBatch()) > 0 {
-		s.proposeCommand(0, custody.Command{Operation: &custody.ConfirmEvents{Last: last}}, nil, nil)
+		s.ProposeCommand(0, custody.Command{Operation: &custody.ConfirmEvents{Last: last}}, nil, nil)
 	}
 }
 
@@ -28,16 +28,16 @@ func (s *linkStore) SaveEvents(events []custody.LocalEvent, done func()) {
 	for _, event := range events {
 		payload := s.host.config.GetRegistry().GetPayloadByAddress(event.PayloadAddress.Addr())
 		isOfDatagram := event.IsDatagram && (event.Kind == custody.EventDatagramExpired || event.Kind == custody.EventOutcomeUnknown)
-		if payload == nil || payload.Spacecraft != s.spacecraft.ID || payload.Customer != event.Customer || event.Kind != custody.EventRefused && !isOfDatagram {
+		if payload == nil || payload.Spacecraft != s.Spacecraft.ID || payload.Customer != event.Customer || event.Kind != custody.EventRefused && !isOfDatagram {
 			s.host.Counters.ForbiddenFromSpace.Add(1)
 			continue
 		}
-		event.Stream.Spacecraft, event.Engineer = s.spacecraft.ID, s.host.FindEngineer(event.DeviceAddress.Addr(), event.Customer)
+		event.Stream.Spacecraft, event.Engineer = s.Spacecraft.ID, s.host.FindEngineer(event.DeviceAddress.Addr(), event.Customer)
 		event.Time = min(cmp.Or(event.Time, now), now) // A spacecraft has no clock from a restart until its next pass.
 		if event.RetryAt != 0 {
 			event.RetryAt = max(event.RetryAt, event.Time)
 		}
 		authorized = append(authorized, event)
 	}
-	s.proposeCommand(0, custody.Command{Operation: &custody.AddLocalEvents{Events: authorized}}, nil, func(*custody.Result) { done() })
+	s.ProposeCommand(0, custody.Command{Operation: &custody.AddLocalEvents{Events: authorized}}, nil, func(*custody.Result) { done() })
 }

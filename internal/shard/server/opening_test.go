@@ -20,7 +20,7 @@ func TestP3OpenWhoseCallerHasGoneIsNotConfirmed(t *testing.T) {
 		l.StartOpenContext(ctx, request, func(_ *client.Handle, err error) { openErr = err })
 		cancel()
 		l.RunFor(time.Second)
-		if stream := l.replicas[1].queues[1].queue.GetStream(2); !errors.Is(openErr, context.Canceled) || stream.State != custody.StateCancelled || stream.IsReleased {
+		if stream := l.replicas[1].queues[1].Queue.GetStream(2); !errors.Is(openErr, context.Canceled) || stream.State != custody.StateCancelled || stream.IsReleased {
 			t.Errorf("with Key %q, the error is %v and the stream %+v, expected a cancellation before any release", key, openErr, stream)
 		}
 	}

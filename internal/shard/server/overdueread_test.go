@@ -47,7 +47,7 @@ func TestReadContinuesIfOverdueBytesWereAcknowledgedInTime(t *testing.T) {
 	mark := d.receiveMarkedChunk(time.Minute)
 	d.receiveMarkedChunk(2 * time.Minute)
 	d.delayCommitsBefore(mark)
-	d.getLeader().proposeCommand(d.handle.GetInfo().ID.Number, custody.Command{Operation: &custody.MarkDelivered{Offset: mark.End}}, nil, nil)
+	d.getLeader().ProposeCommand(d.handle.GetInfo().ID.Number, custody.Command{Operation: &custody.MarkDelivered{Offset: mark.End}}, nil, nil)
 	d.scheduler.RunFor(time.Second + time.Millisecond)
 	if result := d.readSavedBytes(mark.End); len(result.data) != testChunkBytes {
 		t.Errorf("read %d bytes with error %v, expected the %d that are not overdue", len(result.data), result.err, testChunkBytes)

@@ -9,6 +9,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -25,7 +27,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	shard := q.shard
 	host.replicas, shard.queues = map[fleet.GroupID]*replica{1: shard}, map[fleet.SpacecraftID]*queueLeader{1: q}
 	openStream := func(peerSavedBytes uint64) uint64 {
-		command := custody.Command{Stream: q.buildID(0), Operation: &custody.Open{Spec: custody.Spec{Customer: 1}}}
+		command := custody.Command{Stream: q.BuildID(0), Operation: &custody.Open{Spec: custody.Spec{Customer: 1}}}
 		stream := shard.machine.Apply(peerSavedBytes, &command, 0).Stream
 		stream.In.PeerSaved = peerSavedBytes
 		return stream.ID.Number
@@ -33,7 +35,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	short, long := openStream(1000), openStream(1<<30)
 	checkPaused := func(isExpected bool) {
 		t.Helper()
-		scheduler.RunFor(2 * pressurePollInterval)
+		scheduler.RunFor(2 * receive.PressurePollInterval)
 		shortView, _ := q.store.GetStream(short)
 		if longView, _ := q.store.GetStream(long); shortView.Report.IsPaused || longView.Report.IsPaused != isExpected {
 			t.Fatalf("IsPaused is %t for the short and %t for the long stream, expected false and %t", shortView.Report.IsPaused, longView.Report.IsPaused, isExpected)
@@ -45,10 +47,10 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	checkPaused(false)
 	q.receiver.SaveData(long, overloadBytes, make([]byte, 1<<20))
 	checkPaused(true)
-	stream := q.queue.GetStream(long)
+	stream := q.Queue.GetStream(long)
 	for q.receiver.CountPendingBytes() > overloadBytes/2 {
 		stream.In.Saved += 1 << 20
-		q.receiver.trimBuffer(long, stream)
+		q.receiver.ObserveStream(long, stream)
 		group.commitNext()
 	}
 	checkPaused(false)
@@ -64,7 +66,7 @@ func startCongestedDownload(t *testing.T) *download {
 func (d *download) setCommitDelay(delay time.Duration) {
 	d.host.replicas[1].group.(*postingGroup).delay = delay
 	for range 128 {
-		d.getLeader().proposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, nil)
+		d.getLeader().ProposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, nil)
 	}
 	d.scheduler.RunFor(delay + 2*protocol.WriteTick)
 }
@@ -99,16 +101,16 @@ func TestOverdueChunksAreStoredOnceCongestionEnds(t *testing.T) {
 func TestCustomerIsPausedOnlyWhileItHoldsMoreThanItsShare(t *testing.T) {
 	d := startDownload(t, []byte{1})
 	d.host.replicas[1].receiveWindow.AddTransfer(&credit.Transfer{ByteCount: 1 << 30, OnStart: func() {}})
-	credit.NewAccounts(d.host.budgets.receiveMemory).ChargeBytes(2, receiveMemoryBytes-9*testChunkBytes)
+	credit.NewAccounts(d.host.budgets.ReceiveMemory).ChargeBytes(2, leader.ReceiveMemoryBytes-9*testChunkBytes)
 	d.receiveChunks(5)
-	d.scheduler.RunFor(pressurePollInterval)
+	d.scheduler.RunFor(receive.PressurePollInterval)
 	d.requirePaused(false)
 	d.receiveChunks(3)
-	d.scheduler.RunFor(pressurePollInterval)
+	d.scheduler.RunFor(receive.PressurePollInterval)
 	d.requirePaused(true)
 	for _, chunkCount := range []uint64{2, 3} {
 		d.acknowledgeChunks(chunkCount)
-		d.scheduler.RunFor(pressurePollInterval)
+		d.scheduler.RunFor(receive.PressurePollInterval)
 		d.requirePaused(chunkCount == 2)
 	}
 }
@@ -116,14 +118,14 @@ func TestCustomerIsPausedOnlyWhileItHoldsMoreThanItsShare(t *testing.T) {
 func TestFullBufferEndsWithTheOverdraft(t *testing.T) {
 	d := startCongestedDownload(t)
 	d.receiveChunks(1)
-	others := credit.NewAccounts(d.host.budgets.receiveMemory)
-	others.ChargeBytes(2, receiveMemoryBytes+maxOverdraftBytes)
-	if d.scheduler.RunFor(pressurePollInterval); !d.getLeader().store.IsBufferFull() {
+	others := credit.NewAccounts(d.host.budgets.ReceiveMemory)
+	others.ChargeBytes(2, leader.ReceiveMemoryBytes+receive.MaxOverdraftBytes)
+	if d.scheduler.RunFor(receive.PressurePollInterval); !d.getLeader().store.IsBufferFull() {
 		t.Fatal("IsBufferFull is false beyond maxOverdraftBytes")
 	}
 	d.requirePaused(true)
 	d.acknowledgeChunks(1)
-	if d.scheduler.RunFor(pressurePollInterval); d.getLeader().store.IsBufferFull() {
+	if d.scheduler.RunFor(receive.PressurePollInterval); d.getLeader().store.IsBufferFull() {
 		t.Fatal("IsBufferFull is true without unsaved bytes")
 	}
 	d.requirePaused(false)
@@ -138,11 +140,11 @@ func TestOneBurstOfAFastLinkIsNoOverload(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.getLeader().spacecraft.Name, d.host.config.GetPlan = "sat", func() *plan.Plan { return contacts }
+	d.getLeader().Spacecraft.Name, d.host.config.GetPlan = "sat", func() *plan.Plan { return contacts }
 	d.receiveChunks(1)
 	for _, isExpected := range []bool{false, true} {
-		credit.NewAccounts(d.host.budgets.receiveMemory).ChargeBytes(2, 2*receiveMemoryBytes)
-		d.scheduler.RunFor(pressurePollInterval)
+		credit.NewAccounts(d.host.budgets.ReceiveMemory).ChargeBytes(2, 2*leader.ReceiveMemoryBytes)
+		d.scheduler.RunFor(receive.PressurePollInterval)
 		d.requirePaused(isExpected)
 	}
 }
@@ -150,12 +152,12 @@ func TestOneBurstOfAFastLinkIsNoOverload(t *testing.T) {
 func TestCongestedNodePausesADownloadUntilItsClientCatchesUp(t *testing.T) {
 	d := startCongestedDownload(t)
 	d.receiveChunks(4)
-	d.scheduler.RunFor(pressurePollInterval)
+	d.scheduler.RunFor(receive.PressurePollInterval)
 	d.requirePaused(false)
 	d.scheduler.RunFor(protocol.BufferTimeout)
 	d.requirePaused(true)
 	d.acknowledgeChunks(3)
-	d.scheduler.RunFor(pressurePollInterval)
+	d.scheduler.RunFor(receive.PressurePollInterval)
 	d.requirePaused(false)
 }
 
@@ -170,7 +172,7 @@ func TestLateClientStaysPausedUntilItHasReadTheStoredBytes(t *testing.T) {
 		d.scheduler.RunFor(time.Second)
 		d.requireCounts(4, 4, 0)
 		if d.requirePaused(true); isStalled {
-			d.scheduler.RunFor(lateClientTimeout)
+			d.scheduler.RunFor(receive.LateClientTimeout)
 		} else {
 			d.acknowledgeChunks(3)
 		}

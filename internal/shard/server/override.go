@@ -18,7 +18,7 @@ func (r *replica) recordOverride() bool {
 		r.startTimer.Reset(clockPollInterval)
 		return false
 	}
-	r.proposeCommand(custody.Command{Operation: &custody.RecordOverride{Epoch: r.fence.Epoch}}, nil, func(*custody.Result) { r.startServing() })
+	r.ProposeCommand(custody.Command{Operation: &custody.RecordOverride{Epoch: r.fence.Epoch}}, nil, func(*custody.Result) { r.startServing() })
 	return false
 }
 
@@ -34,7 +34,7 @@ func (r *replica) recordRestarts() bool {
 	if placement := r.host.config.GetRegistry().GetPlacement(r.id); r.host.isOnBoard() || placement == nil || len(placement.Replicas) != 1 || count <= r.machine.GetRestartCount() {
 		return true
 	}
-	r.proposeCommand(custody.Command{Operation: &custody.RecordRestarts{Count: count}}, nil, func(*custody.Result) { r.startServing() })
+	r.ProposeCommand(custody.Command{Operation: &custody.RecordRestarts{Count: count}}, nil, func(*custody.Result) { r.startServing() })
 	return false
 }
 

@@ -55,7 +55,7 @@ func TestOverriddenShardAwaitsTheReplayAndFailsItsStreams(t *testing.T) {
 	}
 	isReplayed = true
 	g.RunFor(time.Second)
-	if stream := g.findQueueLeader(id.Spacecraft).queue.GetStream(id.Number); stream.State != custody.StateFailed || stream.Out.CountHeldBytes() != 7 {
+	if stream := g.findQueueLeader(id.Spacecraft).Queue.GetStream(id.Number); stream.State != custody.StateFailed || stream.Out.CountHeldBytes() != 7 {
 		t.Errorf("the stream is %s with %d bytes held, expected failed with 7", stream.State, stream.Out.CountHeldBytes())
 	}
 }
@@ -84,7 +84,7 @@ func TestStreamOfAPayloadThatIsYetToBeReplayedIsNotCut(t *testing.T) {
 	g := startGroundLeader(t)
 	id := g.requireOpen("api:key").GetInfo().ID
 	q := g.findQueueLeader(id.Spacecraft)
-	stream := *q.queue.GetStream(id.Number)
+	stream := *q.Queue.GetStream(id.Number)
 	stream.RegistryVersion = 5
 	for name, test := range map[string]struct {
 		suspension        fleet.Suspension
@@ -100,7 +100,7 @@ func TestStreamOfAPayloadThatIsYetToBeReplayedIsNotCut(t *testing.T) {
 		records.Version, records.Payloads, records.ChangeLog = 1<<20, nil, []fleet.SealedChange{{Version: test.lastChangeVersion}}
 		records.Recovery.Suspension = test.suspension
 		g.config.GetRegistry = func() *fleet.Registry { return fleet.NewRegistry(records) }
-		if actual := q.side.findIsolationCut(&stream); actual != test.expected {
+		if actual := q.side.FindIsolationCut(&stream); actual != test.expected {
 			t.Errorf("%s: the cut is %+v, expected %+v", name, actual, test.expected)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -79,7 +80,7 @@ func startDownload(t *testing.T, connection []byte) *download {
 	group.machine = d.host.NewStateMachine(1, group)
 	d.startTerm(1)
 	open := &custody.Open{Spec: custody.Spec{Customer: 1, Lifetime: time.Hour}, Connection: connection}
-	d.getLeader().proposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
+	d.getLeader().ProposeCommand(0, custody.Command{Operation: open}, nil, func(result *custody.Result) {
 		d.getLeader().store.ReleaseStream(result.Stream.ID.Number, 0)
 		d.getLeader().store.SaveReports([]custody.Report{{Number: result.Stream.ID.Number, Saved: 1 << 30}})
 		d.host.StartAttach(result.Stream.ID, 0, func(handle *client.Handle, _ error) { d.handle = handle })
@@ -125,7 +126,7 @@ func (d *download) acknowledgeChunks(chunkCount uint64) {
 func (d *download) requireCounts(durableCount, storedCount, bufferedCount uint64) {
 	d.t.Helper()
 	view, _ := d.getLeader().store.GetStream(d.handle.GetInfo().ID.Number)
-	actual := [...]uint64{view.Report.Durable, d.host.Counters.StoredReceivedBytes.Load(), uint64(receiveMemoryBytes-d.host.budgets.receiveMemory.CountFreeBytes()) - uint64(d.getLeader().receiver.pendingBytes)}
+	actual := [...]uint64{view.Report.Durable, d.host.Counters.StoredReceivedBytes.Load(), uint64(leader.ReceiveMemoryBytes-d.host.budgets.ReceiveMemory.CountFreeBytes()) - uint64(d.getLeader().receiver.CountPendingBytes())}
 	if expected := [...]uint64{durableCount * testChunkBytes, storedCount * testChunkBytes, bufferedCount * testChunkBytes}; actual != expected {
 		d.t.Fatalf("the durable, stored and buffered bytes are %v, expected %v", actual, expected)
 	}
@@ -174,7 +175,7 @@ func TestStreamWithoutAConnectionIsStoredAtOnce(t *testing.T) {
 }
 
 func TestCustomerWithoutCreditHasItsChunksStored(t *testing.T) {
-	const capacity = receiveMemoryBytes * 2 / 3 / testChunkBytes
+	const capacity = leader.ReceiveMemoryBytes * 2 / 3 / testChunkBytes
 	d := startDownload(t, []byte{1})
 	d.receiveChunks(capacity)
 	d.requireCounts(0, 0, capacity)

@@ -3,7 +3,6 @@ package server
 import (
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -12,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -39,7 +38,7 @@ func (r *replica) describeAfterBarrier(call *rpc.Incoming[protocol.GetStreamRequ
 			call.Reply(reply, nil)
 			return
 		}
-		r.queues[stream.ID.Spacecraft].estimates.logBaseline(stream, reply.Info.EstimatedDelivery, func() { call.Reply(reply, nil) })
+		r.queues[stream.ID.Spacecraft].estimates.LogBaseline(stream, reply.Info.EstimatedDelivery, func() { call.Reply(reply, nil) })
 	})
 }
 
@@ -48,8 +47,8 @@ func (r *replica) describeStream(stream *custody.Stream) protocol.StreamReply {
 		return protocol.ReplyNotFound
 	}
 	q := r.queues[stream.ID.Spacecraft]
-	info := q.estimates.describeStream(stream)
-	info.IsReplyPaused = stream.In.IsReceiving() && stream.In.PeerSaved > stream.In.Saved && q.receiver.pressure.isPausedForStorage(stream)
+	info := q.estimates.DescribeStream(stream)
+	info.IsReplyPaused = stream.In.IsReceiving() && stream.In.PeerSaved > stream.In.Saved && q.receiver.Pressure.IsPausedForStorage(stream)
 	info.IsNearStreamLimit = q.admission.isNearStreamLimit(stream.Spec.Customer)
 	return protocol.StreamReply{Info: &info}
 }
@@ -69,13 +68,10 @@ func (r *replica) handleListConnections(call *rpc.Incoming[shard.StreamFilter, [
 func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []custody.StreamInfo]) {
 	filter := call.Request
 	newJob := func(q *queueLeader) func(*custody.View) []custody.StreamInfo {
-		if filter.Customer != 0 && q.queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
+		if filter.Customer != 0 && q.Queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
 			return nil
 		}
-		forecast, progress := q.estimates.forecaster.getForecast(), q.estimates.getProgress()
-		return func(view *custody.View) []custody.StreamInfo {
-			return describeStreams(filter, view, forecast, progress)
-		}
+		return q.estimates.NewListingJob(filter)
 	}
 	var isCancelled atomic.Bool
 	cancelScans := scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
@@ -84,7 +80,7 @@ func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []cus
 			return
 		}
 		registry := r.host.config.GetRegistry()
-		replyFromHistoryScan(r, call, filter.Customer, func(reader history.Reader) ([]custody.StreamInfo, error) {
+		historyindex.ReplyFromHistoryScan(r.host.historyScans, r.indexer, call, filter.Customer, func(reader history.Reader) ([]custody.StreamInfo, error) {
 			reader.IsCancelled = &isCancelled
 			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Label: filter.Label}
 			scope.Summary = history.StreamSummary{State: filter.State, IsAbandoned: filter.IsAbandoned, Port: filter.Port, Device: filter.Device, Payload: filter.Payload}
@@ -100,25 +96,6 @@ func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []cus
 	})
 }
 
-func describeStreams(f shard.StreamFilter, view *custody.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo) {
-	getPositions := sync.OnceValue(func() map[uint64]custody.Position { return estimate.IndexPositions(view.ListPositions()) })
-	for stream := range view.IterateStreams() {
-		if !f.MatchesStream(stream) {
-			continue
-		}
-		info := stream.BuildInfo()
-		if awaitsDelivery(stream) {
-			position, isPending := getPositions()[stream.ID.Number]
-			if position.Number, position.UnreleasedBytes = stream.ID.Number, stream.CountUnreleasedBytes(); !isPending && stream.Dependency != 0 {
-				position = position.FollowDependency(getPositions()[stream.Dependency])
-			}
-			info.EstimatedDelivery, _ = progress.EstimatePosition(forecast, position)
-		}
-		infos = append(infos, info)
-	}
-	return f.KeepNewest(infos)
-}
-
 func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []shard.QueueInfo]) {
 	var queues []shard.QueueInfo
 	isOfCustomer := func(payload *fleet.Payload) bool { return payload.Customer == call.Request }
@@ -126,7 +103,8 @@ func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []shard.
 		if r.host.config.GetRegistry().IsSpacecraftRemoved(id) || call.Request != 0 && !slices.ContainsFunc(r.host.config.GetRegistry().ListSpacecraftPayloads(id), isOfCustomer) {
 			continue
 		}
-		if info := r.queues[id].estimates.describeQueue(); len(info.Customers)+len(info.SilentContacts) > 0 {
+		q := r.queues[id]
+		if info := q.estimates.DescribeQueue(uint64(q.side.getLimitBytes()), q.inbox.ListOutboxes()); len(info.Customers)+len(info.SilentContacts) > 0 {
 			queues = append(queues, info)
 		}
 	}

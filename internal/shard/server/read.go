@@ -9,15 +9,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-const (
-	// Small extents are joined until a read has this many bytes, or this many extents.
-	minReadBytes       = 64 << 10
-	maxReadExtentCount = 64
-	lostExtentTimeout  = 5 * time.Second
-)
+const lostExtentTimeout = 5 * time.Second
 
 // findReadable returns the extents for one read, or the reason why there will
 // never be any. With neither, the reader has to wait.
@@ -29,7 +25,7 @@ func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]cust
 	if request.IsOutbound {
 		buffer, extents = &stream.Out.Buffer, stream.Out.FindExtents(request.Offset)
 	}
-	if extents = selectRead(extents, request.Offset); extents != nil {
+	if extents = leader.SelectRead(extents, request.Offset); extents != nil {
 		return extents, 0
 	}
 	switch {
@@ -42,16 +38,6 @@ func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]cust
 	default:
 		return nil, 0
 	}
-}
-
-// selectRead returns the first of extents, which hold the bytes from offset on, that make one read. Without extents it returns nil.
-func selectRead(extents []custody.Extent, offset uint64) []custody.Extent {
-	for index, extent := range extents {
-		if extent.End-offset >= minReadBytes || index+1 == min(len(extents), maxReadExtentCount) {
-			return extents[:index+1]
-		}
-	}
-	return nil
 }
 
 // isReadOverdue reports whether the oldest byte of the requested reply has reached its deadline. The read must then wait for
@@ -78,7 +64,7 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 		}
 		for position, extent := range extents {
 			if r.observeRead(extent.Index, parts[position] != nil) {
-				r.proposeCommand(r.host.buildLossCommand(id, extent.Index), nil, nil)
+				r.ProposeCommand(r.host.buildLossCommand(id, extent.Index), nil, nil)
 			}
 			if parts[position] == nil {
 				done(nil)
@@ -108,7 +94,7 @@ func (r *replica) observeRead(index uint64, hasSucceeded bool) (isLost bool) {
 
 func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.Failure]) {
 	if q, stream := r.findStream(call.Request.Stream); stream != nil && !call.Request.IsOutbound {
-		q.receiver.pressure.observeRead(stream, call.Request.Offset)
+		q.receiver.Pressure.ObserveRead(stream, call.Request.Offset)
 	}
 	isCancelled := false
 	retryRead := func() {
@@ -120,7 +106,7 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 		extents, reason := findReadable(r.machine.GetStream(call.Request.Stream), &call.Request)
 		switch {
 		case extents != nil && r.isReadOverdue(&call.Request):
-			r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
+			r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
 		case reason == 0 && extents == nil:
 			parts := r.readBuffer(&call.Request)
 			if parts == nil {
@@ -140,7 +126,7 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 		default:
 			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {
 				if data == nil {
-					r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
+					r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
 				} else {
 					call.Reply(0, data)
 				}
@@ -162,4 +148,12 @@ func (r *replica) FindLocalExtents(request *protocol.ReadRequest) []custody.Exte
 		return nil
 	}
 	return extents
+}
+
+// readBuffer returns nil unless this replica leads, and has buffered bytes for request.
+func (r *replica) readBuffer(request *protocol.ReadRequest) [][]byte {
+	if q, stream := r.findStream(request.Stream); stream != nil {
+		return q.receiver.ReadBuffer(stream, request.Offset, request.MaxBufferedBytes)
+	}
+	return nil
 }

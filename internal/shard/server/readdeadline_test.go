@@ -67,7 +67,7 @@ func startOverdueDownload(t *testing.T) *download {
 
 func (d *download) requireCut(isExpected bool) {
 	d.t.Helper()
-	if in := d.getLeader().queue.GetStream(d.handle.GetInfo().ID.Number).In; in.IsCut != isExpected {
+	if in := d.getLeader().Queue.GetStream(d.handle.GetInfo().ID.Number).In; in.IsCut != isExpected {
 		d.t.Fatalf("IsCut is %t with %d of %d bytes delivered, expected %t", in.IsCut, in.Delivered, in.Saved, isExpected)
 	}
 }
@@ -103,7 +103,7 @@ func TestStatusOnBoardHasTheDeadlineOfTheCut(t *testing.T) {
 	ownDeadline, groundDeadline := f.getTime().Add(time.Hour), f.getTime().Add(time.Minute)
 	f.scheduler.RunFor(time.Second)
 	getDeadline := func() fleet.Time {
-		return f.host.findQueueLeader(1).writers.attachWriter(f.leader.queue.GetStream(2), 0).status.ReadDeadlines.FindDeadline(0)
+		return f.host.findQueueLeader(1).writers.attachWriter(f.leader.Queue.GetStream(2), 0).status.ReadDeadlines.FindDeadline(0)
 	}
 	if actual := getDeadline(); actual < ownDeadline || actual > ownDeadline.Add(time.Second) {
 		t.Errorf("the deadline without a mark is %v, expected at most 1 s after %v", actual, ownDeadline)

@@ -97,7 +97,7 @@ func TestOrderlyStopWithACounterCommitsTheUptime(t *testing.T) {
 	for _, now := range []fleet.Time{0, postponedSavedAt} {
 		l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
 		l.flusher.Counter = &replication.Counter{}
-		queue, isSavedAtStop := l.findQueueLeader(1).queue, false
+		queue, isSavedAtStop := l.findQueueLeader(1).Queue, false
 		wasSaved := queue.HasSavedUptime()
 		l.PrepareShutdown(1, func() { isSavedAtStop = queue.HasSavedUptime() })
 		if l.RunFor(time.Millisecond); wasSaved || !isSavedAtStop {

@@ -9,15 +9,33 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
 // The state machine reads no disk. So the leader looks up the archived streams that a call refers to, and logs them with its command.
 
+func (r *replica) openIndexer() *historyindex.Indexer {
+	table := history.NewMemoryTable()
+	if previous := r.host.replicas[r.id]; previous != nil {
+		table = previous.indexer.Table // A dropped replica may still be using it.
+	} else if r.host.config.OpenHistoryTable != nil {
+		table = r.host.config.OpenHistoryTable(r.id)
+	}
+	getMachine := func() (*custody.Machine, bool) { return r.machine, r.oldMachine == nil }
+	return historyindex.New(historyindex.Config{Shard: r.id, Loop: r.host.config.Loop, Group: r.group, Table: table, GetMachine: getMachine})
+}
+
+func (r *replica) scheduleIndexUpdate() {
+	if r.host.hasHistory() {
+		r.indexer.ScheduleUpdate()
+	}
+}
+
 // GetHistoryReader returns, on the loop, the history of a shard's replica on this node. It reports false until that is indexed.
 func (h *Host) GetHistoryReader(shard fleet.GroupID) (history.Reader, bool) {
 	if local := h.replicas[shard]; local != nil {
-		return local.indexer.openReader()
+		return local.indexer.OpenReader()
 	}
 	return history.Reader{}, false
 }
@@ -29,7 +47,7 @@ func lookUpStream[Request, Response any](r *replica, call *rpc.Incoming[Request,
 		if _, stream := r.findStream(id); stream != nil || r.queues[id.Spacecraft] == nil || len(r.machine.ListHistoryBatches()) == 0 {
 			done(stream)
 		} else {
-			readHistory(r, call, func(reader history.Reader) (*custody.Stream, error) { return reader.FindStream(id) }, done)
+			historyindex.ReadHistory(r.indexer, call, func(reader history.Reader) (*custody.Stream, error) { return reader.FindStream(id) }, done)
 		}
 	})
 }
@@ -46,7 +64,7 @@ func restoreStream[Request, Response any](r *replica, call *rpc.Incoming[Request
 			onMissing()
 			return
 		}
-		r.proposeCommand(custody.Command{Recalled: []custody.Stream{*stream}}, nil, func(*custody.Result) {
+		r.ProposeCommand(custody.Command{Recalled: []custody.Stream{*stream}}, nil, func(*custody.Result) {
 			if r.machine.GetStream(id) == nil {
 				onMissing()
 			} else if call.IsPending() {
@@ -94,13 +112,13 @@ func (r *replica) recallForOpen(call *rpc.Incoming[protocol.OpenCall, protocol.S
 		finish(openLookup{})
 		return
 	}
-	readHistory(r, call, func(reader history.Reader) (openLookup, error) {
+	historyindex.ReadHistory(r.indexer, call, func(reader history.Reader) (openLookup, error) {
 		keyed, keyErr := reader.FindStreamByKey(spacecraft, open.Engineer, open.Key)
 		earlier, earlierErr := reader.FindStream(dependency)
 		lostUntil, lossErr := reader.FindLatestLoss()
 		return openLookup{keyed, earlier, lostUntil}, errors.Join(keyErr, earlierErr, lossErr)
 	}, func(archived openLookup) {
-		if getLastBatch(r.machine.ListHistoryBatches()) == getLastBatch(batches) {
+		if historyindex.GetLastBatch(r.machine.ListHistoryBatches()) == historyindex.GetLastBatch(batches) {
 			finish(archived)
 		} else {
 			r.recallForOpen(call, done)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/inboxkeeper"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 )
 
@@ -26,10 +27,10 @@ func TestDetachedInboxStreamGetsTheGroundsAnswerAsItsReceipt(t *testing.T) {
 		q, stream := l.replicas[1].queues[1], (*custody.Stream)(nil)
 		q.store.StartSession(custody.PeerBoot{})
 		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Hour}
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
 			stream = result.Stream
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
 		})
 		l.RunFor(time.Second)
 		test.report.Number = stream.ID.Number
@@ -37,7 +38,7 @@ func TestDetachedInboxStreamGetsTheGroundsAnswerAsItsReceipt(t *testing.T) {
 			q.store.SaveData(stream.ID.Number, 0, []byte(test.answer))
 		}
 		l.RunFor(5 * time.Second)
-		receipts, isComplete := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)})
+		receipts, isComplete := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{inboxkeeper.BuildReceiptKey(stream)})
 		if actual := receipts[0]; !isComplete || actual.State != test.expectedState || string(actual.InboxAnswer) != test.answer || stream.In.Stop != test.expectedStop {
 			t.Errorf("%s: the receipt is %+v and In.Stop is %d, expected %+v", name, actual, stream.In.Stop, test)
 		}
@@ -59,22 +60,22 @@ func TestTransmittedInboxStreamWaitsForTheGroundBeyondItsDeadline(t *testing.T) 
 		q, payload, stream := l.replicas[1].queues[1], netip.MustParseAddrPort("10.128.1.2:40000"), (*custody.Stream)(nil)
 		q.store.StartSession(custody.PeerBoot{})
 		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Minute}
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
 			stream = result.Stream
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: 4}}, nil, nil)
 		})
 		advanceTime := func(duration time.Duration) {
 			now = now.Add(duration)
 			l.RunFor(duration + time.Second)
 		}
 		getState := func() receipt.State {
-			receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)})
+			receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{inboxkeeper.BuildReceiptKey(stream)})
 			return receipts[0].State
 		}
 		advanceTime(0)
 		advanceTime(test.detachDelay)
-		q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Detach{Stop: custody.StopReset}}, nil, nil)
 		advanceTime(0)
 		if advanceTime(2 * time.Minute); stream.Out.ExpiredEnd != 4 || getState() != receipt.StateWaiting {
 			t.Errorf("%s: ExpiredEnd is %d and the receipt's state is %d, expected 4 and StateWaiting", name, stream.Out.ExpiredEnd, getState())
@@ -94,17 +95,17 @@ func TestOnlyAStreamThatExpiresBeforeItsReleaseIsUnsent(t *testing.T) {
 		q, payload, stream := l.replicas[1].queues[1], netip.MustParseAddrPort("10.128.1.2:40000"), (*custody.Stream)(nil)
 		q.store.StartSession(custody.PeerBoot{})
 		spec := custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.DefaultInboxPort), PayloadAddress: payload, Lifetime: time.Minute}
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: spec, BootID: 1, Connection: []byte{1}}}, nil, func(result *custody.Result) {
 			stream = result.Stream
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
-			q.proposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: releasedBytes}}, nil, nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{IsFIN: true}}, []byte("file"), nil)
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: releasedBytes}}, nil, nil)
 		})
 		l.RunFor(time.Second)
 		now = now.Add(2 * time.Minute)
 		l.RunFor(2 * time.Minute)
 		q.store.SaveReports([]custody.Report{{Number: stream.ID.Number, Stop: custody.StopCut, IsCut: true}})
 		l.RunFor(5 * time.Second)
-		if receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{buildReceiptKey(stream)}); receipts[0].State != expectedState {
+		if receipts, _ := l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{inboxkeeper.BuildReceiptKey(stream)}); receipts[0].State != expectedState {
 			t.Errorf("with %d of 4 bytes released, the receipt's state is %d, expected %d", releasedBytes, receipts[0].State, expectedState)
 		}
 	}

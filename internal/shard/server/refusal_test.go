@@ -89,7 +89,7 @@ func TestP3RefusedOpenIsNeverListedAndEndsWithoutItsGateway(t *testing.T) {
 		t.Errorf("the listed streams are %+v, expected none", infos)
 	}
 	l.RunFor(2 * spec.Lifetime)
-	if queue := l.replicas[1].queues[1].queue; queue.GetStream(2).State != custody.StateExpired || queue.GetStream(2).IsReleased || queue.GetStreamByKey(1, "key") != nil {
+	if queue := l.replicas[1].queues[1].Queue; queue.GetStream(2).State != custody.StateExpired || queue.GetStream(2).IsReleased || queue.GetStreamByKey(1, "key") != nil {
 		t.Errorf("the stream is %+v, expected it to be expired without a key or a release", queue.GetStream(2))
 	}
 }

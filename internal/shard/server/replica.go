@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/datagramstore"
 )
 
 const clockPollInterval = 20 * time.Millisecond
@@ -25,23 +27,22 @@ type replica struct {
 	log     *commandlog.Log
 	machine *custody.Machine
 	migration
-	// proposal saves submitProposal an allocation.
+	// proposal saves SubmitProposal an allocation.
 	proposal custody.Command
 	// result is that of the latest command. A callback that needs it later must copy it.
 	result  custody.Result
-	indexer *indexer
+	indexer *historyindex.Indexer
 	// waiters are woken, on leaders and followers, after each change of their stream.
 	waiters map[fleet.StreamID][]*waiter
 	// unreadableSince has the first failed read of each extent by log index.
-	unreadableSince map[uint64]time.Duration
-	// datagramRemovals has the callbacks of this node's TakeDatagrams commands, by CallID.
-	datagramRemovals map[uint64]func(*custody.Result)
+	unreadableSince  map[uint64]time.Duration
+	datagramRemovals datagramstore.Removals
 
 	fence       fleet.Fence
 	startTimer  loop.Timer
 	repeatTimer loop.Timer
 	// These admit the large payloads of each direction to the log.
-	writeWindow, receiveWindow *credit.Window
+	writeWindow, receiveWindow *bulk.Window
 	// queues and archiver are nil unless this replica serves the shard.
 	archiver *archiver
 	queues   map[fleet.SpacecraftID]*queueLeader
@@ -55,17 +56,22 @@ type replica struct {
 func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {
 	shard := &replica{
 		host: h, id: id, group: group, unreadableSince: map[uint64]time.Duration{},
-		waiters: map[fleet.StreamID][]*waiter{}, datagramRemovals: map[uint64]func(*custody.Result){},
+		waiters: map[fleet.StreamID][]*waiter{}, datagramRemovals: datagramstore.Removals{},
 	}
-	shard.writeWindow = credit.NewWindow(h.config.Loop, h.budgets.writeReplication)
-	shard.receiveWindow = credit.NewWindow(h.config.Loop, h.budgets.receiveReplication)
 	shard.machine, shard.isInitial = custody.NewMachine(id, h.isOnBoard()), true
-	shard.log = h.flusher.NewLog(group, shard.applyCommand)
+	shard.openLog(shard.applyCommand)
 	shard.startTimer = h.config.Loop.NewTimer(shard.startServing)
 	shard.repeatTimer = h.config.Loop.NewTimer(shard.publishRepeats)
-	shard.indexer = newIndexer(shard)
+	shard.indexer = shard.openIndexer()
 	h.replicas[id] = shard
 	return shard
+}
+
+func (r *replica) openLog(apply func(uint64, *custody.Command, int, commandlog.Observer)) {
+	host := r.host
+	r.log = host.flusher.NewLog(r.group, apply)
+	r.writeWindow = bulk.NewWindow(host.config.Loop, host.budgets.WriteReplication, host.flusher, r.log)
+	r.receiveWindow = bulk.NewWindow(host.config.Loop, host.budgets.ReceiveReplication, host.flusher, r.log)
 }
 
 func (r *replica) Apply(entry replication.Entry) any {
@@ -84,14 +90,17 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 		r.log.FreePayload(released)
 	}
 	if queue := r.queues[command.Stream.Spacecraft]; queue != nil {
-		queue.observeResult(command, result)
+		queue.updateParts(command, result)
 	}
 	r.scheduleRepeats()
 	if custody.IsOperation[custody.Archive](command) || custody.IsOperation[custody.RecordOverride](command) {
-		r.indexer.scheduleUpdate()
+		r.scheduleIndexUpdate()
 	}
 	r.host.usage.scheduleUpdate()
-	r.observeDatagramResult(command, result)
+	r.datagramRemovals.ObserveResult(command, result)
+	if result.HasNewEventBatch && r.queues[command.Stream.Spacecraft] != nil {
+		r.queues[command.Stream.Spacecraft].Changes.NotifyDatagrams()
+	}
 	observer.ObserveResult(result)
 	for _, number := range result.Changed {
 		r.wakeWaiters(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: number})
@@ -147,7 +156,7 @@ func (r *replica) DecodeSnapshot(snapshot []byte) (install func(), err error) {
 
 func (r *replica) installMachine(machine *custody.Machine, state migration) {
 	r.machine, r.migration = machine, state
-	r.indexer.scheduleUpdate()
+	r.scheduleIndexUpdate()
 	r.host.usage.scheduleUpdate()
 }
 
@@ -213,12 +222,14 @@ func (r *replica) StopLeading() {
 
 func (r *replica) IsServing() bool { return r.queues != nil }
 
+func (r *replica) IsThrottled(isPreferred bool) bool { return r.group.IsThrottled(isPreferred) }
+
 func (r *replica) updateQueues() {
 	registry := r.host.config.GetRegistry()
 	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
 		if registry.GetSpacecraft(id) == nil && !registry.IsSpacecraftRemoved(id) {
-			r.queues[id].isolation.cutForbiddenStreams()
-			r.queues[id].isolation.proposeAllDeferredCuts()
+			r.queues[id].isolation.CutForbiddenStreams()
+			r.queues[id].isolation.ProposeAllDeferredCuts()
 			r.queues[id].writers.failWatches()
 			r.queues[id].stop()
 			delete(r.queues, id)
@@ -232,39 +243,39 @@ func (r *replica) updateQueues() {
 		case r.queues[spacecraft.ID] == nil:
 			r.queues[spacecraft.ID] = startQueueLeader(r, spacecraft)
 		default:
-			r.queues[spacecraft.ID].spacecraft = spacecraft
-			r.queues[spacecraft.ID].isolation.cutForbiddenStreams()
+			r.queues[spacecraft.ID].Spacecraft = spacecraft
+			r.queues[spacecraft.ID].isolation.CutForbiddenStreams()
 			r.queues[spacecraft.ID].side.observeContacts()
 		}
 	}
 	r.serveIfStarted()
 }
 
-// proposeCommand logs a command. done runs only if the command is applied under this leadership.
-func (r *replica) proposeCommand(command custody.Command, payload []byte, done func(*custody.Result)) {
+// ProposeCommand logs a command. done runs only if the command is applied under this leadership.
+func (r *replica) ProposeCommand(command custody.Command, payload []byte, done func(*custody.Result)) {
 	var sliced *custody.Command
 	switch operation := command.Operation.(type) {
 	case *custody.Release:
 		if q := r.queues[command.Stream.Spacecraft]; q != nil {
-			q.isolation.cutBeforeRelease(command.Stream.Number)
+			q.isolation.CutBeforeRelease(command.Stream.Number)
 		}
 		operation.SliceLength, sliced = loop.SliceLength, new(command)
 	case *custody.Expire:
 		operation.SliceLength, sliced = loop.SliceLength, new(command)
 	}
-	r.submitProposal(command, payload, func(result *custody.Result) {
+	r.SubmitProposal(command, payload, func(result *custody.Result) {
 		switch {
 		case result == nil:
 		case result.IsIncomplete:
-			r.proposeCommand(*sliced, nil, done)
+			r.ProposeCommand(*sliced, nil, done)
 		case done != nil:
 			done(result)
 		}
 	})
 }
 
-// submitProposal passes done nil if the leadership ends first.
-func (r *replica) submitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
+// SubmitProposal passes done nil if the leadership ends first.
+func (r *replica) SubmitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
 	urgency := commandlog.UrgencyPrompt
 	if r.mayDefer(&proposal, len(payload)) {
 		urgency = commandlog.UrgencyNextTick
@@ -306,7 +317,7 @@ func (r *replica) removeWaiter(id fleet.StreamID, entry *waiter) {
 
 func (r *replica) wakeWaiters(id fleet.StreamID) {
 	if q := r.queues[id.Spacecraft]; q != nil {
-		q.writers.answerWatches(id.Number, q.queue.GetStream(id.Number))
+		q.writers.answerWatches(id.Number, q.Queue.GetStream(id.Number))
 	}
 	var buffer [4]*waiter
 	for _, entry := range append(buffer[:0], r.waiters[id]...) {

@@ -67,8 +67,8 @@ func (t *reservationTable) chargeReservation(r *reservation, sign int64) {
 	usage.StreamCount += int(sign) * r.streamCount
 	usage.DatagramCount += int(sign) * r.datagramCount
 	t.admission.reserved[r.class.Customer] = usage
-	t.host.totals.getCustomerTotals(r.class.Customer).promisedBytes.Add(sign * r.uncreditedBytes)
-	t.host.totals.uncreditedBytes.Add(sign * r.uncreditedBytes)
+	t.host.totals.GetCustomerTotals(r.class.Customer).PromisedBytes.Add(sign * r.uncreditedBytes)
+	t.host.totals.UncreditedBytes.Add(sign * r.uncreditedBytes)
 }
 
 // reserveForOpen counts a stream that is not yet committed, and reserves its length, until free is called. A repeat needs neither.
@@ -97,7 +97,7 @@ func (t *reservationTable) reserveForProposal(spec *custody.Spec, r *reservation
 	r.class = custody.Class{Customer: spec.Customer, Priority: spec.Priority}
 	t.chargeReservation(r, +1)
 	return func() {
-		if !t.isStopped {
+		if !t.IsStopped {
 			t.chargeReservation(r, -1)
 		}
 	}
@@ -117,7 +117,7 @@ func (t *reservationTable) updateReservation(number uint64) {
 	if r == nil {
 		return
 	}
-	stream := t.queue.GetStream(number)
+	stream := t.Queue.GetStream(number)
 	unsavedBytes := countUnsavedBytes(stream)
 	if unsavedBytes == 0 {
 		t.removeReservation(number)
@@ -144,8 +144,8 @@ func (t *reservationTable) removeAllReservations() {
 		t.removeReservation(number)
 	}
 	for customer, usage := range t.admission.reserved {
-		t.host.totals.getCustomerTotals(customer).promisedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
-		t.host.totals.uncreditedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
+		t.host.totals.GetCustomerTotals(customer).PromisedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
+		t.host.totals.UncreditedBytes.Add(usage.SourceBytes - usage.OutboundBytes)
 	}
 	clear(t.admission.reserved)
 }

@@ -59,7 +59,7 @@ func (t *writerTable) retainCredit(number uint64, w *writer) {
 		return
 	}
 	t.setReservedBytes(w, 0)
-	r := &retainedCredit{writer{customer: w.customer, credit: w.credit, holders: w.holders}, t.loop.NewTimer(func() { t.updateRetainedCredit(number) })}
+	r := &retainedCredit{writer{customer: w.customer, credit: w.credit, holders: w.holders}, t.Loop.NewTimer(func() { t.updateRetainedCredit(number) })}
 	if !w.holders.hasReturned {
 		r.timer.Reset(reservationTimeout)
 	}
@@ -73,7 +73,7 @@ func (t *writerTable) updateRetainedCredit(number uint64) {
 	if r == nil {
 		return
 	}
-	stream := t.queue.GetStream(number)
+	stream := t.Queue.GetStream(number)
 	if stream != nil && stream.Out.End == custody.EndNone && !t.shard.machine.IsWriteCut(stream) && r.credit > stream.Out.Saved &&
 		(r.timer.IsArmed() || stream.IsEstablished && !stream.IsDetached) {
 		t.setReservedBytes(&r.writer, int64(r.credit-stream.Out.Saved))

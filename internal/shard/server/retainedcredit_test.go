@@ -58,7 +58,7 @@ func TestClosedAttachmentReturnsOnlyItsOwnCredit(t *testing.T) {
 			}
 			handle.Close()
 			g.RunFor(time.Second)
-			if reservedBytes := g.totals.reservedBytes.Load(); reservedBytes == 0 != test.isExpectedToFree {
+			if reservedBytes := g.totals.ReservedBytes.Load(); reservedBytes == 0 != test.isExpectedToFree {
 				t.Errorf("%d bytes are reserved after the close, expected none: %t", reservedBytes, test.isExpectedToFree)
 			}
 		})

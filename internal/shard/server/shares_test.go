@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 )
 
 func (d *download) isPaused() bool {
@@ -22,13 +23,13 @@ func (d *download) isPaused() bool {
 func TestReaderThatFreesNothingIsPausedOnlyAtTheWholeShare(t *testing.T) {
 	d := startDownload(t, nil)
 	q, id := d.getLeader(), d.handle.GetInfo().ID
-	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	q.Spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
 	d.receiveChunks(60)
 	if d.scheduler.RunFor(time.Second); !d.isPaused() {
 		t.Fatal("an unread stream is not paused above seven eighths of the share")
 	}
 	wasLinkNotified := false
-	q.changes.Subscribe(func(uint64) { wasLinkNotified = true }, func() {})
+	q.Changes.Subscribe(func(uint64) { wasLinkNotified = true }, func() {})
 	d.host.StartRead(id, d.receivedBytes, func([]byte, error) {})
 	if d.scheduler.RunFor(time.Second); d.isPaused() || !wasLinkNotified {
 		t.Fatalf("with a read at the end, isPaused is %t and wasLinkNotified is %t", d.isPaused(), wasLinkNotified)
@@ -38,16 +39,16 @@ func TestReaderThatFreesNothingIsPausedOnlyAtTheWholeShare(t *testing.T) {
 	if d.scheduler.RunFor(time.Second); !d.isPaused() {
 		t.Fatal("the stream is not paused at the whole share")
 	}
-	if !q.shard.describeStream(q.queue.GetStream(id.Number)).Info.IsReplyPaused {
+	if !q.shard.describeStream(q.Queue.GetStream(id.Number)).Info.IsReplyPaused {
 		t.Error("the stream's description omits the pause")
 	}
 }
 
 func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
 	d := startDownload(t, nil)
-	d.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return receiveHeadroomBytes / 2 }
+	d.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return receive.ReceiveHeadroomBytes / 2 }
 	q, id := d.getLeader(), d.handle.GetInfo().ID
-	if q.receiver.pressure.updatePressure(); !d.isPaused() {
+	if q.receiver.Pressure.UpdatePressure(); !d.isPaused() {
 		t.Fatal("a stream without a reader is not paused")
 	}
 	d.host.StartRead(id, 0, func([]byte, error) {})
@@ -56,8 +57,8 @@ func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
 		t.Fatalf("with a reader, isPaused is %t and the storage class is %d", d.isPaused(), class)
 	}
 	for _, heldBytes := range []int64{2 * fleet.DefaultDownlinkLimitBytes, 0} { // Other streams hold them.
-		q.queue.GetCustomerUsage(1).InboundBytes = heldBytes
-		if q.receiver.pressure.updatePressure(); d.isPaused() != (heldBytes > 0) {
+		q.Queue.GetCustomerUsage(1).InboundBytes = heldBytes
+		if q.receiver.Pressure.UpdatePressure(); d.isPaused() != (heldBytes > 0) {
 			t.Fatalf("while its customer holds %d bytes, isPaused is %t", heldBytes, d.isPaused())
 		}
 	}
@@ -70,9 +71,9 @@ func TestDownlinkLimitDoesNotPauseTheUplink(t *testing.T) {
 	l := startLocalLeader(1, nil)
 	l.addFlow()
 	q := l.replicas[1].queues[1]
-	q.spacecraft.DownlinkLimitBytes, q.queue.GetCustomerUsage(1).InboundBytes = 8<<20, 16<<20
-	if q.receiver.pressure.updatePressure(); q.receiver.pressure.byCustomer[1].storage != admission.PressureNone {
-		t.Errorf("the pressure on board is %+v, expected none", q.receiver.pressure.byCustomer[1])
+	q.Spacecraft.DownlinkLimitBytes, q.Queue.GetCustomerUsage(1).InboundBytes = 8<<20, 16<<20
+	if q.receiver.Pressure.UpdatePressure(); q.receiver.Pressure.GetStoragePressure(1) != admission.PressureNone {
+		t.Errorf("the pressure on board is %+v, expected none", q.receiver.Pressure.GetStoragePressure(1))
 	}
 }
 
@@ -87,7 +88,7 @@ func (f *streamLimitFixture) receiveInboxFile(number uint64) {
 func TestInboxLeavesTheLastEighthOfTheShare(t *testing.T) {
 	f := startStreamLimitFixture(t, "")
 	q := f.hosts["leader"].replicas[1].queues[1]
-	q.spacecraft.DownlinkLimitBytes = 3 * 800
+	q.Spacecraft.DownlinkLimitBytes = 3 * 800
 	f.receiveInboxFile(1)
 	view, _ := q.store.GetStream(1)
 	actual := [3]admission.StorageClass{q.store.GetStorageClass(1, 1, false), q.store.GetStorageClass(1, 3, true), q.store.GetStorageClass(1, 3, false)}
@@ -106,7 +107,7 @@ func TestInboxFilesDoNotCountTowardTheStreamLimitOfCommands(t *testing.T) {
 
 func TestBurstOfOpensStopsAtTheStreamLimit(t *testing.T) {
 	g := startGroundLeader(t)
-	g.replicas[1].queues[1].queue.GetCustomerUsage(1).StreamCount = admission.MaxStreamCount - 3
+	g.replicas[1].queues[1].Queue.GetCustomerUsage(1).StreamCount = admission.MaxStreamCount - 3
 	admittedCount := 0
 	for range 10 {
 		g.StartOpen(g.request, func(_ *client.Handle, err error) {
@@ -124,7 +125,7 @@ func TestDatagramsFillOnlyTheirOwnCustomersIndex(t *testing.T) {
 	scheduler, q, streams := startIndexFixture(t)
 	q.shard.machine.GetQueue(2).GetCustomerUsage(1).DatagramCount = 200_000
 	for _, stream := range streams {
-		usage := q.queue.GetCustomerUsage(stream.Spec.Customer)
+		usage := q.Queue.GetCustomerUsage(stream.Spec.Customer)
 		usage.DatagramCount, usage.OutboundExtentCount = 1000, 1000
 	}
 	q.host.usage.scheduleUpdate()
@@ -159,30 +160,18 @@ func TestReservationsLeaveOtherCustomersTheirShareOfTheDisk(t *testing.T) {
 	}
 }
 
-func TestHeldBackBytesDoNotPauseAnUploadOnAFullDisk(t *testing.T) {
-	l := startLocalLeader(1, nil)
-	l.addFlow()
-	pressure := l.replicas[1].queues[1].receiver.pressure
-	pressure.byCustomer[1] = customerPressure{storage: admission.PressureFull}
-	for heldBytes, expected := range map[uint64]bool{custody.HoldBackBytes: false, custody.HoldBackBytes + 1: true} {
-		stream := custody.Stream{Spec: custody.Spec{Customer: 1}, Device: 1, IsEstablished: true}
-		if stream.In.Saved = heldBytes; pressure.isPausedForStorage(&stream) != expected {
-			t.Errorf("with %d bytes held, the pause is %t", heldBytes, !expected)
-		}
-	}
-}
-
 func TestBurstBetweenPressureUpdatesLeavesTheReserve(t *testing.T) {
 	d := startDownload(t, nil)
 	q := d.getLeader()
-	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
-	q.receiver.pressure.updatePressure()
+	q.Spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	q.receiver.Pressure.UpdatePressure()
 	if !q.store.HasSpace(1, 63*testChunkBytes, false) || q.store.HasSpace(1, 64*testChunkBytes, false) {
 		t.Error("the bytes that the link has buffered do not count towards the share")
 	}
 	chunkCount := 0
 	for ; chunkCount < 128 && q.store.HasSpace(1, 0, false); chunkCount++ {
-		q.receiver.storeChunk(d.handle.GetInfo().ID.Number, receivedChunk{offset: uint64(chunkCount * testChunkBytes), data: make([]byte, testChunkBytes)})
+		q.receiver.SaveData(d.handle.GetInfo().ID.Number, uint64(chunkCount*testChunkBytes), make([]byte, testChunkBytes))
+		q.receiver.FlushBuffers()
 	}
 	if d.scheduler.RunFor(time.Second); chunkCount != 64 || !d.isPaused() || !q.store.HasSpace(1, 0, true) {
 		t.Errorf("%d chunks were accepted and isPaused is %t, expected 64, a pause and a free reserve", chunkCount, d.isPaused())
@@ -193,13 +182,13 @@ func TestReadersOfLongStreamsLeaveAReserveForShortOnes(t *testing.T) {
 	const shareBytes = 256 * testChunkBytes
 	d := startDownload(t, []byte{1})
 	q, number := d.getLeader(), d.handle.GetInfo().ID.Number
-	q.spacecraft.DownlinkLimitBytes = shareBytes
+	q.Spacecraft.DownlinkLimitBytes = shareBytes
 	for _, step := range []struct {
 		heldBytes int64
 		isStopped bool
 	}{{shareBytes, false}, {shareBytes + shareBytes/64, true}, {shareBytes, false}} {
-		q.queue.GetCustomerUsage(1).InboundBytes = step.heldBytes // Other readers have freed nothing.
-		q.receiver.pressure.updatePressure()
+		q.Queue.GetCustomerUsage(1).InboundBytes = step.heldBytes // Other readers have freed nothing.
+		q.receiver.Pressure.UpdatePressure()
 		if class := q.store.GetStorageClass(1, number, false); (class != admission.StorageReserve) != step.isStopped || d.isPaused() != step.isStopped {
 			t.Errorf("with %d bytes, the reader has class %d and isPaused %t, expected isStopped %t", step.heldBytes, class, d.isPaused(), step.isStopped)
 		}

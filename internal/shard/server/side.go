@@ -7,6 +7,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/isolation"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/receive"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -33,12 +37,14 @@ type nodeSide interface {
 
 // queueSide is the part of a queue's leader that differs between a gateway (groundSide) and a spacecraft (onboardSide).
 type queueSide interface {
+	receive.Side
+	offer.Side
+	isolation.Side
+
 	// startSide runs before the leader reads the queue.
 	startSide()
 	// observeResult follows each applied command.
 	observeResult(command *custody.Command, result *custody.Result)
-	// observeWaiting follows a change of a stream that waits for its connection, or has just ceased to. stream is nil if it was deleted.
-	observeWaiting(number uint64, stream *custody.Stream, isWaiting bool)
 	// observeContacts follows a change of the plan or of the spacecraft's routes.
 	observeContacts()
 	// observeWriterRemoval follows the loss of a stream's attachment, which a change of leader causes too.
@@ -48,13 +54,9 @@ type queueSide interface {
 
 	// getLimitBytes returns the size of the outbound queue.
 	getLimitBytes() int64
-	// getReceiveShareBytes returns how many received bytes each of customerCount customers may hold.
-	getReceiveShareBytes(customerCount int) int64
 	isOutOfContact() bool
 	// limitGrant returns the part of a credit grant for a long stream that may be given now.
 	limitGrant(stream *custody.Stream, grant int64) int64
-	// findIsolationCut returns the command that cuts a stream that its customer may not have, or nil.
-	findIsolationCut(stream *custody.Stream) *custody.Command
 
 	// countFreeVolume returns the contact volume left for new bytes before their deadline.
 	// Up to smallBytes of them overtake the backlog of their own priority.
@@ -63,19 +65,9 @@ type queueSide interface {
 	countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool)
 	// isAtPayloadStreamLimit reports whether the customer's payloads have so many streams that this side may open none like spec.
 	isAtPayloadStreamLimit(spec *custody.Spec) bool
-	// estimateDelivery returns 0 if it has no estimate.
-	estimateDelivery(stream *custody.Stream) fleet.Time
-	mayTransmit(stream *custody.Stream) bool
-	// passesThrough reports whether received bytes may reach their reader without being stored.
-	passesThrough() bool
-
-	// isIncoming reports whether the far side opened the stream.
-	isIncoming(id fleet.StreamID) bool
-	// mayAccept reports whether an incoming stream may ever be connected, and mustDelayOffer whether it may not be yet.
-	mayAccept(stream *custody.Stream) bool
-	mustDelayOffer(stream *custody.Stream) bool
-	// sendOffer asks the edge to connect stream, and reports whether its successors may then follow for the rest of the leadership.
-	sendOffer(stream *custody.Stream, isAttached bool) (isOrderSettled bool)
+	// EstimateDelivery returns 0 if it has no estimate.
+	EstimateDelivery(stream *custody.Stream) fleet.Time
+	MayTransmit(stream *custody.Stream) bool
 
 	// identifyBoot returns the spacecraft's boot in a session with peer.
 	identifyBoot(peer custody.PeerBoot) custody.PeerBoot
@@ -85,8 +77,8 @@ type queueSide interface {
 	completeReport(stream *custody.Stream, report custody.Report) custody.Report
 	// authorizeReport removes a Spec that must not create a stream, and finds the recipient of one that may.
 	authorizeReport(report custody.Report) custody.PeerReport
-	// authorizeDatagram returns the recipient of a received datagram of customer.
-	authorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (device fleet.DeviceID, isAllowed bool)
+	// AuthorizeDatagram returns the recipient of a received datagram of customer.
+	AuthorizeDatagram(customer fleet.CustomerID, source, destination netip.Addr, packet []byte) (device fleet.DeviceID, isAllowed bool)
 }
 
 func newNodeSide(config *Config) nodeSide {
@@ -94,4 +86,17 @@ func newNodeSide(config *Config) nodeSide {
 		return groundNode{}
 	}
 	return &onboardNode{config: config, startedAt: config.Loop.Now()}
+}
+
+func buildOfferNotice(stream *custody.Stream) shard.Notice {
+	return shard.Notice{Kind: shard.NoticeStream, Stream: stream.ID, Device: stream.Device, Spec: new(stream.Spec)}
+}
+
+// checkDatagramOwner counts a datagram as undeliverable, and returns false, if another customer has its payload.
+func (h *Host) checkDatagramOwner(payloadAddress netip.Addr, customer fleet.CustomerID) bool {
+	if h.HasOtherOwner(payloadAddress, customer) {
+		h.Counters.UndeliverableNotices.Add(1)
+		return false
+	}
+	return true
 }

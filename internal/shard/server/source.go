@@ -37,7 +37,7 @@ func (r *replica) handleFill(call *rpc.Incoming[protocol.FillCall, protocol.Stre
 			free = q.writers.reservations.reserveForProposal(&open.Spec, &reservation{unsavedBytes: int64(open.ExpectedBytes), sourceBytes: int64(open.ExpectedBytes)})
 		}
 	}
-	q.proposeCommand(stream.ID.Number, custody.Command{Operation: &fill}, nil, func(*custody.Result) {
+	q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &fill}, nil, func(*custody.Result) {
 		free()
 		switch reason, isRefused := stream.GetFillRefusal(); {
 		case !isRefused:
@@ -53,7 +53,7 @@ func (q *queueLeader) findSourceRefusal(open *custody.Open) *shard.RefusalError 
 	if uint64(q.admission.countFreeQueueBytes(&open.Spec, smallCreditBytes, q.admission.countUsedBytes)) < open.ExpectedBytes {
 		return q.admission.buildOpenRefusal(open, shard.ReasonQueueFull)
 	}
-	refusal := q.estimates.findDependencyRefusal(open)
+	refusal := q.estimates.FindDependencyRefusal(open)
 	if volumeBytes, isKnown := q.side.countFreeVolume(&open.Spec, smallCreditBytes); isKnown && uint64(volumeBytes) < open.ExpectedBytes || refusal != nil && refusal.RetryAt == 0 {
 		return q.admission.buildOpenRefusal(open, shard.ReasonContactVolume)
 	}
@@ -69,7 +69,7 @@ func (r *replica) readSource(id fleet.StreamID, offset, end uint64, done func(da
 	store := r.host.Node.GetHost(r.host.FindBlobShard(location.Customer))
 	finish := func(err error) {
 		if errors.Is(err, shard.ErrNotFound) {
-			r.proposeCommand(r.host.buildLossCommand(id, custody.SourceIndex), nil, nil)
+			r.ProposeCommand(r.host.buildLossCommand(id, custody.SourceIndex), nil, nil)
 		}
 		if err != nil {
 			done(nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/offer"
 )
 
 func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
@@ -16,7 +17,7 @@ func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
 		isDelayExpected          bool
 	}{{150, 200, true}, {200, 200, false}, {1500, 1 << 20, true}, {custody.OpeningBytes, 1 << 20, false}} {
 		stream := custody.Stream{In: custody.Inbound{Buffer: custody.Buffer{Saved: test.onBoardBytes}, PeerSaved: test.savedBytes}}
-		if isDelayed := side.mustDelayOffer(&stream); isDelayed != test.isDelayExpected {
+		if isDelayed := side.MustDelayOffer(&stream); isDelayed != test.isDelayExpected {
 			t.Errorf("%+v gave mustDelayOffer %t", test, isDelayed)
 		}
 	}
@@ -28,7 +29,7 @@ func TestStreamIsNotOfferedBeforeItsFirstBytes(t *testing.T) {
 		"arrival": func(f *onboardFixture) { f.leader.SaveData(uploadNumber, 0, make([]byte, custody.OpeningBytes)) },
 		"full disk": func(f *onboardFixture) {
 			f.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }
-			f.leader.pressure.updatePressure()
+			f.leader.UpdatePressure()
 		},
 		"expiry": func(f *onboardFixture) {
 			f.scheduler.RunFor(time.Minute)
@@ -44,12 +45,12 @@ func TestStreamIsNotOfferedBeforeItsFirstBytes(t *testing.T) {
 		})
 		f.leader.SaveData(commandNumber, 0, []byte("command"))
 		f.scheduler.RunFor(10 * time.Second)
-		offers := f.host.findQueueLeader(1).offers.waiting
-		if offers[uploadNumber].wasSent || offers[commandNumber].wasSent {
+		offers := f.host.findQueueLeader(1).offers
+		if offers.WasOffered(uploadNumber) || offers.WasOffered(commandNumber) {
 			t.Errorf("%s: the upload or its successor was offered before the upload's first byte", name)
 		}
 		endWait(f)
-		if f.scheduler.RunFor(2 * offerRepeatInterval); !offers[commandNumber].wasSent {
+		if f.scheduler.RunFor(2 * offer.RepeatInterval); !offers.WasOffered(commandNumber) {
 			t.Errorf("%s: the upload still blocks its successor", name)
 		}
 	}
@@ -62,19 +63,19 @@ func TestUploadIsNotOfferedWhileTheDiskCannotHoldItsOpening(t *testing.T) {
 		registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Payloads: []fleet.Payload{{Spacecraft: 1}}})
 		f.host.config.GetRegistry = func() *fleet.Registry { return registry }
 		f.host.config.GetShardFreeBytes, f.host.config.GetTotalFreeBytes = func(fleet.GroupID) uint64 { return 0 }, func() uint64 { return freeBytes }
-		f.leader.pressure.updatePressure()
+		f.leader.UpdatePressure()
 		report := custody.Report{Number: number, Saved: savedBytes, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: f.getTime().Add(time.Hour)}}
 		if savedBytes > 0 {
 			report.End = custody.EndFIN
 		}
 		f.leader.SaveReports([]custody.Report{report})
 		f.scheduler.RunFor(10 * time.Second)
-		offer := f.host.findQueueLeader(1).offers.waiting[number]
-		if offer.wasSent == isDelayExpected {
-			t.Errorf("%d saved bytes: wasSent is %t with %d free bytes", savedBytes, offer.wasSent, freeBytes)
+		offers := f.host.findQueueLeader(1).offers
+		if offers.WasOffered(number) == isDelayExpected {
+			t.Errorf("%d saved bytes: wasSent is %t with %d free bytes", savedBytes, offers.WasOffered(number), freeBytes)
 		}
 		freeBytes = 20 << 20
-		if f.scheduler.RunFor(2 * offerRepeatInterval); !offer.wasSent {
+		if f.scheduler.RunFor(2 * offer.RepeatInterval); !offers.WasOffered(number) {
 			t.Errorf("%d saved bytes: the stream is not offered with %d free bytes", savedBytes, freeBytes)
 		}
 	}
@@ -94,13 +95,13 @@ func TestWaitingUploadIsOfferedOnlyWithItsTrickleOrForASuccessor(t *testing.T) {
 		spec := &custody.Spec{Lifetime: lifetime, ConnectDeadline: f.getTime().Add(lifetime)}
 		f.leader.SaveReports([]custody.Report{{Number: uploadNumber, Saved: 1 << 20, Spec: spec}})
 		f.leader.SaveData(uploadNumber, 0, make([]byte, custody.OpeningBytes))
-		f.scheduler.RunFor(10*time.Second + offerRepeatInterval/4)
-		offer := f.host.findQueueLeader(1).offers.waiting[uploadNumber]
-		if offer.wasSent {
+		f.scheduler.RunFor(10*time.Second + offer.RepeatInterval/4)
+		offers := f.host.findQueueLeader(1).offers
+		if offers.WasOffered(uploadNumber) {
 			t.Errorf("%s: the upload was offered with only its opening", name)
 		}
 		endWait(f, spec)
-		if f.scheduler.RunFor(offerRepeatInterval / 2); !offer.wasSent {
+		if f.scheduler.RunFor(offer.RepeatInterval / 2); !offers.WasOffered(uploadNumber) {
 			t.Errorf("%s: the upload was not offered at once", name)
 		}
 	}

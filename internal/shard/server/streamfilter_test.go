@@ -42,9 +42,9 @@ func (g *groundLeader) saveRandomStream(random *rand.Rand) listedStream {
 		Engineer: engineer, Device: chooseItem[fleet.DeviceID](random, 1, 2, 3), Label: chooseItem(random, "", "a", "b", "ab"), RegistryVersion: 1 << 20,
 		Spec: custody.Spec{Customer: customer, Lifetime: time.Hour, PayloadAddress: netip.AddrPortFrom(buildPayloadAddress(spacecraft, customer), chooseItem[uint16](random, 7, 256))},
 	}}
-	q.proposeCommand(0, custody.Command{Operation: new(stream.open)}, nil, func(result *custody.Result) { stream.id = result.Stream.ID })
+	q.ProposeCommand(0, custody.Command{Operation: new(stream.open)}, nil, func(result *custody.Result) { stream.id = result.Stream.ID })
 	g.RunFor(10 * time.Millisecond)
-	q.proposeCommand(stream.id.Number, custody.Command{Operation: &custody.Append{WriterDevice: stream.writer}}, []byte("x"), nil)
+	q.ProposeCommand(stream.id.Number, custody.Command{Operation: &custody.Append{WriterDevice: stream.writer}}, []byte("x"), nil)
 	g.RunFor(10 * time.Millisecond)
 	return stream
 }

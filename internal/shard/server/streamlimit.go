@@ -49,12 +49,10 @@ func newStreamLimiter(host *Host) *streamLimiter {
 }
 
 // CountStreams returns the unfinished streams of this node's replicas, as of up to usageUpdateInterval ago.
-func (n *Node) CountStreams() int { return n.totals.countStreams() }
-
-func (t *nodeTotals) countStreams() int { return int(t.streamCount.Load()) }
+func (n *Node) CountStreams() int { return int(n.totals.StreamCount.Load()) }
 
 func (l *streamLimiter) announceFullGateway() {
-	if l.timer.IsArmed() || l.host.totals.countStreams() < l.host.GetStreamLimit() {
+	if l.timer.IsArmed() || l.host.Node.CountStreams() < l.host.GetStreamLimit() {
 		return
 	}
 	for _, gateway := range l.host.config.GetRegistry().Gateways {
@@ -70,14 +68,14 @@ func (a *admitter) isAtStreamLimit(spec *custody.Spec, fullCallerLimit int) bool
 
 // countStreams omits the streams to the inbox, so that kept files refuse no command.
 func (a *admitter) countStreams(customer fleet.CustomerID) int {
-	usage := a.queue.GetCustomerUsage(customer)
+	usage := a.Queue.GetCustomerUsage(customer)
 	return usage.StreamCount - usage.InboxStreamCount + a.reserved[customer].StreamCount
 }
 
 // isUnreadStreamAtLimit reports whether a stream that a payload opened would be refused, if the ground could refuse it.
 func (a *admitter) isUnreadStreamAtLimit(stream *custody.Stream) bool {
 	if stream.Device == fleet.InboxDevice {
-		return a.isCountAtLimit(a.queue.GetCustomerUsage(stream.Spec.Customer).InboxStreamCount, 0)
+		return a.isCountAtLimit(a.Queue.GetCustomerUsage(stream.Spec.Customer).InboxStreamCount, 0)
 	}
 	return a.isAtStreamLimit(&stream.Spec, 0)
 }
@@ -85,7 +83,7 @@ func (a *admitter) isUnreadStreamAtLimit(stream *custody.Stream) bool {
 // isNearStreamLimit reports whether the customer has half of the streams at which it is refused, or would be if this gateway's streams doubled.
 func (a *admitter) isNearStreamLimit(customer fleet.CustomerID) bool {
 	halfFullLimit := 0
-	if limit := a.host.GetStreamLimit(); 2*a.host.totals.countStreams() >= limit {
+	if limit := a.host.GetStreamLimit(); 2*a.host.Node.CountStreams() >= limit {
 		halfFullLimit = limit
 	}
 	return a.isCountAtLimit(2*a.countStreams(customer), halfFullLimit)
@@ -102,6 +100,6 @@ func (a *admitter) isCountAtLimit(streamCount, fullCallerLimit int) bool {
 	placement := registry.GetPlacement(a.shard.id)
 	return placement != nil && slices.ContainsFunc(placement.Replicas, func(name string) bool {
 		full := a.host.streamLimit.fullGateways[name]
-		return a.loop.Now() < full.expiry && isGuaranteeUsed(full.Limit)
+		return a.Loop.Now() < full.expiry && isGuaranteeUsed(full.Limit)
 	})
 }

@@ -121,7 +121,7 @@ func TestFullGatewayDefersTheCloseOfUnreadPayloadStreams(t *testing.T) {
 	f := startStreamLimitFixture(t, "follower")
 	q := f.hosts["leader"].replicas[1].queues[1]
 	isClosed := map[uint64]bool{}
-	q.changes.Subscribe(func(number uint64) {
+	q.Changes.Subscribe(func(number uint64) {
 		view, _ := q.store.GetStream(number)
 		isClosed[number] = view.Report.IsClosed
 	}, func() {})
@@ -133,7 +133,7 @@ func TestFullGatewayDefersTheCloseOfUnreadPayloadStreams(t *testing.T) {
 	}
 	receiveStream(1)
 	handles := f.openUntilRefused(t, 1, testStreamLimit-1)
-	if receiveStream(3); !isClosed[1] || isClosed[3] || q.queue.GetStream(3).In.Saved != 1 {
+	if receiveStream(3); !isClosed[1] || isClosed[3] || q.Queue.GetStream(3).In.Saved != 1 {
 		t.Fatalf("IsClosed by stream number is %v, expected stream 3 saved and only stream 1 closed", isClosed)
 	}
 	for _, handle := range handles {

@@ -6,6 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -34,11 +35,11 @@ func (r *replica) findTransientKey(call *rpc.Incoming[protocol.OpenCall, protoco
 	timeout.Reset(transientLookupTimeout)
 	var readIndex func()
 	readIndex = func() {
-		lastBatch := getLastBatch(r.machine.ListHistoryBatches())
-		readHistory(r, call, func(reader history.Reader) (*custody.Stream, error) {
+		lastBatch := historyindex.GetLastBatch(r.machine.ListHistoryBatches())
+		historyindex.ReadHistory(r.indexer, call, func(reader history.Reader) (*custody.Stream, error) {
 			return reader.FindStreamByKey(spacecraft, open.Engineer, open.Key)
 		}, func(stream *custody.Stream) {
-			if getLastBatch(r.machine.ListHistoryBatches()) != lastBatch {
+			if historyindex.GetLastBatch(r.machine.ListHistoryBatches()) != lastBatch {
 				readIndex()
 				return
 			}

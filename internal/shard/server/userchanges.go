@@ -29,20 +29,20 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, 
 		call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureConflict)}, nil)
 		return
 	}
-	if number := findArchivedAttempt(q.queue, stream); retry != nil && number != 0 {
-		restoreStream(r, call, q.buildID(number), func() { r.handleChangeStream(call) }, func() {
+	if number := findArchivedAttempt(q.Queue, stream); retry != nil && number != 0 {
+		restoreStream(r, call, q.BuildID(number), func() { r.handleChangeStream(call) }, func() {
 			call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureDependency)}, nil)
 		})
 		return
 	}
 	reason := q.admission.findChangeRefusalReason(stream, &command)
-	if reason == "" && q.estimates.isRetryLate(stream, &command) {
+	if reason == "" && q.estimates.IsRetryLate(stream, &command) {
 		reason = shard.ReasonContactVolume
 	}
 	if reason != "" {
-		r.proposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.RefuseChange{}}, nil, nil)
+		r.ProposeCommand(custody.Command{Stream: command.Stream, Operation: &custody.RefuseChange{}}, nil, nil)
 		_ = q.admission.logRefusal(protocol.BuildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *shard.RefusalError) {
-			if retry != nil && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
+			if retry != nil && q.Queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
 				call.Request.Command.Operation = &custody.Retry{IgnoresDependency: retry.IgnoresDependency, WriterDevice: retry.WriterDevice}
 				r.handleChangeStream(call)
 				return
@@ -52,7 +52,7 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, 
 		return
 	}
 	free := q.writers.reservations.reserveForChange(stream, &command)
-	r.proposeCommand(command, nil, func(result *custody.Result) {
+	r.ProposeCommand(command, nil, func(result *custody.Result) {
 		free()
 		r.sendCommandReply(result, false, call.Reply)
 	})

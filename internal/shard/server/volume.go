@@ -1,52 +1,19 @@
 package server
 
 import (
-	"cmp"
-
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/plan"
-	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/estimator"
 )
 
 // A refusal for contact volume needs proof, so this file counts only the bytes that are certain to need the link.
 // Admission promises no volume in return: later traffic and loss can make admitted bytes expire. See journal/admission-proof.md.
 
-// maxVolumeBytes keeps sums with a contact volume from overflowing.
-const maxVolumeBytes = 1 << 60
-
-// uncertainBytes has the pending bytes that may be on board without a report, or that expire before the next uplink.
-type uncertainBytes map[custody.Class]int64
-
-// sumUncertainBytes takes the volume of the cut-off stations from current.
-func sumUncertainBytes(view *custody.View, contactPlan *plan.Plan, current estimate.Forecast, progress estimate.OneWayProgress) uncertainBytes {
-	nextUplink, _ := contactPlan.EstimateDelivery(current.Spacecraft, current.Now, 1)
-	sums, autonomousBytes := uncertainBytes{}, map[custody.Class]uint64{}
-	for stream := range view.IterateStreams() {
-		class, pendingBytes := custody.Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}, stream.Out.CountPendingBytes()
-		byteCount := min(pendingBytes-min(pendingBytes, stream.CountUnreleasedBytes()), current.AutonomousBytes-autonomousBytes[class])
-		autonomousBytes[class] += byteCount
-		if byteCount += progress.SentBytes[stream.ID.Number]; findLastDeadline(stream) < cmp.Or(nextUplink, plan.MaxTime) {
-			byteCount = pendingBytes
-		}
-		sums[class] += int64(min(byteCount, pendingBytes))
-	}
-	return sums
-}
-
-// findLastDeadline returns the deadline of the stream's last outbound byte, or 0 if it holds none.
-func findLastDeadline(stream *custody.Stream) fleet.Time {
-	if extents := stream.Out.Extents; len(extents) > 0 {
-		return extents[len(extents)-1].Deadline
-	}
-	return 0
-}
-
 // sumCertainUsage returns each customer's saved bytes that must still cross the link, and the reservations of customer.
 // The result is valid until the next call.
 func (a *admitter) sumCertainUsage(customer fleet.CustomerID) map[fleet.CustomerID]*admission.Usage {
-	for id, saved := range a.queue.GetUsage() {
+	for id, saved := range a.Queue.GetUsage() {
 		if a.certainUsage[id] == nil {
 			a.certainUsage[id] = &admission.Usage{}
 		}
@@ -56,7 +23,7 @@ func (a *admitter) sumCertainUsage(customer fleet.CustomerID) map[fleet.Customer
 		}
 		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited; priority++ {
 			if byteCount := saved.GetPending(priority); byteCount > 0 {
-				sum.AddPending(priority, max(byteCount-a.estimates.countUncertainBytes(custody.Class{Customer: id, Priority: priority}), 0))
+				sum.AddPending(priority, max(byteCount-a.estimates.CountUncertainBytes(custody.Class{Customer: id, Priority: priority}), 0))
 			}
 		}
 	}
@@ -66,12 +33,12 @@ func (a *admitter) sumCertainUsage(customer fleet.CustomerID) map[fleet.Customer
 // countFreeVolume is as in queueSide, for the uplink.
 func (a *admitter) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64, bool) {
 	now := a.host.config.Clock.Now()
-	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.spacecraft.Name, now, now.Add(spec.Lifetime))
+	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.Spacecraft.Name, now, now.Add(spec.Lifetime))
 	if !isKnown {
 		return 0, false
 	}
 	usage := a.sumCertainUsage(spec.Customer)
-	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, maxVolumeBytes)))
+	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, estimator.MaxVolumeBytes)))
 	return max(carriedBytes-usage[spec.Customer].GetPending(spec.Priority), min(carriedBytes, smallBytes)), true
 }
 
@@ -79,16 +46,16 @@ func (a *admitter) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64,
 func (a *admitter) estimateVolumeRetry(open *custody.Open) fleet.Time {
 	spec, usage := &open.Spec, a.sumCertainUsage(open.Spec.Customer)
 	linkBytes := admission.CountLinkBytes(usage, spec.Customer, spec.Priority, usage[spec.Customer].GetPending(spec.Priority)+int64(open.ExpectedBytes))
-	return a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), spec.Lifetime, uint64(linkBytes))
+	return a.host.config.GetPlan().FindVolumeWindow(a.Spacecraft.Name, a.host.config.Clock.Now(), spec.Lifetime, uint64(linkBytes))
 }
 
 // fitsVolume reports whether the plan may carry byteCount bytes of stream at priority before their deadline, instead of its pending bytes.
 func (a *admitter) fitsVolume(stream *custody.Stream, priority fleet.Priority, byteCount uint64) bool {
-	deadline, customer := findLastDeadline(stream), stream.Spec.Customer
+	deadline, customer := estimator.FindLastDeadline(stream), stream.Spec.Customer
 	if byteCount == 0 || deadline == 0 {
 		return true
 	}
-	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.spacecraft.Name, a.host.config.Clock.Now(), deadline)
+	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.Spacecraft.Name, a.host.config.Clock.Now(), deadline)
 	usage := a.sumCertainUsage(customer)
 	usage[customer].AddPending(stream.Spec.Priority, -min(int64(stream.Out.CountPendingBytes()), usage[customer].GetPending(stream.Spec.Priority)))
 	ownBytes := int64(byteCount)

@@ -43,15 +43,15 @@ func TestOnlyBytesThatStillNeedTheLinkCauseARefusal(t *testing.T) {
 		"staged after the pass":           {routes: fixedRoutes{isReachable: true, hasLock: true}, lifetime: time.Hour, isSavedAfterPass: true, isRefused: true},
 	} {
 		l, q := startEstimateLeader(t, 0, test.routes)
-		config, start, contactPlan := q.estimates.forecaster.config, l.Now(), buildVolumePlan(t, estimateTestTime)
+		config, start, contactPlan := &q.host.config, l.Now(), buildVolumePlan(t, estimateTestTime)
 		config.GetPlan = func() *plan.Plan { return contactPlan }
 		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
 		if l.ObserveRoutes(1); test.isSavedAfterPass {
 			l.RunFor(time.Minute)
 		}
-		q.proposeCommand(0, custody.Command{Operation: &custody.Open{Spec: custody.Spec{Lifetime: test.lifetime}, RegistryVersion: 1 << 20}}, nil, func(result *custody.Result) {
-			q.proposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, savedBytes), nil)
-			q.proposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: savedBytes}}, nil, nil)
+		q.ProposeCommand(0, custody.Command{Operation: &custody.Open{Spec: custody.Spec{Lifetime: test.lifetime}, RegistryVersion: 1 << 20}}, nil, func(result *custody.Result) {
+			q.ProposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Append{}}, make([]byte, savedBytes), nil)
+			q.ProposeCommand(result.Stream.ID.Number, custody.Command{Operation: &custody.Release{Limit: savedBytes}}, nil, nil)
 		})
 		if l.RunFor(time.Minute); test.hasNewLeader {
 			l.restartLeadership()

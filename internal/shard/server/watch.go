@@ -66,7 +66,7 @@ func (t *writerTable) answerWatches(number uint64, stream *custody.Stream) {
 		default:
 			reply = t.buildStatusReply(w)
 		}
-		w.lastSeenAt = t.loop.Now()
+		w.lastSeenAt = t.Loop.Now()
 		t.unwatched.Add(number)
 		next.call.Reply(reply, nil)
 		return true

@@ -24,7 +24,7 @@ func TestWritesOfManyStreamsShareCalls(t *testing.T) {
 	}
 	for round := range roundCount {
 		if round == 1 {
-			g.replicas[1].proposeCommand(custody.Command{Stream: handles[fencedIndex].GetInfo().ID, OwnerEpoch: 9, Operation: &custody.Attach{}}, nil, nil)
+			g.replicas[1].ProposeCommand(custody.Command{Stream: handles[fencedIndex].GetInfo().ID, OwnerEpoch: 9, Operation: &custody.Attach{}}, nil, nil)
 		}
 		for index, handle := range handles {
 			data := bytes.Repeat([]byte{byte(index), byte(round)}, 1+index%7)

@@ -1,0 +1,33 @@
+package leader
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/credit"
+)
+
+const (
+	// WriteMemoryBytes is at most a send queue, whose overflow would make a gateway repeat all of its calls.
+	WriteMemoryBytes   = 32 << 20
+	ReceiveMemoryBytes = 88 << 20
+	// exportMemoryBytes gives one spacecraft 1.3 s of the fastest downlink.
+	exportMemoryBytes = 384 << 20
+	ReplicationBytes  = 3 << 20
+)
+
+// Budgets has the memory and the network that a node's customers share. Each direction
+// has its own part of both, so that a download never takes the credit of an upload.
+type Budgets struct {
+	// WriteMemory is for the senders' windows, and ReceiveMemory for the received bytes that are not yet saved.
+	WriteMemory, ReceiveMemory *credit.Budget
+	// ExportMemory is for the inbox streams that wait for a bucket.
+	ExportMemory *credit.Budget
+	// These are for the large payloads that are in a log but not committed.
+	WriteReplication, ReceiveReplication *credit.Budget
+}
+
+func NewBudgets() *Budgets {
+	return &Budgets{
+		WriteMemory: credit.NewBudget(WriteMemoryBytes), ReceiveMemory: credit.NewBudget(ReceiveMemoryBytes),
+		ExportMemory:     credit.NewBudget(exportMemoryBytes),
+		WriteReplication: credit.NewBudget(ReplicationBytes), ReceiveReplication: credit.NewBudget(ReplicationBytes),
+	}
+}

@@ -1,0 +1,213 @@
+// Package bulk admits large payloads to a shard's log, by their customers' credit.
+package bulk
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+
+	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/credit"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// A log commits in order, so a small command waits for all bytes that were proposed before it.
+// Large payloads therefore wait outside the log until their customer has credit. They also
+// wait while a follower of their shard lags, or while storing them would add to congestion.
+
+const (
+	// A sender needs its ACKs, so an upload without a turn for maxTurnInterval has ProgressPieceBytes saved regardless.
+	// The sender's retransmission timeout grows to several times that interval.
+	ProgressPieceBytes = 8 << 10
+	maxTurnInterval    = time.Second
+
+	// laggingBufferTimeout replaces protocol.BufferTimeout while a follower lags, because each stored byte then lengthens a failover.
+	laggingBufferTimeout = 15 * time.Second
+	// RetryInterval separates the checks of a payload that waits for something other than credit.
+	RetryInterval = 10 * time.Millisecond
+)
+
+// Proposer has the waiting payloads of one direction of a queue.
+type Proposer struct {
+	*leader.Context
+	window *Window
+	// isAwaitingClient, if not nil, is that of the queue's receiver.
+	isAwaitingClient func(number, offset uint64, timeout time.Duration) bool
+	waiting          map[uint64]*bulkQueue
+	// retries has the streams whose next payload is delayed by something other than credit.
+	retries *loop.WorkQueue[uint64]
+}
+
+// bulkQueue holds one stream's waiting proposals, in order.
+type bulkQueue struct {
+	proposals []bulkProposal
+	// transfer is nil unless the first proposal waits for credit.
+	transfer  *credit.Transfer
+	turnTimer loop.Timer
+}
+
+type bulkProposal struct {
+	command *custody.Command
+	offset  uint64
+	payload []byte
+	done    func(*custody.Result)
+}
+
+// NewProposer takes a nil isAwaitingClient for uploads.
+func NewProposer(context *leader.Context, window *Window, isAwaitingClient func(number, offset uint64, timeout time.Duration) bool) *Proposer {
+	p := &Proposer{Context: context, window: window, isAwaitingClient: isAwaitingClient, waiting: map[uint64]*bulkQueue{}}
+	p.retries = loop.NewWorkQueue(p.Loop, RetryInterval, p.requestCredit)
+	return p
+}
+
+// MustQueue reports whether byteCount bytes at a stream's offset wait outside the log.
+func (p *Proposer) MustQueue(number, offset uint64, byteCount int) bool {
+	return p.waiting[number] != nil || protocol.IsBulkPayload(offset, byteCount)
+}
+
+// ProposePayload is ProposeCommand for a stream's bytes at offset. Only the order within that stream's bytes is kept.
+// done gets nil if DropSavedProposals removes the proposal.
+func (p *Proposer) ProposePayload(number, offset uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
+	queue := p.waiting[number]
+	if !p.MustQueue(number, offset, len(payload)) || p.IsStopped {
+		p.ProposeCommand(number, command, payload, done)
+		return
+	}
+	if queue == nil {
+		queue = &bulkQueue{turnTimer: p.HostLoop.NewTimer(func() { p.proposeProgress(number) })}
+		p.waiting[number] = queue
+		queue.turnTimer.Reset(maxTurnInterval)
+	}
+	command.Stream = p.BuildID(number)
+	queue.proposals = append(queue.proposals, bulkProposal{new(command), offset, payload, done})
+	p.requestCredit(number)
+}
+
+func (p *Proposer) requestCredit(number uint64) {
+	queue := p.waiting[number]
+	if queue == nil || queue.transfer != nil {
+		return
+	}
+	transfer := &credit.Transfer{ByteCount: int64(len(queue.proposals[0].payload))}
+	if stream := p.Queue.GetStream(number); stream != nil {
+		transfer.Customer = stream.Spec.Customer
+	}
+	queue.transfer, transfer.OnStart = transfer, func() {
+		if queue.transfer = nil; p.isDelayed(number, queue.proposals[0].offset) {
+			p.retries.Add(number)
+			transfer.Finish()
+			return
+		}
+		p.proposeNext(number, transfer.Finish)
+		p.requestCredit(number)
+	}
+	p.window.AddBulkTransfer(transfer)
+}
+
+// isDelayed reports whether a payload must wait for a client or a follower. Expedited streams and the first bytes of a stream wait for no follower.
+func (p *Proposer) isDelayed(number, offset uint64) bool {
+	isUpload := p.isAwaitingClient == nil
+	if !isUpload && p.IsCongested() && p.isAwaitingClient(number, offset, protocol.CongestedBufferTimeout) {
+		return true
+	}
+	stream, isPreferred := p.Queue.GetStream(number), isUpload || !p.isAwaitingClient(number, offset, laggingBufferTimeout)
+	return stream != nil && stream.Spec.Priority != fleet.PriorityExpedited && offset >= admission.SmallStreamBytes && p.Shard.IsThrottled(isPreferred)
+}
+
+// proposeNext proposes a stream's first waiting payload, and calls returnCredit once that is applied or the leadership ends.
+func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
+	next := p.takeProposal(number)
+	done, byteCount, isUpload := next.done, len(next.payload), custody.IsOperation[custody.Append](next.command)
+	p.Shard.SubmitProposal(*next.command, next.payload, func(result *custody.Result) {
+		if result != nil {
+			p.window.RecordBulkDelay(byteCount, isUpload)
+			done(result)
+		}
+		returnCredit()
+	})
+}
+
+// proposeProgress proposes a copy of an upload's next bytes. The waiting payload overlaps them later.
+func (p *Proposer) proposeProgress(number uint64) {
+	queue, stream := p.waiting[number], p.Queue.GetStream(number)
+	queue.turnTimer.Reset(maxTurnInterval)
+	for _, next := range queue.proposals {
+		write := custody.GetOperation[custody.Append](next.command)
+		if stream == nil || write == nil || next.offset > stream.Out.Saved {
+			return
+		}
+		if start := int(stream.Out.Saved - next.offset); start < len(next.payload) {
+			command, end := *next.command, min(start+ProgressPieceBytes, len(next.payload))
+			command.Operation = new(SliceAppend(*write, next.payload, start, end, stream.Out.IsHashed))
+			p.Shard.ProposeCommand(command, next.payload[start:end], nil)
+			return
+		}
+	}
+}
+
+func (p *Proposer) takeProposal(number uint64) bulkProposal {
+	queue := p.waiting[number]
+	next := queue.proposals[0]
+	if queue.proposals[0], queue.proposals = (bulkProposal{}), queue.proposals[1:]; len(queue.proposals) > 0 {
+		queue.turnTimer.Reset(maxTurnInterval)
+	} else {
+		p.removeQueue(number)
+	}
+	return next
+}
+
+func (p *Proposer) removeQueue(number uint64) {
+	queue := p.waiting[number]
+	if queue.turnTimer.Stop(); queue.transfer != nil {
+		queue.transfer.Finish()
+	}
+	delete(p.waiting, number)
+}
+
+// DropSavedProposals removes a stream's payloads below savedOffset, whose ACK was committed while they waited.
+func (p *Proposer) DropSavedProposals(number, savedOffset uint64) {
+	for queue := p.waiting[number]; queue != nil && len(queue.proposals) > 0; {
+		if first := &queue.proposals[0]; first.offset+uint64(len(first.payload)) > savedOffset {
+			return
+		}
+		p.takeProposal(number).done(nil)
+	}
+}
+
+// ProposeAll proposes every waiting payload, regardless of credit.
+func (p *Proposer) ProposeAll() {
+	for _, number := range slices.Sorted(maps.Keys(p.waiting)) {
+		for p.waiting[number] != nil {
+			p.proposeNext(number, func() {})
+		}
+	}
+}
+
+// IsIdle reports whether no payload waits.
+func (p *Proposer) IsIdle() bool { return len(p.waiting) == 0 }
+
+// DiscardAll follows the end of the leadership.
+func (p *Proposer) DiscardAll() {
+	for number := range p.waiting {
+		p.removeQueue(number)
+	}
+}
+
+// SliceAppend returns the append of payload[start:end], given that of the whole payload.
+func SliceAppend(whole custody.Append, payload []byte, start, end int, isHashed bool) custody.Append {
+	part, hash := whole, api.ContentHash(whole.StartHash)
+	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(payload)
+	if isHashed {
+		_, _ = hash.Write(payload[:start])
+		part.StartHash = uint64(hash)
+		_, _ = hash.Write(payload[start:end])
+		part.EndHash = uint64(hash)
+	}
+	return part
+}
