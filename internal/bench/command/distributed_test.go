@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -68,6 +69,10 @@ func checkParts(t *testing.T, networkRows string) (reports []check.Report) {
 		var report check.Report
 		if requireSuccess(t, json.Unmarshal(content, &report)); len(report.Violations) > 0 || report.Totals.OutcomeCounts["delivered"] != 1 {
 			t.Errorf("%s ended with %v, expected 1 delivered stream and no violation: %s", name, runErr, content)
+		}
+		content, err = os.ReadFile(filepath.Join(directory, name, "history.jsonl"))
+		if requireSuccess(t, err); networkRows != "" && !regexp.MustCompile(`"cpu_load".*"gateway-3"`).Match(content) {
+			t.Errorf("the history of %s has no CPU load of gateway-3", name)
 		}
 		reports = append(reports, report)
 	}

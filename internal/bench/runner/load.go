@@ -26,7 +26,9 @@ func (r *runner) sampleCPULoad(ctx context.Context) {
 			if process, isFound := r.findProcess(name); !isFound {
 				continue
 			} else if status, err := process.NewStatus(); err == nil {
-				r.recordNow(history.Record{Type: history.TypeCPULoad, Gateway: name, Share: computeBusyShare(previous, current, status.CpusAllowedList)})
+				share := computeBusyShare(previous, current, status.CpusAllowedList)
+				r.recordNow(history.Record{Type: history.TypeCPULoad, Gateway: name, Share: share})
+				r.sendLoadReport(loadReport{name, share})
 			}
 		}
 	}

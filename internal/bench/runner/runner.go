@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -68,6 +69,8 @@ type runner struct {
 	stacks       stackPool
 	isPayloadOff sync.Map    // Node name to bool.
 	usage        usageTotals // Only a gateway part reads it.
+	// loadReportSocket is nil unless the run is a part with network.csv.
+	loadReportSocket *net.UDPConn
 }
 
 // Run writes the history and the nodes' logs into the output directory, replacing those of an earlier run.
@@ -156,6 +159,12 @@ func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err e
 		defer r.network.Close()
 		options.Network = r.network
 	}
+	if r.network != nil && r.Part != nil {
+		if err := r.listenForLoadReports(); err != nil {
+			return err
+		}
+		defer r.loadReportSocket.Close()
+	}
 	earlier := listEarlierContacts(r.Workload)
 	if len(earlier) > 0 {
 		options.LeadTime = workload.ToDuration(-earlier[0].Start)
@@ -207,7 +216,7 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 	}()
 	observers := []func(context.Context){r.sampleUsage, r.sampleCPULoad, r.collectProfiles}
 	if !r.IsGatewayPart() {
-		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.pollLeaders, r.sampleSites, r.detectSaturation, r.logProgress)
+		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.pollInbox, r.pollLeaders, r.sampleSites, r.detectSaturation, r.logProgress, r.recordLoadReports)
 	}
 	for _, task := range observers {
 		tasks.Go(func() { task(ctx) })

@@ -47,5 +47,13 @@ func isOperatorPacket(packet header.IPv4) bool {
 	return isOperator(packet.SourceAddressSlice()) || isOperator(packet.DestinationAddressSlice())
 }
 
+// ListSliceOperators returns the address at which each slice's own process is reached unimpaired.
+func (p *Part) ListSliceOperators() (addresses []netip.Addr) {
+	for index := range p.SliceCount {
+		addresses = append(addresses, partIndex(len(p.GatewayAddresses)+index).getAddress(operatorOffset))
+	}
+	return addresses
+}
+
 // GetGatewayPartAddress returns the address of the gateway with index, in a network that spans several machines.
 func GetGatewayPartAddress(index int) netip.Addr { return partIndex(index).getAddress(firstNodeOffset) }
