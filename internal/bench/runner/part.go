@@ -2,17 +2,18 @@ package runner
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/bench/history"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
-	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 	"github.com/kovarra-orbital/passvpn/internal/sim/ground"
 	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
@@ -26,9 +27,10 @@ const (
 
 // distributedRun is the file that every machine of a distributed run reads. It holds the cluster's secrets.
 type distributedRun struct {
-	Version    int                  `json:"version"`
-	Deployment *deploy.Deployment   `json:"deployment"`
-	Slices     []*workload.Workload `json:"slices"`
+	Version    int                `json:"version"`
+	Deployment *deploy.Deployment `json:"deployment"`
+	// Slices are encoded workloads, of which a part decodes one.
+	Slices []json.RawMessage `json:"slices"`
 	// GatewayAddresses are those of the machines. With a ground network, Deployment has others.
 	GatewayAddresses []string `json:"gateway_addresses"`
 	// MinDelayMS is the shortest delay in the ground network.
@@ -37,18 +39,20 @@ type distributedRun struct {
 
 // PrepareDistributedRun splits source into sliceCount slices, and writes them to path with a new deployment.
 // See cluster.Fleet.GenerateDeployment for gatewayAddresses.
-func PrepareDistributedRun(path string, source *workload.Workload, gatewayAddresses []string, sliceCount int) (err error) {
+func PrepareDistributedRun(path string, source *workload.Workload, gatewayAddresses []string, sliceCount int) error {
 	run := distributedRun{Version: distributedRunVersion, GatewayAddresses: gatewayAddresses, MinDelayMS: source.FindMinDelayMS()}
-	run.Slices, err = source.SplitFleet(sliceCount)
+	workloads, err := source.SplitFleet(sliceCount)
 	if err := errors.Join(err, validateFaults(source)); err != nil {
 		return err
 	}
 	whole := &cluster.Fleet{Scenario: source.Scenario}
-	for _, slice := range run.Slices {
+	for _, slice := range workloads {
 		part, _, err := buildFleet(slice)
-		if err != nil {
+		encoded, encodeErr := json.Marshal(slice)
+		if err := errors.Join(err, encodeErr); err != nil {
 			return err
 		}
+		run.Slices = append(run.Slices, encoded)
 		whole.Stations, whole.Spacecraft = append(whole.Stations, part.Stations...), append(whole.Spacecraft, part.Spacecraft...)
 		whole.Customers, whole.Accounts = append(whole.Customers, part.Customers...), append(whole.Accounts, part.Accounts...)
 	}
@@ -61,7 +65,11 @@ func PrepareDistributedRun(path string, source *workload.Workload, gatewayAddres
 	if run.Deployment, err = whole.GenerateDeployment(nodeAddresses); err != nil {
 		return err
 	}
-	return deploy.WriteJSONFile(path, run)
+	content, err := json.Marshal(run) // Indentation would double the size.
+	if err != nil {
+		return err
+	}
+	return deploy.WriteFile(path, content)
 }
 
 // translateAddresses replaces the hosts of the gateways' machines with their addresses in the ground network.
@@ -82,21 +90,27 @@ func translateAddresses(gatewayAddresses []string, sliceCount int) (translated [
 // LoadPart sets Workload, Part and NetworkPart for one part of the distributed run in path. name is slice-N or gateway-N.
 func (o *Options) LoadPart(path, name string, startTime time.Time) error {
 	var run distributedRun
-	if err := node.ReadJSONFile(path, &run); err != nil {
+	content, err := os.ReadFile(path)
+	if err != nil {
 		return err
+	} else if err := json.Unmarshal(content, &run); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	if run.Version != distributedRunVersion || run.Deployment == nil || len(run.Slices) == 0 || slices.Contains(run.Slices, nil) {
+	if run.Version != distributedRunVersion || run.Deployment == nil || len(run.Slices) == 0 {
 		return fmt.Errorf("%s has version %d, expected %d with a deployment and slices", path, run.Version, distributedRunVersion)
 	}
 	o.Part = &cluster.Part{Deployment: run.Deployment, StartTime: startTime}
 	o.NetworkPart = &ground.Part{GatewayAddresses: run.GatewayAddresses, SliceCount: len(run.Slices), MinDelay: workload.ToDuration(run.MinDelayMS / 1000)}
 	for index, slice := range run.Slices {
 		if name == fmt.Sprint("slice-", index+1) {
-			o.Workload, o.NetworkPart.Index = slice, slice.GatewayCount+index
-			return nil
+			o.Workload, o.NetworkPart.Index = &workload.Workload{}, len(run.GatewayAddresses)+index
+			return json.Unmarshal(slice, o.Workload)
 		}
 	}
-	first := run.Slices[0]
+	var first workload.Workload
+	if err := json.Unmarshal(run.Slices[0], &first); err != nil {
+		return err
+	}
 	if !slices.Contains(first.ListGateways(), name) {
 		return fmt.Errorf("part is %q, expected slice-1 to slice-%d or gateway-1 to gateway-%d", name, len(run.Slices), first.GatewayCount)
 	}

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	readyTimeout      = 5 * time.Minute
-	readyPollInterval = 50 * time.Millisecond
+	readyTimeout = 5 * time.Minute
+	// The interval grows with the wait, because dozens of parts would otherwise keep a starting gateway busy with its status.
+	minReadyPollInterval = 50 * time.Millisecond
+	maxReadyPollInterval = time.Second
 )
 
 var (
@@ -44,7 +46,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func pollWhileRunning(ctx context.Context, processes []*process, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	for {
+	for start := time.Now(); ; {
 		for _, process := range processes {
 			if err := process.checkRunning(); err != nil {
 				return err
@@ -55,7 +57,7 @@ func pollWhileRunning(ctx context.Context, processes []*process, attempt func(co
 			return nil
 		}
 		select {
-		case <-time.After(readyPollInterval):
+		case <-time.After(min(max(minReadyPollInterval, time.Since(start)/10), maxReadyPollInterval)):
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
