@@ -1,6 +1,7 @@
 package filecmd_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +12,11 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/cli/clitest"
 	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -81,6 +84,15 @@ func TestReceiveCopiesToEquallyNamedBucketsOfTwoStores(t *testing.T) {
 // remoteDestination has its moved parts in the state directory, as a bucket does.
 type remoteDestination struct{ filetransfer.Directory }
 
+func describeInbox(t *testing.T, f *transferFixture) (description []string) {
+	engineer := f.NewClient(apitest.Engineer)
+	for _, listed := range clitest.RequireResult(engineer.ListStreams(t.Context(), client.StreamFilter{DeviceID: uint32(fleet.InboxDevice), IsPending: true, IncludesAll: true})).Streams {
+		stream := clitest.RequireResult(engineer.GetStream(t.Context(), listed.ID))
+		description = append(description, fmt.Sprintf("%s (%d bytes, complete %t, paused %t)", stream.ID, stream.ReplySavedBytes, stream.IsReplyComplete, stream.IsReplyPaused))
+	}
+	return description
+}
+
 func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 	f := startTransferFixture(t)
 	setDownlinkShare(f.Cluster, 20<<20)
@@ -94,7 +106,7 @@ func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 		receiver := clitest.RequireResult(transfers.NewReceiver(filetransfer.ReceiveOptions{Destination: destination, IsRemoving: true}))
 		for deadline := time.Now().Add(2 * time.Minute); !isExpected(clitest.RequireResult(receiver.ReceiveFiles(t.Context()))); time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("timeout waiting for the result of the token %s", token)
+				t.Fatalf("timeout waiting for the result of the token %s; the inbox has %s", token, describeInbox(t, f))
 			}
 		}
 	}

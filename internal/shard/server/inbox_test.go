@@ -56,3 +56,36 @@ func TestEachPriorityOfInboxStreamsLeavesRoomForTheHigherOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestLongestInboxStreamFinishesWhenIncompleteOnesFillTheShare(t *testing.T) {
+	f := startStreamLimitFixture(t, "")
+	q := f.hosts["leader"].replicas[1].queues[1]
+	const shareBytes, streamBytes = 1 << 20, 800 << 10
+	q.Spacecraft.DownlinkLimitBytes = 3 * shareBytes
+	spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Lifetime: time.Hour}
+	q.store.SaveReports([]custody.Report{{Number: 1, Spec: spec, Saved: streamBytes}, {Number: 3, Spec: spec, Saved: streamBytes, End: custody.EndFIN}, {Number: 5, Spec: spec}})
+	receiveBytes := func(number, start, end uint64) {
+		q.receiver.SaveData(number, start, make([]byte, end-start))
+		f.RunFor(time.Second)
+		q.receiver.Pressure.UpdatePressure()
+	}
+	expectPaused := func(expected [3]bool) {
+		t.Helper()
+		for index := range expected {
+			if isPaused := q.shard.describeStream(q.Queue.GetStream(uint64(2*index + 1))).Info.IsReplyPaused; isPaused != expected[index] {
+				t.Fatalf("stream %d has IsReplyPaused %t, expected %t", 2*index+1, isPaused, expected[index])
+			}
+		}
+	}
+	receiveBytes(1, 0, 500<<10)
+	receiveBytes(3, 0, 600<<10)
+	expectPaused([3]bool{true, false, true})
+	if class := q.store.GetStorageClass(1, 3, true); class != admission.StorageReserve || !q.store.HasSpace(1, 0, true) {
+		t.Fatalf("the longest stream has the storage class %d or no space, expected the reserve", class)
+	}
+	receiveBytes(3, 600<<10, streamBytes)
+	expectPaused([3]bool{true, false, true})
+	if q.Queue.GetStream(3).In.IsReceiving() || q.store.HasSpace(1, 0, true) {
+		t.Error("the longest stream is incomplete, or the overdraft has outlasted it")
+	}
+}

@@ -48,7 +48,9 @@ func (r *replica) describeStream(stream *custody.Stream) protocol.StreamReply {
 	}
 	q := r.queues[stream.ID.Spacecraft]
 	info := q.estimates.DescribeStream(stream)
-	info.IsReplyPaused = stream.In.IsReceiving() && stream.In.PeerSaved > stream.In.Saved && q.receiver.Pressure.IsPausedForStorage(stream)
+	// An inbox stream stands for its whole inbox, where an older stream may have the bytes that wait.
+	isWaiting := stream.In.PeerSaved > stream.In.Saved || stream.Device == fleet.InboxDevice
+	info.IsReplyPaused = stream.In.IsReceiving() && isWaiting && q.receiver.Pressure.IsPausedForStorage(stream)
 	info.IsNearStreamLimit = q.admission.isNearStreamLimit(stream.Spec.Customer)
 	return protocol.StreamReply{Info: &info}
 }

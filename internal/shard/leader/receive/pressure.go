@@ -25,6 +25,8 @@ const (
 	minPausedBacklogBytes = 256 << 10
 	// On a saturated network a pause takes seconds to act, so beyond this overdraft the frames of paused streams are dropped.
 	MaxOverdraftBytes = 16 << 20
+	// maxFinishingBytes is how far the stream of findFinishingStream may exceed the share. It holds the file agent's largest stream.
+	maxFinishingBytes = 17 << 20
 )
 
 // Backpressure decides which of the peer's streams are paused.
@@ -52,6 +54,8 @@ type customerPressure struct {
 	lacksReserve bool
 	// lacksReaderReserve says the same of a long stream that has a reader.
 	lacksReaderReserve bool
+	// finishingNumber is the result of findFinishingStream.
+	finishingNumber uint64
 }
 
 func (c customerPressure) pausesInbox(priority fleet.Priority) bool {
@@ -82,7 +86,7 @@ func (p *Backpressure) GetStoragePressure(customer fleet.CustomerID) admission.P
 func (p *Backpressure) IsPausedForStorage(stream *custody.Stream) bool {
 	in, pressure := &stream.In, p.byCustomer[stream.Spec.Customer]
 	if stream.Device == fleet.InboxDevice {
-		return pressure.pausesInbox(stream.Spec.Priority)
+		return pressure.pausesInbox(stream.Spec.Priority) && stream.ID.Number != pressure.finishingNumber
 	}
 	switch pressure.storage {
 	case admission.PressureNone:
@@ -123,6 +127,8 @@ func (p *Backpressure) GetStorageClass(customer fleet.CustomerID, number uint64,
 		return admission.StorageDefault
 	}
 	switch stream := p.Queue.GetStream(number); {
+	case number == pressure.finishingNumber:
+		return admission.StorageReserve
 	case stream == nil && isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice && pressure.pausesInbox(stream.Spec.Priority):
 		return admission.StorageNone
 	case pressure.storage == admission.PressureNone:
@@ -149,7 +155,35 @@ func (p *Backpressure) HasSpace(customer fleet.CustomerID, precedingBytes uint64
 
 func (p *Backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
 	heldBytes := p.Queue.GetCustomerUsage(customer).InboundBytes + int64(pendingBytes)
-	return heldBytes-p.trickleBytes[customer] < GuaranteedReceiveBytes || p.Shard.GetFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
+	limitBytes := p.shareBytes + p.shareBytes/smallOverdraftDivisor
+	if p.byCustomer[customer].finishingNumber != 0 {
+		limitBytes += maxFinishingBytes
+	}
+	return heldBytes-p.trickleBytes[customer] < GuaranteedReceiveBytes || p.Shard.GetFreeBytes() > 0 && heldBytes < limitBytes
+}
+
+// findFinishingStream returns the number of the inbox stream that continues during a pause, or 0. Only a complete stream can be freed,
+// so a pause that incomplete streams cause by themselves would never end. The longest one then continues, unless it alone causes the pause.
+func (p *Backpressure) findFinishingStream(customer fleet.CustomerID, usage *admission.Usage) uint64 {
+	if usage.InboundBytes >= p.shareBytes+maxFinishingBytes || p.countReceivableDiskBytes(customer) == 0 {
+		return 0
+	}
+	var longest *custody.Stream
+	var incompleteBytes int64
+	for _, stream := range p.Queue.ListStreams(func(stream *custody.Stream) bool {
+		return stream.Spec.Customer == customer && stream.Device == fleet.InboxDevice && stream.In.IsReceiving() && stream.In.CountHeldBytes() > 0
+	}) {
+		if incompleteBytes += int64(stream.In.CountHeldBytes()); longest == nil || stream.In.CountHeldBytes() > longest.In.CountHeldBytes() {
+			longest = stream
+		}
+	}
+	if longest == nil {
+		return 0
+	}
+	if limitBytes := admission.LimitInboxUsage(p.shareBytes, longest.Spec.Priority); incompleteBytes < limitBytes || int64(longest.In.CountHeldBytes()) >= limitBytes {
+		return 0
+	}
+	return longest.ID.Number
 }
 
 // hasReaderReserve keeps half of the overdraft for small streams, because any number of long ones can have a reader that frees nothing.
@@ -212,6 +246,8 @@ func (p *Backpressure) UpdatePressure() {
 		}
 		if p.Totals.IsExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
+		} else if pressure.pausedInboxCount > 0 && p.receiver.side.PassesThrough() {
+			pressure.finishingNumber = p.findFinishingStream(customer, usage)
 		}
 		if delete(p.trickleBytes, customer); pressure.storage == admission.PressureFull && !p.receiver.side.PassesThrough() {
 			p.trickleBytes[customer] = p.countTrickleBytes(customer)
