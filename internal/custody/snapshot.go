@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// typicalStreamBytes sizes a snapshot's buffer.
-	typicalStreamBytes = 640
+	// typicalStreamBytes and typicalExtentBytes size a snapshot's buffer.
+	typicalStreamBytes, typicalExtentBytes = 640, 29
 	// snapshotVersion is the first byte of a snapshot. Package migrate reads the earlier versions.
 	snapshotVersion = 7
 )
@@ -58,6 +58,9 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
+		for _, usage := range queue.usage {
+			sizeBytes += int(usage.OutboundExtentCount+usage.InboundExtentCount) * typicalExtentBytes
+		}
 		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, QueueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams,

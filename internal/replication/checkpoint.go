@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -133,13 +134,14 @@ func (h *Host) startCheckpoint() {
 func (h *Host) captureGroups(done func(encoders []func() []byte, getSizeBytes func() int64)) {
 	groups, sizeBytes, maySleep := h.listGroups(), int64(0), h.config.Sleep != nil && !h.isSpaceLow()
 	encoders, pendingCount := make([]func() []byte, len(groups)+1), len(groups)+1
+	var part bytes.Buffer
 	addPart := func(index int, buildPart func() *checkpoint) {
 		encoders[index] = func() []byte {
-			part := wire.Encode(buildPart())
-			if sizeBytes += int64(len(part)); maySleep {
-				h.config.Sleep(time.Duration(len(part)) * time.Second / checkpointBytesPerSecond)
+			wire.EncodeInto(&part, buildPart())
+			if sizeBytes += int64(part.Len()); maySleep {
+				h.config.Sleep(time.Duration(part.Len()) * time.Second / checkpointBytesPerSecond)
 			}
-			return part
+			return part.Bytes()
 		}
 		if pendingCount--; pendingCount == 0 {
 			done(encoders, func() int64 { return sizeBytes })

@@ -64,7 +64,11 @@ func saveCheckpoint(config Config, encodePart func() []byte, position Position) 
 		yield(binary.LittleEndian.AppendUint32(nil, checksum))
 	}
 	if config.IsOnlyCopy {
-		parts = slices.Values(slices.Collect(parts))
+		var content []byte
+		for part := range parts {
+			content = append(content, part...)
+		}
+		parts = slices.Values([][]byte{content})
 	}
 	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).SaveParts(parts); err != nil || !config.IsOnlyCopy {
 		return err
@@ -118,7 +122,7 @@ func (l *Log) extendReserve(checkpointBytes int) {
 
 // StartCheckpoint begins a checkpoint of the state that results from every record whose callback has run. The returned function
 // must be called, at any later time. It saves that state, then deletes the earlier segments that were not in use. Each encoder runs
-// once in the background, and its part of the state is written before the next runs. Only one checkpoint may be in progress.
+// once in the background, and its part of the state is written before the next runs, which may reuse its array. Only one checkpoint may be in progress.
 func (l *Log) StartCheckpoint(isInUse func(segment uint32) bool) (write func(encoders []func() []byte, done func(error))) {
 	position, unused := l.end, slices.DeleteFunc(slices.Sorted(maps.Keys(l.GetSegmentSizes())), isInUse)
 	l.isCheckpointing = true

@@ -60,17 +60,21 @@ func Encode(value any) []byte { return AppendEncoded(nil, value) }
 // AppendEncoded appends the result of Encode to data.
 func AppendEncoded(data []byte, value any) []byte {
 	buffer := scratchBuffers.Get().(*bytes.Buffer)
-	buffer.Reset()
-	buffer.WriteByte(Version)
-	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	if buffer.Cap() <= maxScratchBytes {
+	if EncodeInto(buffer, value); buffer.Cap() <= maxScratchBytes {
 		defer scratchBuffers.Put(buffer)
 	} else if data == nil {
 		return buffer.Bytes()
 	}
 	return append(data, buffer.Bytes()...)
+}
+
+// EncodeInto replaces the content of buffer by the result of Encode.
+func EncodeInto(buffer *bytes.Buffer, value any) {
+	buffer.Reset()
+	buffer.WriteByte(Version)
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
 }
 
 // Decode decodes the start of data into the pointer value, and returns the
