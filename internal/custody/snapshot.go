@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
@@ -16,6 +17,8 @@ import (
 const (
 	// typicalStreamBytes and typicalExtentBytes size a snapshot's buffer.
 	typicalStreamBytes, typicalExtentBytes = 640, 29
+	// Encoding yields its processor after yieldStreamCount streams. Otherwise each step of a commit could wait for a whole time slice of 20 ms.
+	yieldStreamCount = 256
 	// snapshotVersion is the first byte of a snapshot. Package migrate reads the earlier versions.
 	snapshotVersion = 7
 )
@@ -76,14 +79,21 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		state.Records, state.Blobs = records.ListAllRecords(), blobs.BuildSnapshot()
 		encoded := slices.Grow(wire.AppendEncoded([]byte{snapshotVersion}, &state), sizeBytes)
 		var current Stream
+		encodedCount := 0
+		appendStream := func(stream *Stream) {
+			encoded = wire.AppendEncoded(encoded, stream)
+			if encodedCount++; encodedCount%yieldStreamCount == 0 {
+				runtime.Gosched()
+			}
+		}
 		for _, queue := range state.Queues {
 			slices.SortFunc(queue.Streams, compareStreams)
 			for _, stream := range queue.Streams {
-				encoded = wire.AppendEncoded(encoded, capture.copyStream(&current, stream))
+				appendStream(capture.copyStream(&current, stream))
 			}
 		}
 		for stream := range (RecentHistory{streams: finished}).IterateStreams {
-			encoded = wire.AppendEncoded(encoded, stream)
+			appendStream(stream)
 		}
 		return encoded
 	}
