@@ -15,7 +15,7 @@ test:
 	go test -count 1 -parallel $(PARALLELISM) -timeout 30m $(TEST_FLAGS) ./test
 
 # The race detector takes minutes on these packages, whose tests share no memory between goroutines.
-SEQUENTIAL_PACKAGES := bench/command bench/generate control custody link node/linkdriver orbit replication sim/deterministic
+SEQUENTIAL_PACKAGES := bench/command bench/generate control custody custody/statemachine link node/linkdriver orbit replication sim/deterministic
 RACE_PACKAGES = $(filter-out $(SEQUENTIAL_PACKAGES:%=$(MODULE)/internal/%),$(PACKAGES))
 # These acceptance tests run again with the race detector in every node process.
 RACE_TESTS := TestToolsWithoutRootThroughConnectAndProxy|TestConnectionSurvivesRestartOfEachNodeOnItsPath|TestPassReportsAndUsageSurviveGatewayCrashes

@@ -39,8 +39,8 @@ var mutations = []mutation{
 		"mass-los", check.PromiseP2, "after LOS",
 	},
 	{
-		"every second refused event is dropped", "custody", "(t *transaction) addEvent",
-		"if event.Kind == EventRefused && event.DeviceAddress.Port()%2 == 0 { return }",
+		"every second refused event is dropped", "custody/statemachine", "(t *transaction) addEvent",
+		"if event.Kind == custody.EventRefused && event.DeviceAddress.Port()%2 == 0 { return }",
 		"overfull-queue", check.PromiseP3, "without a refused event",
 	},
 	{
@@ -48,21 +48,21 @@ var mutations = []mutation{
 		"overfull-queue", check.PromiseP3, "over its limit",
 	},
 	{
-		"a transmitted datagram stays queued", "custody", "(t *transaction) takeDatagrams",
+		"a transmitted datagram stays queued", "custody/statemachine", "(t *transaction) takeDatagrams",
 		"if t.index%2 == 0 { defer t.queue.setDatagrams(command.Class, t.queue.datagrams[command.Class]); defer func() { t.result.FreedPayloads = nil }() }",
 		"handover-chain", check.PromiseP4, "times",
 	},
 	{
-		"every datagram is discarded", "custody", "(t *transaction) saveDatagram", "return",
+		"every datagram is discarded", "custody/statemachine", "(t *transaction) saveDatagram", "return",
 		"mass-los", check.PromiseP5, "datagrams that met no fault",
 	},
 	{
-		"most datagram expiries have no event", "custody", "(t *transaction) addEvent",
-		"if event.Kind == EventDatagramExpired && event.DeviceAddress.Port()%4 != 0 { return }",
+		"most datagram expiries have no event", "custody/statemachine", "(t *transaction) addEvent",
+		"if event.Kind == custody.EventDatagramExpired && event.DeviceAddress.Port()%4 != 0 { return }",
 		"wrong-plan", check.PromiseP5, "without a datagram_expired event",
 	},
 	{
-		"an expired stream is reported as delivered", "custody", "(t *transaction) setState", "if state == StateExpired { state = StateDelivered }",
+		"an expired stream is reported as delivered", "custody/statemachine", "(t *transaction) setState", "if state == custody.StateExpired { state = custody.StateDelivered }",
 		"wrong-plan", check.PromiseOutcome, "was reported delivered",
 	},
 	{

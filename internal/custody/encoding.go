@@ -13,6 +13,7 @@ import (
 // Then come the varints of a compactOperation, or else a wire value, unless the operation has no fields.
 
 // OperationKinds has, read-only, a zero value of each type of Operation. Its index is stored, so a new type goes at the end.
+// Package statemachine has a case for each in apply.go.
 var OperationKinds = []Operation{
 	nil,
 	new(Append), new(Release), new(Receive), new(Merge), new(MarkDelivered), new(RaiseReadLimit), new(Confirm), new(Attach), new(Detach),

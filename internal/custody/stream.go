@@ -5,7 +5,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// Stream is one side's record of a stream. Only Machine modifies it.
+// Stream is one side's record of a stream. Only package statemachine modifies it.
 type Stream struct {
 	ID       fleet.StreamID
 	Sequence uint64
@@ -167,38 +167,17 @@ func (i *Inbound) IsReceiving() bool { return i.End == EndNone && i.Stop == Stop
 // It is at most PeerSaved or Saved, so a peer that has lost any of those bytes contradicts its own report.
 func (i *Inbound) GetReadLimit() uint64 { return max(i.Saved, min(i.ReadLimit, i.PeerSaved)) }
 
-func (s *Stream) raiseReadLimit(limit uint64) {
-	if s.In.IsReceiving() && (s.IsEstablished || s.isForInbox()) {
-		s.In.ReadLimit = max(s.In.ReadLimit, limit)
-	}
-}
-
-// endEarly ends the direction with a RST after the bytes saved so far, unless it has ended.
-func (i *Inbound) endEarly() {
-	if i.End == EndNone {
-		i.End = EndReset
-	}
-}
-
-// isFinished reports whether the record remains only as history.
-func (s *Stream) isFinished() bool {
-	return s.IsLinkDone && s.State.IsOutcome() && !s.hasConnection() &&
-		s.Out.CountHeldBytes() == 0 && s.In.CountHeldBytes() == 0
-}
-
-func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetached }
-
 // countInboundInDoubt returns the unacknowledged bytes that the local receiver may have been given, or may yet be.
 func (s *Stream) countInboundInDoubt() uint64 {
 	if s.MayHaveDeliveredMore {
 		return s.countOverriddenInDoubt()
 	}
 	// The inbox's collectors have no connection. They copy a stream once it is complete, or from the leader's memory below its read limit.
-	hasReceiver := s.IsEstablished || s.In.ReadLimit > 0 || s.isForInbox() && s.In.End == EndFIN
-	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !hasReceiver {
+	hasReceiver := s.IsEstablished || s.In.ReadLimit > 0 || s.IsForInbox() && s.In.End == EndFIN
+	if (s.In.IsCut || s.Reason == StopReasons[StopRefused] || s.Reason == StopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !hasReceiver {
 		return 0
 	}
-	if s.ID.IsFromSpace() && s.Reason == reasonRestored {
+	if s.ID.IsFromSpace() && s.Reason == ReasonRestored {
 		return max(s.In.Saved, s.In.PeerSaved) - s.In.Delivered
 	}
 	return s.In.GetReadLimit() - s.In.Delivered
@@ -213,12 +192,12 @@ func (s *Stream) BuildInfo() StreamInfo {
 		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, ReadPaths: s.ReadPaths, Dependency: s.Dependency, FirstAttempt: s.FirstAttempt,
 		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused, IsTentative: s.IsTentative,
 		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
-		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,
+		Deadline: s.Out.GetDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,
 		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,
 		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End, ExpectedBytes: s.ExpectedBytes,
 	}
 	if info.Deadline == 0 {
-		info.Deadline = s.In.getDeadline()
+		info.Deadline = s.In.GetDeadline()
 	}
 	if s.State == StateUnconfirmed {
 		info.InDoubtBytes = s.Out.SendLimit - s.Out.Delivered
@@ -227,7 +206,7 @@ func (s *Stream) BuildInfo() StreamInfo {
 		info.InDoubtBytes = s.Out.Saved - s.Out.Delivered
 	}
 	if s.MayHaveSentMore && (s.State == StateUnconfirmed || s.State.IsOutcome() && s.State != StateDelivered) {
-		info.InDoubtBytes = unknownInDoubtBytes
+		info.InDoubtBytes = UnknownInDoubtBytes
 	}
 	return info
 }

@@ -1,30 +1,11 @@
 package custody
 
 import (
+	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file has the operations on Command.Stream.
-
-type streamOperation interface {
-	applyToStream(t *transaction, stream *Stream)
-}
-
-// admitEdge reports whether the command's OwnerEpoch is current, and otherwise fails the command.
-func (t *transaction) admitEdge(stream *Stream) bool {
-	if stream.IsFenced(t.ownerEpoch) {
-		t.result.Failure = FailureFenced
-	}
-	return t.result.Failure == FailureNone
-}
-
-// admitRequest is admitEdge for the time of a user's request.
-func (t *transaction) admitRequest(stream *Stream, requestedAt fleet.Time) bool {
-	if t.precedesRefusal(stream, requestedAt) {
-		t.result.Failure = FailureSuperseded
-	}
-	return t.result.Failure == FailureNone
-}
 
 // Append saves the entry's payload at Offset of the outbound direction, then the FIN if IsFIN.
 type Append struct {
@@ -39,24 +20,6 @@ type Append struct {
 	WriterDevice fleet.DeviceID `cbor:",omitempty"`
 }
 
-func (o *Append) applyToStream(t *transaction, stream *Stream) {
-	switch {
-	case !t.admitEdge(stream):
-	case t.isPlainAppend(stream, o):
-		t.applyPlainAppend(stream)
-	default:
-		t.applyAppend(stream, o)
-	}
-}
-
-func (t *transaction) applyAppend(stream *Stream, write *Append) {
-	t.updateStream(stream, func() {
-		if t.appendBytes(stream, write); t.result.HasAppended {
-			stream.recordDevices(write.WriterDevice)
-		}
-	})
-}
-
 // Release raises the send limit. BootID and Process are those of the current PeerBoot.
 type Release struct {
 	Limit, BootID uint64
@@ -69,21 +32,8 @@ type Release struct {
 	SliceLength int `cbor:",omitempty"`
 }
 
-func (o *Release) applyToStream(t *transaction, stream *Stream) {
-	t.releaseStream(stream, o, getSliceLimit(o.SliceLength))
-}
-
 // Receive saves the entry's payload at Offset of the inbound direction.
 type Receive struct{ Offset uint64 }
-
-func (o *Receive) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.receiveBytes(stream, o) })
-}
-
-func (o *Merge) applyToStream(t *transaction, stream *Stream) {
-	merged := Extent{Index: t.index, Offset: o.Offset, End: o.Offset + t.payloadBytes}
-	t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(o.IsInbound).mergeExtents(merged, t.result) })
-}
 
 // MarkDelivered records what the local receiver has acknowledged.
 type MarkDelivered struct {
@@ -93,25 +43,11 @@ type MarkDelivered struct {
 	OverdueAt fleet.Time `cbor:",omitempty"`
 }
 
-func (o *MarkDelivered) applyToStream(t *transaction, stream *Stream) {
-	if t.admitEdge(stream) {
-		t.updateStream(stream, func() { t.markDelivered(stream, *o) })
-	}
-}
-
 // RaiseReadLimit sets a new Inbound.ReadLimit.
 type RaiseReadLimit struct{ Limit uint64 }
 
-func (o *RaiseReadLimit) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { stream.raiseReadLimit(o.Limit) })
-}
-
 // Confirm says that the client of a tentative stream was not refused.
 type Confirm struct{}
-
-func (*Confirm) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, stream.confirmOpen)
-}
 
 // Attach raises the stream's owner epoch, and saves Connection unless it is nil.
 type Attach struct {
@@ -131,13 +67,6 @@ type Attach struct {
 	AlsoRetracted []uint64 `cbor:",omitempty"`
 }
 
-func (o *Attach) applyToStream(t *transaction, stream *Stream) {
-	if t.admitEdge(stream) {
-		t.updateStream(stream, func() { t.attachEdge(stream, o, t.ownerEpoch) })
-		t.retractConnections(o.AlsoRetracted)
-	}
-}
-
 // Detach records the end of the local connection.
 type Detach struct {
 	Stop            Stop
@@ -150,18 +79,8 @@ type Detach struct {
 	IsInContact bool `cbor:",omitempty"`
 }
 
-func (o *Detach) applyToStream(t *transaction, stream *Stream) {
-	if t.isInContact = o.IsInContact; t.admitEdge(stream) {
-		t.updateStream(stream, func() { t.detachEdge(stream, *o) })
-	}
-}
-
 // SaveDeadlines adds the peer's marks to Inbound.PeerDeadlines.
 type SaveDeadlines struct{ Marks []DeadlineMark }
-
-func (o *SaveDeadlines) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.addPeerDeadlines(stream, o.Marks...) })
-}
 
 // SetPriority changes the priority of a stream's remaining bytes.
 type SetPriority struct {
@@ -170,12 +89,6 @@ type SetPriority struct {
 	RequestID uint64 `cbor:",omitempty"`
 	// RequestedAt is as in Retry.
 	RequestedAt fleet.Time `cbor:",omitempty"`
-}
-
-func (o *SetPriority) applyToStream(t *transaction, stream *Stream) {
-	if t.admitRequest(stream, o.RequestedAt) {
-		t.updateStream(stream, func() { t.setPriority(stream, o.Priority, o.RequestID) })
-	}
 }
 
 // Retry moves the bytes of a failed stream to a new one.
@@ -188,16 +101,8 @@ type Retry struct {
 	WriterDevice fleet.DeviceID `cbor:",omitempty"`
 }
 
-func (o *Retry) applyToStream(t *transaction, stream *Stream) {
-	if t.admitRequest(stream, o.RequestedAt) {
-		t.retryStream(stream, o)
-	}
-}
-
 // RefuseChange records that a Retry or SetPriority was refused.
 type RefuseChange struct{}
-
-func (*RefuseChange) applyToStream(t *transaction, stream *Stream) { t.recordChangeRefusal(stream) }
 
 // Cancel cuts a stream in both directions.
 type Cancel struct {
@@ -205,10 +110,6 @@ type Cancel struct {
 	Reason string `cbor:",omitempty"`
 	// Condition, unless nil, gives FailureConflict if it does not hold.
 	Condition *CancelCondition `cbor:",omitempty"`
-}
-
-func (o *Cancel) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.cancelStream(stream, o) })
 }
 
 // Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
@@ -219,59 +120,32 @@ type Abandon struct {
 	WriterEnd *uint64 `cbor:",omitempty"`
 }
 
-func (o *Abandon) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.abandonUpload(stream, o.WriterEnd) })
-}
-
 // Resume undoes Abandon, for a client that is back but has no byte to append yet.
 type Resume struct{}
-
-func (*Resume) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
-}
 
 // Lose fails a stream whose bytes a spacecraft cannot read from its disk.
 type Lose struct{}
 
-func (*Lose) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.failLostStream(stream) })
-}
-
 // LosePayload names, by Extent.Index, bytes that no gateway can read.
 type LosePayload struct{ Index uint64 }
-
-func (o *LosePayload) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.losePayload(stream, o.Index) })
-}
 
 // Forbid fails a stream that its customer may not have.
 type Forbid struct{}
 
-func (*Forbid) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.forbidStream(stream) })
-}
-
 // ForbidDevice fails a payload's stream, but continues to collect its bytes.
 type ForbidDevice struct{}
-
-func (*ForbidDevice) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.forbidDevice(stream) })
-}
 
 // EndLink gives a stream of a removed spacecraft its outcome, since no report can arrive.
 type EndLink struct{}
 
-func (*EndLink) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.endLink(stream) })
-}
-
 // ScheduleInbox sets the schedule of a stream to the inbox.
 type ScheduleInbox struct{ Schedule InboxSchedule }
 
-func (o *ScheduleInbox) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.scheduleInbox(stream, o.Schedule) })
-}
+// SetCarrier sets Inbound.Carrier.
+type SetCarrier struct{ Carrier passlog.Carrier }
 
-func (o *Fill) applyToStream(t *transaction, stream *Stream) {
-	t.updateStream(stream, func() { t.fillStream(stream, o) })
+// CancelCondition is the state in which the sender of a Cancel selected the stream. A zero field matches everything.
+type CancelCondition struct {
+	State                  State `cbor:",omitempty"`
+	IsPending, IsAbandoned bool  `cbor:",omitempty"`
 }

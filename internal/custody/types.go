@@ -56,17 +56,6 @@ type OptionalPriority uint8
 // MaxOptionalPriority stands for fleet.PriorityExpedited.
 const MaxOptionalPriority = OptionalPriority(fleet.PriorityExpedited - fleet.PriorityBulk + 1)
 
-func newOptionalPriority(priority fleet.Priority) OptionalPriority {
-	return OptionalPriority(priority - fleet.PriorityBulk + 1)
-}
-
-func (p OptionalPriority) getOrDefault(defaultPriority fleet.Priority) fleet.Priority {
-	if p == 0 {
-		return defaultPriority
-	}
-	return fleet.Priority(p) - 1 + fleet.PriorityBulk
-}
-
 // Report is one side's committed view of a stream. The sides synchronize by
 // exchanging their latest reports; a report replaces all earlier ones.
 type Report struct {
@@ -170,7 +159,7 @@ func (view *LinkStream) HasOutput() bool {
 
 // PeerBoot identifies the spacecraft process behind a link session. On board, it has only the own ID and GroundEpoch.
 type PeerBoot struct {
-	// ID is the lineage of the rollback counter. It continues across a restart on an intact disk (counter.go).
+	// ID is the lineage of the rollback counter. It continues across a restart on an intact disk (statemachine/counter.go).
 	ID uint64
 	// Process is new for each process.
 	Process uint64 `cbor:",omitempty"`

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -51,7 +52,7 @@ type Batch struct {
 }
 
 // BuildBatch takes the oldest events up to lastSequence, and the oldest streams that had finished by lastFinishedAt.
-func BuildBatch(recent custody.RecentHistory, lastSequence uint64, lastFinishedAt fleet.Time) Batch {
+func BuildBatch(recent statemachine.RecentHistory, lastSequence uint64, lastFinishedAt fleet.Time) Batch {
 	var encoded []byte
 	batch := Batch{Command: custody.Archive{LastFinishedAt: lastFinishedAt}}
 	for _, event := range recent.Events[:min(len(recent.Events), MaxBatchLength)] {

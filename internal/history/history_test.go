@@ -13,13 +13,14 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // archive is a state machine with its batches and their index.
 type archive struct {
 	t           testing.TB
-	machine     *custody.Machine
+	machine     *statemachine.Machine
 	table       Table
 	payloads    map[uint64][]byte
 	lastIndex   uint64
@@ -27,7 +28,7 @@ type archive struct {
 }
 
 func newArchive(t testing.TB, table Table) *archive {
-	return &archive{t: t, machine: custody.NewMachine(1, false), table: table, payloads: map[uint64][]byte{}}
+	return &archive{t: t, machine: statemachine.NewMachine(1, false), table: table, payloads: map[uint64][]byte{}}
 }
 
 func (a *archive) applyCommand(command custody.Command, payload []byte) *custody.Result {
@@ -167,7 +168,7 @@ func TestOverrideRemovesALostBatchFromTheIndex(t *testing.T) {
 	runWithEachTable(t, func(t *testing.T, a *archive) {
 		a.archiveStreams(2)
 		for epoch := range uint64(2) {
-			survivor, err := custody.RestoreMachine(1, false, a.machine.Snapshot()())
+			survivor, err := statemachine.RestoreMachine(1, false, a.machine.Snapshot()())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // Reader answers queries about a shard's history at one point of its log. Any one goroutine may use it.
 type Reader struct {
-	Recent custody.RecentHistory
+	Recent statemachine.RecentHistory
 	// Table must have indexed Batches.
 	Table   Table
 	Batches []custody.HistoryBatch

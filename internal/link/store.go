@@ -31,7 +31,7 @@ type Store interface {
 	// SaveOneWayProgress commits how far the last pass got if it had no downlink, or else no position. GetOneWayProgress returns that.
 	SaveOneWayProgress(positions []custody.StreamPosition)
 	GetOneWayProgress() []custody.StreamPosition
-	// CountUnheardBytes is that of custody.Queue.
+	// CountUnheardBytes is that of statemachine.Queue.
 	CountUnheardBytes() uint64
 
 	// OpenCursor returns a cursor over the streams that the link has to serve, oldest first.

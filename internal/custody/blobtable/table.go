@@ -1,6 +1,6 @@
 // Package blobtable is the replicated index of the blob stores in one shard.
 //
-// It is a deterministic state machine without I/O, and a part of custody.Machine. It holds no content, only
+// It is a deterministic state machine without I/O, and a part of statemachine.Machine. It holds no content, only
 // the log references of chunks. Every key starts with the customer, so customers share nothing. Invariants:
 //
 //   - A blob's chunks have its SHA-256. Each chunk of an upload continues the stored hash state, and only that state yields the digest.

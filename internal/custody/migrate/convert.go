@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -35,7 +36,7 @@ func convertStream(old *frozen.Stream, stream *custody.Stream, isOnBoard bool) {
 }
 
 // convertSnapshot runs after convertStream. state.Queues has the order of old.Queues.
-func convertSnapshot(old *frozen.Snapshot, state *custody.Snapshot, isOnBoard bool) {
+func convertSnapshot(old *frozen.Snapshot, state *statemachine.Snapshot, isOnBoard bool) {
 	if old.DatagramSeal.BootID != 0 {
 		state.DatagramLockBoot = 0 // Another boot may have sent the sealed datagrams.
 	}
@@ -44,7 +45,7 @@ func convertSnapshot(old *frozen.Snapshot, state *custody.Snapshot, isOnBoard bo
 	}
 }
 
-func convertLastBoot(old frozen.KnownBoot, queue *custody.QueueSnapshot, isOnBoard bool) {
+func convertLastBoot(old frozen.KnownBoot, queue *statemachine.QueueSnapshot, isOnBoard bool) {
 	switch {
 	case isOnBoard:
 	case old.HasCounter:

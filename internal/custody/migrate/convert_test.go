@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 )
 
 // removedFields says why no information is lost with each field that release 0.3 stored and the current types lack.
@@ -112,7 +113,7 @@ func TestEveryChangedFieldIsAccountedFor(t *testing.T) {
 			}
 		}
 	}
-	compareTypes("snapshot", reflect.TypeFor[frozen.Snapshot](), reflect.TypeFor[custody.Snapshot]())
+	compareTypes("snapshot", reflect.TypeFor[frozen.Snapshot](), reflect.TypeFor[statemachine.Snapshot]())
 	compareTypes("history", reflect.TypeFor[frozen.HistoryRecord](), reflect.TypeFor[HistoryRecord]())
 	// A backup is JSON, whose decoder also skips a field that has lost its name.
 	compareTypes("backup", reflect.TypeFor[frozen.KeyRecord](), reflect.TypeFor[custody.KeyRecord]())

@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
 	frozenfleet "github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -47,7 +48,7 @@ func (m *Machine) ApplyEntry(index uint64, entry []byte, payloadBytes int) (payl
 	return m.state.ApplyEntry(index, entry, payloadBytes)
 }
 
-// Snapshot is as custody.Machine.Snapshot, in version 6.
+// Snapshot is as statemachine.Machine.Snapshot, in version 6.
 func (m *Machine) Snapshot() (encode func() []byte) { return m.state.Snapshot() }
 
 // IteratePayloads yields the reference of each retained payload.
@@ -55,9 +56,9 @@ func (m *Machine) IteratePayloads(yield func(reference uint64) bool) { m.state.I
 
 // Convert returns the current form of the state, and the references of the payloads that it no longer retains, sorted.
 // It reads only the state's snapshot, so all replicas get the same result, wherever their replay began.
-func (m *Machine) Convert() (_ *custody.Machine, freedReferences []uint64, _ error) {
+func (m *Machine) Convert() (_ *statemachine.Machine, freedReferences []uint64, _ error) {
 	reader := pairReader{rest: m.Snapshot()()}
-	old, state := readPair[frozen.Snapshot, custody.Snapshot](&reader)
+	old, state := readPair[frozen.Snapshot, statemachine.Snapshot](&reader)
 	readStreams := func(count int) (streams []*custody.Stream) {
 		for len(streams) < count && reader.err == nil {
 			oldStream, stream := readPair[frozen.Stream, custody.Stream](&reader)

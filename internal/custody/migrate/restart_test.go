@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 )
 
 func TestP1OnlyAnOrderlyStopLeavesAShutdownProofOnBoard(t *testing.T) {
@@ -38,7 +39,7 @@ func TestP1GroundAcceptsAShutdownProofOnlyIfNoOtherProcessMayConnect(t *testing.
 	} {
 		old, stream := &frozen.Stream{}, &custody.Stream{}
 		old.ReleaseBoot, old.OtherReleaseBoot, old.ConnectLock.Epoch, old.Out.SendLimit = 100, test.otherReleaseBoot, 2, 1
-		queue := custody.QueueSnapshot{LastBoot: custody.KnownBoot{ID: 100}, Streams: []*custody.Stream{stream}}
+		queue := statemachine.QueueSnapshot{LastBoot: custody.KnownBoot{ID: 100}, Streams: []*custody.Stream{stream}}
 		convertStream(old, stream, false)
 		convertLastBoot(frozen.KnownBoot{ID: 100, HasCounter: test.hasCounter}, &queue, false)
 		if stream.ShutdownProof != test.expectedProof || queue.LastBoot.ID != test.expectedID {
@@ -49,7 +50,7 @@ func TestP1GroundAcceptsAShutdownProofOnlyIfNoOtherProcessMayConnect(t *testing.
 
 func TestP4SealedDatagramsOfAnEarlierReleaseAreNotLocked(t *testing.T) {
 	for sealBoot, expected := range map[uint64]uint64{0: 100, 7: 0} {
-		old, state := &frozen.Snapshot{}, &custody.Snapshot{}
+		old, state := &frozen.Snapshot{}, &statemachine.Snapshot{}
 		old.DatagramSeal.BootID, state.DatagramLockBoot = sealBoot, 100
 		if convertSnapshot(old, state, true); state.DatagramLockBoot != expected {
 			t.Errorf("with a seal of boot %d, DatagramLockBoot is %d, expected %d", sealBoot, state.DatagramLockBoot, expected)

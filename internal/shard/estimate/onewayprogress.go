@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
@@ -21,7 +22,7 @@ func (p oneWayPass) getLockEnd() fleet.Time { return p.locks[len(p.locks)-1].End
 
 type oneWayPasses []oneWayPass
 
-func ListOneWayPasses(queue *custody.Queue, now fleet.Time) (passes oneWayPasses) {
+func ListOneWayPasses(queue *statemachine.Queue, now fleet.Time) (passes oneWayPasses) {
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
 		contact, pass := record.Contact, oneWayPass{record.Contact, record.Locks}
 		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
@@ -57,7 +58,7 @@ type OneWayProgress struct {
 	ConfirmedBytes uint64
 }
 
-func (passes oneWayPasses) BuildProgress(queue *custody.Queue, now fleet.Time) (progress OneWayProgress) {
+func (passes oneWayPasses) BuildProgress(queue *statemachine.Queue, now fleet.Time) (progress OneWayProgress) {
 	if len(passes) == 0 {
 		return progress
 	}
@@ -103,7 +104,7 @@ func (p OneWayProgress) countVolumeBytes(end fleet.Time) (byteCount uint64) {
 }
 
 // ReplayPasses returns p with the carriedBytes of positions, which are those of view.
-func (p OneWayProgress) ReplayPasses(view *custody.View, positions []custody.Position, now fleet.Time) OneWayProgress {
+func (p OneWayProgress) ReplayPasses(view *statemachine.View, positions []custody.Position, now fleet.Time) OneWayProgress {
 	if p.volumeBytes = p.countVolumeBytes(now); p.volumeBytes == 0 {
 		return p
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -29,7 +30,7 @@ type Config struct {
 	Group replication.Group
 	Table history.Table
 	// GetMachine returns the replica's current machine, and whether that has the shard's state. A migration must end with ScheduleUpdate.
-	GetMachine func() (machine *custody.Machine, isMigrated bool)
+	GetMachine func() (machine *statemachine.Machine, isMigrated bool)
 }
 
 // Indexer keeps, on every replica, a history.Table in step with the state machine's batches.

@@ -6,6 +6,7 @@ package leader
 import (
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
@@ -69,11 +70,11 @@ type Context struct {
 
 	Shard   Shard
 	Log     *commandlog.Log
-	Machine *custody.Machine
+	Machine *statemachine.Machine
 
 	Spacecraft *fleet.Spacecraft
 	// Start sets the remaining fields.
-	Queue *custody.Queue
+	Queue *statemachine.Queue
 	// Loop is closed, and IsStopped set, when the leadership ends.
 	Loop        *loop.Scope
 	IsStopped   bool
@@ -101,7 +102,7 @@ func (c *Context) ProposeCommand(number uint64, command custody.Command, payload
 }
 
 // OpenView returns a copy-on-write view of the queue.
-func (c *Context) OpenView() *custody.View { return c.Machine.OpenView(c.Queue) }
+func (c *Context) OpenView() *statemachine.View { return c.Machine.OpenView(c.Queue) }
 
 // MayConnectStream reports whether the ground has allowed this boot to connect the stream.
 // Without that, a spacecraft started from an old disk could connect a finished stream again.

@@ -3,7 +3,7 @@ package leader
 import (
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
@@ -13,16 +13,16 @@ const scanPausePerStream = 4 * time.Microsecond
 // Scanner runs the jobs that read a whole queue, off the loop and one at a time.
 type Scanner struct {
 	loop     loop.Loop
-	openView func() *custody.View
+	openView func() *statemachine.View
 	// jobs starts with the one that is running, or whose pause has not ended.
 	jobs       []scanJob
 	pauseTimer loop.Timer
 }
 
 // scanJob runs on another goroutine. The function that it returns runs on the loop.
-type scanJob func(*custody.View) (finish func())
+type scanJob func(*statemachine.View) (finish func())
 
-func NewScanner(target loop.Loop, openView func() *custody.View) *Scanner {
+func NewScanner(target loop.Loop, openView func() *statemachine.View) *Scanner {
 	s := &Scanner{loop: target, openView: openView}
 	s.pauseTimer = target.NewTimer(func() {
 		if s.jobs[0], s.jobs = nil, s.jobs[1:]; len(s.jobs) > 0 {

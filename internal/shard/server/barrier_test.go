@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
@@ -20,7 +21,7 @@ type manualGroup struct {
 // addManualShard returns a leader that has not started.
 func addManualShard(host *Host) (*queueLeader, *manualGroup) {
 	group := &manualGroup{}
-	group.shard = &replica{group: group, host: host, machine: custody.NewMachine(1, false)}
+	group.shard = &replica{group: group, host: host, machine: statemachine.NewMachine(1, false)}
 	group.shard.openLog(func(_ uint64, _ *custody.Command, _ int, observer commandlog.Observer) {
 		observer.ObserveResult(&custody.Result{})
 	})

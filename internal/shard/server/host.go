@@ -2,7 +2,7 @@
 //
 // A Node has one Host for each partition of the shards, with a client.Host in it.
 // All parts of a Host run on its loop. A replica applies one shard's
-// log to a custody.Machine. While the replica leads, a queueLeader for each of
+// log to a statemachine.Machine. While the replica leads, a queueLeader for each of
 // its spacecraft holds what need not survive a crash: credit, waiting calls,
 // cached bytes, pass-through buffers and timers, each in a part of its own.
 // The parts that admit traffic and serve attachments are in this package, and the others are subpackages of leader.

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -26,8 +27,8 @@ func appendKeyRecords(records []custody.KeyRecord, streams iter.Seq[*custody.Str
 }
 
 func (r *replica) handleListRecentKeys(call *rpc.Incoming[struct{}, []custody.KeyRecord]) {
-	newJob := func(*queueLeader) func(*custody.View) []custody.KeyRecord {
-		return func(view *custody.View) []custody.KeyRecord { return appendKeyRecords(nil, view.IterateStreams()) }
+	newJob := func(*queueLeader) func(*statemachine.View) []custody.KeyRecord {
+		return func(view *statemachine.View) []custody.KeyRecord { return appendKeyRecords(nil, view.IterateStreams()) }
 	}
 	call.OnCancel(scanQueues(r, 0, 0, newJob, func(records []custody.KeyRecord) {
 		recent := r.machine.GetRecentHistory()

@@ -3,7 +3,7 @@ package server
 import (
 	"sync/atomic"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
@@ -42,7 +42,7 @@ func (n *Node) GetHost(shard fleet.GroupID) *Host { return n.hosts[shard.GetPart
 func (n *Node) GetSpacecraftHost(id fleet.SpacecraftID) *Host { return n.GetHost(n.FindShard(id)) }
 
 // GetLeadingMachine returns, on the shard's loop, the read-only state of a shard that this node serves, or nil.
-func (n *Node) GetLeadingMachine(shard fleet.GroupID) *custody.Machine {
+func (n *Node) GetLeadingMachine(shard fleet.GroupID) *statemachine.Machine {
 	if local := n.GetHost(shard).replicas[shard]; local != nil && local.IsServing() {
 		return local.machine
 	}
@@ -50,7 +50,7 @@ func (n *Node) GetLeadingMachine(shard fleet.GroupID) *custody.Machine {
 }
 
 // GetReplicaMachine returns, on the shard's loop, the read-only state of this node's replica of a shard, or nil.
-func (n *Node) GetReplicaMachine(shard fleet.GroupID) *custody.Machine {
+func (n *Node) GetReplicaMachine(shard fleet.GroupID) *statemachine.Machine {
 	if local := n.GetHost(shard).replicas[shard]; local != nil {
 		return local.machine
 	}

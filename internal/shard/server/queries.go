@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -69,7 +70,7 @@ func (r *replica) handleListConnections(call *rpc.Incoming[shard.StreamFilter, [
 
 func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []custody.StreamInfo]) {
 	filter := call.Request
-	newJob := func(q *queueLeader) func(*custody.View) []custody.StreamInfo {
+	newJob := func(q *queueLeader) func(*statemachine.View) []custody.StreamInfo {
 		if filter.Customer != 0 && q.Queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
 			return nil
 		}

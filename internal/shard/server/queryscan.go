@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
@@ -21,7 +21,7 @@ func (q *queueLeader) getQueryScanner(customer fleet.CustomerID) *leader.Scanner
 
 // scanQueues runs customer's job on the queue of spacecraft, or on all if that is 0, and passes done the items. newJob may return nil.
 func scanQueues[Item any](
-	r *replica, customer fleet.CustomerID, spacecraft fleet.SpacecraftID, newJob func(*queueLeader) func(*custody.View) []Item, done func([]Item),
+	r *replica, customer fleet.CustomerID, spacecraft fleet.SpacecraftID, newJob func(*queueLeader) func(*statemachine.View) []Item, done func([]Item),
 ) (cancel func()) {
 	var items []Item
 	var isCancelled atomic.Bool
@@ -38,7 +38,7 @@ func scanQueues[Item any](
 		}
 		if job := newJob(q); job != nil {
 			remainingCount++
-			q.getQueryScanner(customer).AddJob(func(view *custody.View) func() {
+			q.getQueryScanner(customer).AddJob(func(view *statemachine.View) func() {
 				var added []Item
 				if !isCancelled.Load() {
 					added = job(view)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -22,7 +23,7 @@ func (r *replica) openIndexer() *historyindex.Indexer {
 	} else if r.host.config.OpenHistoryTable != nil {
 		table = r.host.config.OpenHistoryTable(r.id)
 	}
-	getMachine := func() (*custody.Machine, bool) { return r.machine, r.oldMachine == nil }
+	getMachine := func() (*statemachine.Machine, bool) { return r.machine, r.oldMachine == nil }
 	return historyindex.New(historyindex.Config{Shard: r.id, Loop: r.host.config.Loop, Group: r.group, Table: table, GetMachine: getMachine})
 }
 

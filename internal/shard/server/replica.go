@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
@@ -25,7 +26,7 @@ type replica struct {
 	id      fleet.GroupID
 	group   replication.Group
 	log     *commandlog.Log
-	machine *custody.Machine
+	machine *statemachine.Machine
 	migration
 	// proposal saves SubmitProposal an allocation.
 	proposal custody.Command
@@ -58,7 +59,7 @@ func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replic
 		host: h, id: id, group: group, unreadableSince: map[uint64]time.Duration{},
 		waiters: map[fleet.StreamID][]*waiter{}, datagramRemovals: datagramstore.Removals{},
 	}
-	shard.machine, shard.isInitial = custody.NewMachine(id, h.isOnBoard()), true
+	shard.machine, shard.isInitial = statemachine.NewMachine(id, h.isOnBoard()), true
 	shard.openLog(shard.applyCommand)
 	shard.startTimer = h.config.Loop.NewTimer(shard.startServing)
 	shard.repeatTimer = h.config.Loop.NewTimer(shard.publishRepeats)
@@ -134,11 +135,11 @@ func (r *replica) Restore(snapshot []byte) error {
 }
 
 func (r *replica) DecodeSnapshot(snapshot []byte) (install func(), err error) {
-	machine, state := custody.NewMachine(r.id, r.host.isOnBoard()), migration{isInitial: len(snapshot) == 0}
+	machine, state := statemachine.NewMachine(r.id, r.host.isOnBoard()), migration{isInitial: len(snapshot) == 0}
 	if migrate.IsOldFormat(snapshot) {
 		state.oldMachine, err = migrate.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
 	} else if !state.isInitial {
-		machine, err = custody.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
+		machine, err = statemachine.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
 	}
 	if err != nil {
 		return nil, err
@@ -154,7 +155,7 @@ func (r *replica) DecodeSnapshot(snapshot []byte) (install func(), err error) {
 	}, nil
 }
 
-func (r *replica) installMachine(machine *custody.Machine, state migration) {
+func (r *replica) installMachine(machine *statemachine.Machine, state migration) {
 	r.machine, r.migration = machine, state
 	r.scheduleIndexUpdate()
 	r.host.usage.scheduleUpdate()

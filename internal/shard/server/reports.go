@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -21,7 +22,7 @@ func (h *Host) registerReportHandlers() {
 	})
 	handleQueueReport(h, protocol.MethodListUsage, (*queueLeader).listUsage)
 	handleMethod(h, protocol.MethodListBacklog, func(r *replica, call *rpc.Incoming[shard.ReportFilter, []shard.BacklogStream]) {
-		newJob := func(*queueLeader) func(*custody.View) []shard.BacklogStream { return estimator.ListBacklog }
+		newJob := func(*queueLeader) func(*statemachine.View) []shard.BacklogStream { return estimator.ListBacklog }
 		call.OnCancel(scanQueues(r, 0, 0, newJob, func(backlog []shard.BacklogStream) {
 			call.ReplyInBackground(func() []shard.BacklogStream { return backlog })
 		}))

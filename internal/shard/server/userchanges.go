@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
@@ -59,7 +60,7 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[protocol.ChangeRequest, 
 }
 
 // findArchivedAttempt returns a stream that a Retry of failed reads and that is not in memory, or 0.
-func findArchivedAttempt(queue *custody.Queue, failed *custody.Stream) uint64 {
+func findArchivedAttempt(queue *statemachine.Queue, failed *custody.Stream) uint64 {
 	number := queue.FindRetry(failed)
 	if number == 0 {
 		number, _ = queue.FindLastAttempt(failed.Dependency)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -20,14 +21,14 @@ type observedOutcome struct {
 
 // observedLeader is the state of a shard's leader, or nil without one, and when the monitor first saw it.
 type observedLeader struct {
-	machine *custody.Machine
+	machine *statemachine.Machine
 	seenAt  time.Duration
 }
 
 func selectAll(*custody.Stream) bool { return true }
 
 // findLeadingMachine returns the state of a shard's leader, or nil unless exactly one gateway claims to lead.
-func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *custody.Machine) {
+func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *statemachine.Machine) {
 	for _, gateway := range s.gateways {
 		if gateway.process == nil {
 			continue
@@ -42,7 +43,7 @@ func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *custody.Mac
 	return found
 }
 
-func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
+func (s *simulation) listLeadingMachines() (machines []*statemachine.Machine) {
 	for _, placement := range s.seed.Records.Groups {
 		machine := s.findLeadingMachine(placement.Group)
 		if machine != s.leaders[placement.Group].machine {

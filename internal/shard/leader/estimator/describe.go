@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -56,14 +57,14 @@ func (e *Estimator) DescribeQueue(limitBytes uint64, outboxes map[fleet.Customer
 }
 
 // NewListingJob returns a job that describes the streams that match filter, with the current forecast. It may run off the loop.
-func (e *Estimator) NewListingJob(filter shard.StreamFilter) func(*custody.View) []custody.StreamInfo {
+func (e *Estimator) NewListingJob(filter shard.StreamFilter) func(*statemachine.View) []custody.StreamInfo {
 	forecast, progress := e.forecaster.getForecast(), e.getProgress()
-	return func(view *custody.View) []custody.StreamInfo {
+	return func(view *statemachine.View) []custody.StreamInfo {
 		return describeStreams(filter, view, forecast, progress)
 	}
 }
 
-func describeStreams(f shard.StreamFilter, view *custody.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo) {
+func describeStreams(f shard.StreamFilter, view *statemachine.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo) {
 	getPositions := sync.OnceValue(func() map[uint64]custody.Position { return estimate.IndexPositions(view.ListPositions()) })
 	for stream := range view.IterateStreams() {
 		if !f.MatchesStream(stream) {
@@ -83,7 +84,7 @@ func describeStreams(f shard.StreamFilter, view *custody.View, forecast estimate
 }
 
 // ListBacklog returns the streams that wait for the uplink, with the positions of their bytes.
-func ListBacklog(view *custody.View) (backlog []shard.BacklogStream) {
+func ListBacklog(view *statemachine.View) (backlog []shard.BacklogStream) {
 	positions := estimate.IndexPositions(view.ListPositions())
 	for stream := range view.IterateStreams() {
 		out, position := &stream.Out, positions[stream.ID.Number]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
@@ -118,7 +119,7 @@ func (e *Estimator) updateEstimates() {
 	e.isUpdating = true
 	contactPlan, forecast, clientForecast := e.GetPlan(), e.forecaster.sampleLastingForecast(), e.forecaster.getForecast()
 	progress := estimate.ListOneWayPasses(e.Queue, forecast.Now).BuildProgress(e.Queue, forecast.Now)
-	e.Maintenance.AddJob(func(view *custody.View) func() {
+	e.Maintenance.AddJob(func(view *statemachine.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
 		progress := progress.ReplayPasses(view, positions, forecast.Now)

@@ -2,6 +2,7 @@ package estimator
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
@@ -43,7 +44,7 @@ func (e *Onboard) updateEstimates() {
 		return
 	}
 	e.isUpdating = true
-	e.Maintenance.AddJob(func(view *custody.View) func() {
+	e.Maintenance.AddJob(func(view *statemachine.View) func() {
 		var changed []custody.Estimate
 		for stream := range view.IterateStreams() {
 			if savedAt := stream.GetOnboardWaitStart(); savedAt != 0 && now.Sub(savedAt) > custody.MaxLiveDelay && stream.EstimatedPassEnd != passEnd {

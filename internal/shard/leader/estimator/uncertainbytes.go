@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard/estimate"
@@ -16,7 +17,7 @@ const MaxVolumeBytes = 1 << 60
 type uncertainBytes map[custody.Class]int64
 
 // sumUncertainBytes takes the volume of the cut-off stations from current.
-func sumUncertainBytes(view *custody.View, contactPlan *plan.Plan, current estimate.Forecast, progress estimate.OneWayProgress) uncertainBytes {
+func sumUncertainBytes(view *statemachine.View, contactPlan *plan.Plan, current estimate.Forecast, progress estimate.OneWayProgress) uncertainBytes {
 	nextUplink, _ := contactPlan.EstimateDelivery(current.Spacecraft, current.Now, 1)
 	sums, autonomousBytes := uncertainBytes{}, map[custody.Class]uint64{}
 	for stream := range view.IterateStreams() {

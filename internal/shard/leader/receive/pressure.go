@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
@@ -267,7 +268,7 @@ func (p *Backpressure) UpdatePressure() {
 
 // notifyReceivers has the link report again on the customer's streams that the peer may know.
 func (p *Backpressure) notifyReceivers(customer fleet.CustomerID) {
-	p.Maintenance.AddJob(func(view *custody.View) func() {
+	p.Maintenance.AddJob(func(view *statemachine.View) func() {
 		var numbers []uint64
 		for stream := range view.IterateStreams() {
 			if stream.Spec.Customer == customer && stream.NeedsLink() && stream.IsReleased {

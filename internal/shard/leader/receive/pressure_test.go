@@ -5,12 +5,13 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
 func TestHeldBackBytesDoNotPauseAnUploadOnAFullDisk(t *testing.T) {
-	pressure := &Backpressure{Context: &leader.Context{Machine: custody.NewMachine(1, true)}}
+	pressure := &Backpressure{Context: &leader.Context{Machine: statemachine.NewMachine(1, true)}}
 	pressure.byCustomer = map[fleet.CustomerID]customerPressure{1: {storage: admission.PressureFull}}
 	for heldBytes, expected := range map[uint64]bool{custody.HoldBackBytes: false, custody.HoldBackBytes + 1: true} {
 		stream := custody.Stream{Spec: custody.Spec{Customer: 1}, Device: 1, IsEstablished: true}

@@ -1,0 +1,80 @@
+package custody
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// KnownBoot is the result of a handshake. With it, a later leader can stage without a session of its own.
+type KnownBoot struct {
+	// ID and HighestLostNumber are as in PeerBoot.
+	ID                uint64
+	HighestLostNumber uint64 `cbor:",omitempty"`
+	// StartedBefore, an upper bound on the start of the process, attributes bytes to passes. Without HasCounter, no new stream is staged.
+	StartedBefore fleet.Time
+	HasCounter    bool
+	// Secret is new for each process. Together with the ground's link key, it seals permits.
+	Secret          fleet.Key
+	LinkVersion     uint8
+	SoftwareVersion string
+	// MinKeySerial is that of the ground's certificate in the handshake. The spacecraft has revoked the link keys below it.
+	MinKeySerial uint64 `cbor:",omitempty"`
+	// DataSalt, unless 0, is that of the key of the downlink's data segments. Without it, no earlier segment can be opened.
+	DataSalt uint64 `cbor:",omitempty"`
+	// IsRescue says that the process has not opened the saved data, and takes only updates. The link tells it of no customer's traffic.
+	IsRescue bool `cbor:",omitempty"`
+}
+
+// GetPeer returns the part that custody's rules use.
+func (b KnownBoot) GetPeer() PeerBoot {
+	digest := sha256.Sum256(b.Secret[:])
+	return PeerBoot{ID: b.ID, Process: binary.BigEndian.Uint64(digest[:]), HighestLostNumber: b.HighestLostNumber}
+}
+
+// StreamPosition is a position of a stream, as in package spool.
+type StreamPosition struct{ Stream, Position uint64 }
+
+// SpoolInfo describes what one station holds for one contact.
+type SpoolInfo struct {
+	Contact fleet.ContactID
+	Station string
+	// Bytes have yet to be transmitted.
+	Bytes uint64
+	// IsRecalling says that the station has not yet confirmed that it dropped the stream.
+	IsRecalling bool `cbor:",omitempty"`
+	// IsCutOff says that the leader does not hear the station.
+	IsCutOff bool `cbor:",omitempty"`
+	// IsSelected says that the spacecraft had named the station to transmit, when the station was last heard.
+	IsSelected bool `cbor:",omitempty"`
+}
+
+// UnknownInDoubtBytes exceeds any stream's length. The ground reduces it to what it has released.
+const UnknownInDoubtBytes = 1 << 48
+
+// FindHighestGroundNumber returns the highest number of a ground-opened stream that the command names, or 0.
+func (c *Command) FindHighestGroundNumber() uint64 {
+	highest := GetGroundNumber(c.Stream.Number)
+	if save := GetOperation[SaveReports](c); save != nil {
+		for index := range save.Reports {
+			highest = max(highest, GetGroundNumber(save.Reports[index].Number))
+		}
+	}
+	return highest
+}
+
+// GetGroundNumber returns number, or 0 if a payload opened that stream.
+func GetGroundNumber(number uint64) uint64 {
+	if (fleet.StreamID{Number: number}).IsFromSpace() {
+		return 0
+	}
+	return number
+}
+
+// BootUptime is a time for which a process has run.
+type BootUptime struct {
+	BootID uint64        `cbor:",omitempty"`
+	Uptime time.Duration `cbor:",omitempty"`
+}

@@ -1,0 +1,50 @@
+package statemachine
+
+import (
+	"iter"
+
+	"github.com/google/btree"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+)
+
+// View is a queue at one point of the log. It is created in constant time, and one
+// goroutine may read it while the Machine applies further commands.
+type View struct {
+	// CarriedBytes is the queue's GetCarriedBytes.
+	CarriedBytes uint64
+
+	all, pending *btree.BTreeG[*custody.Stream]
+	datagrams    []custody.DatagramBacklog
+	capture      *streamCapture
+	readCount    int
+}
+
+// OpenView returns a view of queue. Until its Close, the Machine copies each stream that it modifies.
+func (m *Machine) OpenView(queue *Queue) *View {
+	return &View{queue.carriedBytes, queue.index.all.Clone(), queue.index.pending.Clone(), queue.ListDatagramBacklog(), m.startCapture(), 0}
+}
+
+// Close may be called on any goroutine.
+func (v *View) Close() { v.capture.finishCapture() }
+
+// IterateStreams yields the unfinished streams, oldest first. Each is valid only until this iteration yields the next.
+func (v *View) IterateStreams() iter.Seq[*custody.Stream] { return v.iterateCopies(v.all) }
+
+func (v *View) iterateCopies(tree *btree.BTreeG[*custody.Stream]) iter.Seq[*custody.Stream] {
+	return func(yield func(*custody.Stream) bool) {
+		var current custody.Stream
+		tree.Ascend(func(stream *custody.Stream) bool {
+			v.readCount++
+			return yield(v.capture.copyStream(&current, stream))
+		})
+	}
+}
+
+// ListPositions is as for Queue.
+func (v *View) ListPositions() []custody.Position {
+	return listPositions(v.iterateCopies(v.pending), v.datagrams)
+}
+
+// CountReads returns how many streams the view has yielded.
+func (v *View) CountReads() int { return v.readCount }
