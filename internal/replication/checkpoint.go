@@ -9,7 +9,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -79,16 +78,16 @@ func (h *Host) hasReclaimableSegment() bool {
 	return false
 }
 
-// sumUsedBytes returns the size of the retained and the staged payloads in each segment.
+// sumUsedBytes returns the size of the retained payloads in each segment. Those of an image that is being written count too.
 func (h *Host) sumUsedBytes() map[uint32]int64 {
 	usedBytes := map[uint32]int64{}
 	for _, g := range h.groups {
 		for segment, byteCount := range g.storage.Payloads.SegmentBytes {
 			usedBytes[segment] += byteCount
 		}
-		for index, location := range g.listStagedPayloads() {
-			if g.storage.Payloads.GetLocation(index) != location {
-				usedBytes[location.Segment] += int64(location.Length) + payloadstore.CopyOverheadBytes
+		if g.download != nil && g.download.isInstalling {
+			for segment, byteCount := range g.download.image.Storage.Payloads.SegmentBytes {
+				usedBytes[segment] = max(usedBytes[segment], byteCount)
 			}
 		}
 	}
@@ -186,18 +185,9 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 		return nil
 	}
 	for _, g := range h.listGroups() {
-		addIfSparse := func(index uint64, location wal.Location) {
+		for index, location := range g.storage.Payloads.IterateLocations() {
 			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= minDuration {
 				keys = append(keys, payloadKey{g, index, location.Segment})
-			}
-		}
-		for index, location := range g.storage.Payloads.IterateLocations() {
-			addIfSparse(index, location)
-		}
-		staged := g.listStagedPayloads()
-		for _, index := range slices.Sorted(maps.Keys(staged)) {
-			if g.storage.Payloads.GetLocation(index) != staged[index] {
-				addIfSparse(index, staged[index])
 			}
 		}
 	}
@@ -226,14 +216,14 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 		h.copyPayloads(keys)
 	}
 	for batchBytes := uint32(0); len(keys) > 0 && keys[0].segment == segment && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
-		batchBytes, pendingCount = batchBytes+keys[0].group.copyPayload(keys[0].index, segment, finishCopy), pendingCount+1
+		batchBytes, pendingCount = batchBytes+keys[0].group.copyPayload(keys[0].index, finishCopy), pendingCount+1
 	}
 }
 
-// copyPayload moves a retained or staged payload out of segment, and calls done later. It returns the payload's length.
-func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
+// copyPayload moves a retained payload to the end of the log, and calls done later. It returns the payload's length.
+func (g *group) copyPayload(index uint64, done func()) uint32 {
 	host, source := g.host, g.storage.Payloads.GetLocation(index)
-	writeCopy := func(payload []byte, err error) {
+	g.ReadPayload(index, func(payload []byte, err error) {
 		if err != nil {
 			done()
 			return
@@ -242,19 +232,9 @@ func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
 			if g.storage.Payloads.GetLocation(index) == source {
 				g.storage.Payloads.SetLocation(index, target)
 			}
-			// An image that is being written has the old location, whose segment must stay.
-			if staged := g.listStagedPayloads(); staged[index] == source && (g.download == nil || !g.download.isInstalling) {
-				staged[index] = target
-			}
 			host.countWrittenBytes(0, len(payload))
 			done()
 		})
-	}
-	if staged := g.listStagedPayloads()[index]; staged.Segment == segment && staged != source {
-		source = staged
-		host.reads.AddRead(source, writeCopy)
-	} else {
-		g.ReadPayload(index, writeCopy)
-	}
+	})
 	return source.Length
 }

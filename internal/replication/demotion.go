@@ -47,14 +47,15 @@ func (g *group) findSilentVoter() uint64 {
 	return silent[0]
 }
 
-// reconcileSilentVoter proposes a demotion or its seal, if one is due.
+// reconcileSilentVoter proposes a demotion or its seal, if one is due. The remaining voters must have every payload first.
 func (g *group) reconcileSilentVoter() {
 	state, delayTicks := &g.maintenance, g.host.countTicks(g.host.config.DemotionDelay)
 	if g.isAnyVoterLeaving() || g.isCrashedVoterSilent() {
 		delayTicks = min(delayTicks, g.host.countTicks(earlyDemotionTicks*tickInterval))
 	}
 	member := findUnsealedLearner(g.storage.Members)
-	if silent := g.findSilentVoter(); silent != raft.None && min(g.countUnresponsiveTicks(silent), g.election.leadingTicks) >= delayTicks {
+	if silent := g.findSilentVoter(); silent != raft.None && min(g.countUnresponsiveTicks(silent), g.election.leadingTicks) >= delayTicks &&
+		!slices.ContainsFunc(g.storage.Members.Voters, func(id uint64) bool { return id != silent && !g.hasAllCommits(id) }) {
 		member, state.demotedVoter = silent, silent
 	}
 	if member != raft.None {
@@ -85,9 +86,10 @@ func (g *group) isCrashedVoterSilent() bool {
 }
 
 // isPromotable does not wait for a voter that this replica has demoted to catch up: it would be as far behind without the demotion.
-// Nor does it while one of two voters shuts down.
+// Nor does it while one of two voters shuts down. One that another leader has demoted needs the log, but no payloads. A new or wiped replica needs all.
 func (g *group) isPromotable(learner uint64) bool {
-	return g.isCaughtUp(learner) || (learner == g.maintenance.demotedVoter || g.isAnyVoterLeaving()) && g.mayCompletePair(learner)
+	hasReturned := learner != g.maintenance.addedLearner && g.isCaughtUp(learner)
+	return g.hasAllCommits(learner) || (hasReturned || learner == g.maintenance.demotedVoter || g.isAnyVoterLeaving()) && g.mayCompletePair(learner)
 }
 
 // mayCompletePair reports whether learner could be the third voter.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -29,11 +30,21 @@ type record struct {
 	Writer uint64 `cbor:",omitempty"`
 	// Commit, if not 0, is an index that is committed and in the log.
 	Commit uint64 `cbor:",omitempty"`
-	// Repaired, if not 0, is the index of the entry whose damaged payload this one replaces.
+	// OmittedChecksum is that of the payload of Entry, if the record lacks it.
+	OmittedChecksum uint32 `cbor:",omitempty"`
+	// Repaired, if not 0, is the index of the entry whose damaged or missing payload this one replaces.
 	Repaired uint64 `cbor:",omitempty"`
 	// IsImage says that the payload is an image, which replaces everything but the vote.
 	IsImage   bool `cbor:",omitempty"`
 	IsDropped bool `cbor:",omitempty"`
+}
+
+// locatePayload returns the location of the payload of r.Entry, given that of the record's.
+func (r *record) locatePayload(stored wal.Location) wal.Location {
+	if length := r.Entry.CountPayloadBytes(); length > 0 && stored.Length == 0 {
+		return payloadstore.BuildMissingLocation(uint32(length), r.OmittedChecksum)
+	}
+	return stored
 }
 
 // image is a replica: its state machine as of Storage.Base, and the entries after it.
@@ -210,7 +221,7 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		delete(state.Groups, next.Group)
 	case next.Vote != nil:
 		current.Storage.Vote, current.Storage.Writer = *next.Vote, cmp.Or(next.Writer, current.Storage.Writer)
-	case next.Entry != nil && !current.Storage.AppendEntry(*next.Entry, stored.Payload):
+	case next.Entry != nil && !current.Storage.AppendEntry(*next.Entry, next.locatePayload(stored.Payload)):
 		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
 	case next.Repaired != 0:
 		if damaged := current.Storage.Payloads.GetLocation(next.Repaired); damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {

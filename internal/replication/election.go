@@ -35,6 +35,7 @@ type electionState struct {
 
 func (g *group) runTick() {
 	g.tickRepairs()
+	g.tickBackfill()
 	if g.tickRecovery(); g.node == nil {
 		return
 	}

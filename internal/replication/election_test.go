@@ -44,7 +44,10 @@ func TestNewLeaderIsListedAsElectedWhileItsFollowerCatchesUp(t *testing.T) {
 		c := startCluster(t, 1, 1)
 		leader, current, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
 		lagging.isIsolated = true
-		c.commitCommands(0, 4, maxMessageBytes, false)
+		for range 4 { // Unlike payloads, commands are never omitted.
+			leader.machines[0].group.Propose(append(encodeCommand(0, 0), make([]byte, maxMessageBytes)...), nil, nil)
+		}
+		c.RunFor(100 * time.Millisecond)
 		c.crashNodes(leader)
 		isBulkBlocked := true
 		c.network.Route = func(_, _ transport.Peer, _ transport.Protocol, data []byte) (time.Duration, bool) {

@@ -15,7 +15,7 @@ import (
 // An envelope and its Raft messages are varints in the order of their fields. The rarer messages are CBOR.
 
 // envelopeVersion is an envelope's first byte. The transport refuses a gateway of a release with another.
-const envelopeVersion = 3
+const envelopeVersion = 4
 
 // The flags that start each message.
 const (
@@ -78,11 +78,22 @@ func appendMessage(buffer []byte, sent *message) []byte {
 	for _, entry := range raft.Entries {
 		buffer = wire.AppendBytes(wire.AppendVarints(buffer, entry.Position.Term, entry.Position.Index, uint64(entry.Type)), entry.Data)
 	}
-	buffer = wire.AppendVarints(buffer, uint64(len(sent.PayloadLengths)))
-	for _, length := range sent.PayloadLengths {
-		buffer = wire.AppendVarints(buffer, uint64(length))
+	return appendNumbers(appendNumbers(buffer, raft.OmittedChecksums), sent.PayloadLengths)
+}
+
+func appendNumbers(buffer []byte, numbers []uint32) []byte {
+	buffer = wire.AppendVarints(buffer, uint64(len(numbers)))
+	for _, number := range numbers {
+		buffer = wire.AppendVarints(buffer, uint64(number))
 	}
 	return buffer
+}
+
+func readNumbers(reader *wire.Reader) (numbers []uint32) {
+	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
+		numbers = append(numbers, wire.ReadUnsigned[uint32](reader))
+	}
+	return numbers
 }
 
 // readMessage copies all bytes, because a retained entry must not keep the envelope's payloads in memory.
@@ -106,14 +117,16 @@ func readMessage(reader *wire.Reader) *message {
 			Type:     raftpb.EntryType(reader.ReadVarint(math.MaxInt32)), Data: bytes.Clone(reader.ReadBytes()),
 		})
 	}
-	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
-		received.PayloadLengths = append(received.PayloadLengths, wire.ReadUnsigned[uint32](reader))
-	}
+	received.Raft.OmittedChecksums, received.PayloadLengths = readNumbers(reader), readNumbers(reader)
 	return received
 }
 
-func hasAllPayloads(entries []raftlog.Entry, payloads [][]byte) bool {
-	return slices.EqualFunc(entries, payloads, func(entry raftlog.Entry, payload []byte) bool { return entry.CountPayloadBytes() == len(payload) })
+// hasPayloads reports whether payloads has those of the entries, and is empty for the omitted ones, which must be committed.
+func (m *raftMessage) hasPayloads(payloads [][]byte) bool {
+	omittedCount := len(m.OmittedChecksums)
+	return len(payloads) == len(m.Entries) && omittedCount <= len(payloads) && (omittedCount == 0 || m.Entries[omittedCount-1].Position.Index <= m.Commit) &&
+		!slices.ContainsFunc(payloads[:omittedCount], func(payload []byte) bool { return len(payload) > 0 }) &&
+		slices.EqualFunc(m.Entries[omittedCount:], payloads[omittedCount:], func(entry raftlog.Entry, payload []byte) bool { return entry.CountPayloadBytes() == len(payload) })
 }
 
 func decodeEnvelope(data []byte) (*envelope, bool) {
@@ -135,7 +148,7 @@ func decodeEnvelope(data []byte) (*envelope, bool) {
 			}
 			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
 		}
-		if next.Raft != nil && !hasAllPayloads(next.Raft.Entries, next.payloads) {
+		if next.Raft != nil && !next.Raft.hasPayloads(next.payloads) {
 			return nil, false
 		}
 	}

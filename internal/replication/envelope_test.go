@@ -11,9 +11,10 @@ import (
 
 func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 	raft := &raftMessage{
-		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 7, RejectHint: 8, IsRejected: true, IsIsolated: true, RefusesLeadership: true, Context: []byte("context"),
-		IsRequired: true, IsBlocked: true, IsComplete: true,
+		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 10, RejectHint: 8, IsRejected: true, IsIsolated: true, RefusesLeadership: true, Context: []byte("context"),
+		IsRequired: true, IsBlocked: true, IsComplete: true, OmittedChecksums: []uint32{15},
 		Entries: []raftlog.Entry{
+			{Position: raftlog.Position{Term: 9, Index: 9}, Data: []byte{4, 'o'}},
 			{Position: raftlog.Position{Term: 9, Index: 10}, Data: []byte{3, 'c'}},
 			{Position: raftlog.Position{Term: 9, Index: 11}, Type: raftpb.EntryConfChange},
 		},
@@ -25,7 +26,7 @@ func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 	}
 	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Disk: diskReport{FreeBytes: 14, IsStalled: true}, Messages: []*message{
 		{Group: 12, Query: &query{}},
-		{Group: 13, Raft: raft, PayloadLengths: []uint32{3, 0}, payloads: [][]byte{[]byte("abc"), {}}},
+		{Group: 13, Raft: raft, PayloadLengths: []uint32{0, 3, 0}, payloads: [][]byte{{}, []byte("abc"), {}}},
 	}}
 	encoded := append(encodeEnvelope(expected), "abc"...)
 	if actual, isValid := decodeEnvelope(encoded); !isValid || !reflect.DeepEqual(actual, expected) {

@@ -36,7 +36,9 @@ type group struct {
 	// arrived holds payloads until Raft has their entries written, and unstable until those are durable.
 	arrived  map[raftlog.Position][]byte
 	unstable map[raftlog.Position]*unstablePayload
-	damaged  map[uint64]*damagedPayload
+	// omittedChecksums is as arrived, for the entries that came without their payloads.
+	omittedChecksums map[raftlog.Position]uint32
+	damaged          map[uint64]*damagedPayload
 	// writtenVote and writtenLast include the writes that are not yet durable.
 	writtenVote raftlog.Vote
 	writtenLast raftlog.Position
@@ -60,7 +62,7 @@ type group struct {
 	lag         lagState
 	uploads     map[uint64]*upload
 	download    *download
-	interrupted stagedPayloads
+	backfill    backfillState
 	// repairAnswers has the copies for peers that are being read, or may be in transit.
 	repairAnswers map[repairKey]*message
 	// counter is nil except after OpenCounter.
@@ -89,7 +91,8 @@ func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]raftlog.Position{},
 		unstable: map[raftlog.Position]*unstablePayload{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
-		lag:      lagState{followers: map[uint64]followerLag{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
+		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
+		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*message{}},
 	}
 	g.runner, h.groups[id], h.sortedGroups = startMachineRunner(g), g, nil
 	return g
@@ -191,6 +194,7 @@ func (g *group) processReady() {
 			g.saveCommitForPreview()
 		}
 	}
+	clear(g.omittedChecksums)
 	if clear(g.arrived); g.host.config.Network == nil {
 		g.storage.TrimLog(g.storage.GetAppliedIndex())
 	}
@@ -219,16 +223,20 @@ func (g *group) writeEntries(request *raftpb.Message) {
 	for _, raftEntry := range request.GetEntries() {
 		entry := raftlog.ConvertEntry(raftEntry)
 		payload := g.findUnstablePayload(entry.Position)
+		next := record{Entry: &entry, Commit: min(commit, entry.Position.Index)}
 		if len(payload) != entry.CountPayloadBytes() {
-			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.CountPayloadBytes()))
+			checksum, isOmitted := g.omittedChecksums[entry.Position]
+			if next.OmittedChecksum = checksum; !isOmitted || commit < entry.Position.Index {
+				panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.CountPayloadBytes()))
+			}
 		}
 		unstable := &unstablePayload{payload}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
 		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, len(payload)); len(payload) > 0 {
 			g.lastPayloadIndex = entry.Position.Index
 		}
-		g.writeInOrder(record{Entry: &entry, Commit: min(commit, entry.Position.Index)}, payload, func(location wal.Location) {
-			if !g.storage.AppendEntry(entry, location) {
+		g.writeInOrder(next, payload, func(location wal.Location) {
+			if !g.storage.AppendEntry(entry, next.locatePayload(location)) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.GetLast()))
 			}
 			if g.unstable[entry.Position] == unstable {
@@ -284,7 +292,7 @@ func (g *group) applyEntry(entry raftlog.Entry) {
 			g.writeInOrder(record{Commit: index}, nil, func(wal.Location) {})
 		}
 		g.storage.Members = g.storage.Members.ApplyChange(change)
-		g.maintenance.isChanging = false
+		g.maintenance.isChanging, g.maintenance.changeIndex = false, entry.Position.Index
 		g.host.config.Logger.Info("membership changed", "group", g.id, "voters", g.host.listNames(g.storage.Members.Voters),
 			"learners", g.host.listNames(g.storage.Members.Learners))
 		return
@@ -293,7 +301,7 @@ func (g *group) applyEntry(entry raftlog.Entry) {
 		return
 	}
 	payloadBytes, command := entry.SplitData()
-	g.lag.addPayload(entry.Position.Index, payloadBytes)
+	g.lag.addPayload(entry.Position.Index, payloadBytes, g.host.tickCount)
 	var done func(any, error)
 	if entry.Position.Term == g.leadingTerm {
 		done = g.proposals[0].done
@@ -309,7 +317,7 @@ func (g *group) updateLeadership() {
 		g.stopLeading()
 	}
 	if isLeader && g.leadingTerm == 0 && g.storage.GetPosition(g.storage.GetAppliedIndex()).Term == term {
-		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex, heardAtTick: g.maintenance.heardAtTick}
+		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex, heardAtTick: g.maintenance.heardAtTick, changeIndex: g.storage.GetAppliedIndex()}
 		g.host.config.Logger.Info("leading", "group", g.id, "term", term)
 		g.runner.startLeading(term)
 	}

@@ -202,7 +202,7 @@ func (h *Host) runTick() {
 	for _, remote := range h.listPeers() {
 		interval = max(interval, transport.GetBaseRoundTrip(h.config.Network, remote.name)/maxRoundTripTicks)
 		remote.setPath(h.config.Network.GetPath(remote.name))
-		h.tickExemption(remote)
+		remote.lag.exemptTicks = max(remote.lag.exemptTicks-1, 0)
 		remote.needsProbe, remote.isTickDue = remote.sentBytes > remote.ackedBytes, true
 	}
 	h.publishThrottling()

@@ -3,26 +3,26 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
-// A leader commits with its faster follower. If either of them fails, the group stalls until the
-// slower follower has caught up. So the leader measures each peer's lag in payload bytes, and asks
-// its state machines to delay bulk proposals while that is too high. See journal/follower-lag.md.
+// A leader commits with its faster follower. If either of them fails, the group stalls until the slower follower has
+// the log. So the leader asks its state machines to delay bulk proposals while a peer lacks many payload bytes. A follower that
+// is behind nevertheless gets the entries without their payloads, and copies those later (backfill.go). See journal/follower-lag.md.
 
 const (
-	// A follower that starts behind must use one in this many of the bytes that it writes to catch up.
-	catchUpDivisor = 3
 	// A follower that has been silent for more than this many ticks throttles nothing.
 	maxSilentTicks = 5
-	// A peer that throttles must write the lag limit in this many ticks. It is too slow once it is
-	// maxDeficitTicks behind that rate, which takes a stalled one 1.5 s.
-	requiredDrainTicks = 60
-	maxDeficitTicks    = 30
-	// Such a peer then throttles nothing for this many ticks, or until it has caught up.
-	exemptionTicks = 600
+	// A payload that has been committed for this many ticks is omitted from appends.
+	maxLagTicks = 20
+	// A peer that lacks such an entry throttles no preferred proposal for this many ticks. Payloads are omitted instead.
+	exemptionTicks = 200
 	// With more shares, a peer's limit would hold less than two messages.
 	maxLagShareCount = 16
 	// Other proposals overshoot one share, which must not stop the preferred ones.
@@ -34,27 +34,21 @@ type lagState struct {
 	// totals has an element for each applied entry with a payload that is still in the log.
 	totals                     []payloadTotal
 	appliedBytes, trimmedBytes int64
-	// followers has, on a leader, the members that answer and replicate from the log.
-	followers map[uint64]followerLag
+	// followers has, on a leader, the lag in bytes of each member that answers and replicates from the log.
+	followers map[uint64]int64
 }
 
-// payloadTotal is the value of appliedBytes after the entry at index.
+// payloadTotal is the value of appliedBytes after the entry at index, which was applied at tick.
 type payloadTotal struct {
 	index     uint64
 	byteCount int64
+	tick      int
 }
 
-type followerLag struct {
-	// excusedBytes is the part of lagBytes that does not count toward the limit.
-	matchedBytes, lagBytes, excusedBytes int64
-}
-
-// peerLag has the sums of a peer's followerLag values.
 type peerLag struct {
-	lagBytes, excusedBytes int64
-	// deficitBytes is how far the peer is behind the required rate.
-	deficitBytes int64
-	exemptTicks  int
+	// lagBytes is the sum over the groups that this node leads.
+	lagBytes    int64
+	exemptTicks int
 }
 
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
@@ -66,7 +60,7 @@ func (h *Host) getLagLimitBytes() int64 {
 // isLagAbove reports whether remote lags by over shareCount limits and its bytes in transit, or by over the limit of a small cluster.
 func (h *Host) isLagAbove(remote *peer, shareCount int64) bool {
 	limitBytes := min(max(shareCount*h.getLagLimitBytes(), int64(remote.pipeBytes)/2), int64(h.cache.CapacityBytes)/4)
-	return remote.lag.lagBytes-remote.lag.excusedBytes > limitBytes
+	return remote.lag.lagBytes > limitBytes
 }
 
 // isThrottledBy has the parameter of Group.IsThrottled. An exemption applies only to preferred proposals.
@@ -74,7 +68,7 @@ func (h *Host) isThrottledBy(remote *peer, isPreferred bool) bool {
 	if isPreferred {
 		return remote.lag.exemptTicks == 0 && h.isLagAbove(remote, preferredShareCount)
 	}
-	return remote.lag.exemptTicks > 0 || h.isLagAbove(remote, 1)
+	return h.isLagAbove(remote, 1)
 }
 
 // publishThrottling updates the result of each Group.IsThrottled.
@@ -104,10 +98,10 @@ func (g *group) dependsOn(remote *peer) bool {
 	return isFollower && len(g.lag.followers) == 1
 }
 
-func (s *lagState) addPayload(index uint64, byteCount int) {
+func (s *lagState) addPayload(index uint64, byteCount, tick int) {
 	if byteCount > 0 {
 		s.appliedBytes += int64(byteCount)
-		s.totals = append(s.totals, payloadTotal{index, s.appliedBytes})
+		s.totals = append(s.totals, payloadTotal{index, s.appliedBytes, tick})
 	}
 }
 
@@ -134,55 +128,77 @@ func (g *group) updateLag() {
 		}
 	}
 	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-		previous, wasTracked := g.removeFollowerLag(member)
+		wasTracked := g.removeFollowerLag(member)
 		if member == g.host.id || progress.State != tracker.StateReplicate || g.host.tickCount-g.maintenance.heardAtTick[member] > maxSilentTicks {
 			return
 		}
-		_, matchedBytes := state.findTotal(progress.Match)
-		sum, lagBytes := &g.host.peers[member].lag, state.appliedBytes-matchedBytes
-		excusedBytes := lagBytes
-		if wasTracked && sum.exemptTicks == 0 {
-			writtenBytes := matchedBytes - previous.matchedBytes
-			excusedBytes = min(max(previous.excusedBytes-writtenBytes/catchUpDivisor, 0), lagBytes)
-			sum.deficitBytes = max(sum.deficitBytes-writtenBytes, 0)
+		matchedCount, matchedBytes := state.findTotal(progress.Match)
+		remote := g.host.peers[member]
+		state.followers[member] = state.appliedBytes - matchedBytes
+		if remote.lag.lagBytes += state.followers[member]; matchedCount == len(state.totals) || !g.isOverdue(state.totals[matchedCount]) {
+			return
 		}
-		state.followers[member] = followerLag{matchedBytes, lagBytes, excusedBytes}
-		sum.lagBytes, sum.excusedBytes = sum.lagBytes+lagBytes, sum.excusedBytes+excusedBytes
+		if wasTracked && g.host.isThrottledBy(remote, true) {
+			g.host.config.Logger.Warn("a follower is too slow to wait for; it will copy payloads later", "gateway", remote.name, "lag_bytes", remote.lag.lagBytes)
+		}
+		remote.lag.exemptTicks = exemptionTicks
 	})
 }
 
-func (g *group) removeFollowerLag(member uint64) (removed followerLag, wasTracked bool) {
-	if removed, wasTracked = g.lag.followers[member]; wasTracked {
-		sum := &g.host.peers[member].lag
-		sum.lagBytes, sum.excusedBytes = sum.lagBytes-removed.lagBytes, sum.excusedBytes-removed.excusedBytes
+func (g *group) isOverdue(total payloadTotal) bool { return g.host.tickCount-total.tick >= maxLagTicks }
+
+func (g *group) removeFollowerLag(member uint64) (wasTracked bool) {
+	lagBytes, wasTracked := g.lag.followers[member]
+	if wasTracked {
+		g.host.peers[member].lag.lagBytes -= lagBytes
 		delete(g.lag.followers, member)
 	}
-	return removed, wasTracked
+	return wasTracked
 }
 
-// ListSlowFollowers returns the followers that throttling has not kept current. If another replica fails, their groups stall until they have caught up.
+// omitPayloads removes the committed payloads for which remote is too late or has no space from an append that is about to be sent.
+func (g *group) omitPayloads(remote *peer, next *message) {
+	sent, totals, lastIndex := next.Raft, g.lag.totals, uint64(0)
+	if remote.lag.exemptTicks > 0 && g.host.isLagAbove(remote, preferredShareCount) || !g.host.hasFreeSegments(remote.id, fullSegmentCount) {
+		lastIndex = g.storage.GetAppliedIndex()
+	} else if count := sort.Search(len(totals), func(position int) bool { return !g.isOverdue(totals[position]) }); count > 0 {
+		lastIndex = totals[count-1].index
+	}
+	if checksums := g.listOmittedChecksums(sent.Entries, lastIndex); len(checksums) > len(sent.OmittedChecksums) {
+		sent.OmittedChecksums, sent.Commit = checksums, max(sent.Commit, sent.Index+uint64(len(checksums)))
+		clear(next.payloads[:min(len(checksums), len(next.payloads))])
+	}
+}
+
+// listOmittedChecksums covers the entries up to lastIndex, which must be committed, and up to the last one whose payload this replica lacks too.
+func (g *group) listOmittedChecksums(entries []raftlog.Entry, lastIndex uint64) (checksums []uint32) {
+	omittedCount, commit := 0, g.storage.GetCommit()
+	for _, entry := range entries {
+		index := entry.Position.Index
+		if index > commit || g.storage.GetPosition(index) != entry.Position {
+			break
+		}
+		location := g.storage.Payloads.GetLocation(index)
+		if int(location.Length) != entry.CountPayloadBytes() {
+			break
+		}
+		if checksums = append(checksums, location.Checksum); location.Length > 0 && index <= lastIndex || payloadstore.IsMissing(location) {
+			omittedCount = len(checksums)
+		}
+	}
+	return checksums[:omittedCount]
+}
+
+// ListSlowFollowers returns the followers that have recently been too late for payloads, and still lack some.
 func (h *Host) ListSlowFollowers() (names []string) {
 	for _, remote := range h.listPeers() {
-		if lag := &remote.lag; lag.exemptTicks > 0 || lag.lagBytes > int64(h.cache.CapacityBytes) {
+		isIncomplete := func(g *group) bool {
+			_, isFollower := g.lag.followers[remote.id]
+			return isFollower && !g.hasAllCommits(remote.id)
+		}
+		if remote.lag.exemptTicks > 0 && slices.ContainsFunc(h.listGroups(), isIncomplete) {
 			names = append(names, remote.name)
 		}
 	}
 	return names
-}
-
-// tickExemption stops waiting for a peer that costs too much throughput.
-func (h *Host) tickExemption(remote *peer) {
-	tickBytes := h.getLagLimitBytes() / requiredDrainTicks
-	switch lag := &remote.lag; {
-	case lag.exemptTicks > 0 && lag.lagBytes <= h.getLagLimitBytes()/2:
-		lag.exemptTicks = 0
-	case lag.exemptTicks > 0:
-		lag.exemptTicks--
-	case !h.isThrottledBy(remote, true):
-	case lag.deficitBytes < maxDeficitTicks*tickBytes:
-		lag.deficitBytes += tickBytes
-	default:
-		lag.deficitBytes, lag.exemptTicks = 0, exemptionTicks
-		h.config.Logger.Warn("a follower is too slow to wait for; a failover would stall until it has caught up", "gateway", remote.name, "lag_bytes", lag.lagBytes)
-	}
 }

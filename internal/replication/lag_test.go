@@ -100,6 +100,7 @@ func TestReturningFollowerCatchesUpUnderSaturation(t *testing.T) {
 		c.failTest("the rate fell from %.0f to %.0f, with a throttle of %v", fullRate, rate, c.longestThrottle)
 	}
 	c.requireBoundedLag()
+	c.waitUntil("the backfill", convergenceTimeout, c.follower.isComplete)
 }
 
 func TestVerySlowFollowerStopsThrottling(t *testing.T) {
@@ -108,7 +109,7 @@ func TestVerySlowFollowerStopsThrottling(t *testing.T) {
 		fullRate := c.measureRate(2 * time.Second)
 		c.limitFollowerRate(speedRatio * fullRate)
 		c.RunFor(3 * time.Second)
-		if rate := c.measureRate(3 * time.Second); rate < 0.9*fullRate || c.longestThrottle > (maxDeficitTicks+2)*tickInterval {
+		if rate := c.measureRate(3 * time.Second); rate < 0.9*fullRate || c.longestThrottle > (maxLagTicks+2)*tickInterval {
 			c.failTest("with speedRatio %v the rate fell from %.0f to %.0f, with a throttle of %v", speedRatio, fullRate, rate, c.longestThrottle)
 		}
 		if !c.nodes[0].machines[0].group.IsThrottled(false) {
@@ -122,7 +123,7 @@ func TestLargeClusterWaitsForItsShareOfAFollower(t *testing.T) {
 	c := startSaturatedGroup(t)
 	host := c.nodes[0].host
 	c.isOptional = true
-	followerRate := 0.5 * float64(host.getLagLimitBytes()) / lagPayloadBytes / (requiredDrainTicks * tickInterval).Seconds()
+	followerRate := 0.5 * float64(host.getLagLimitBytes()) / lagPayloadBytes / 3
 	for index := range maxLagShareCount {
 		host.addPeer(fmt.Sprint("other-", index))
 	}

@@ -52,8 +52,7 @@ type Group interface {
 	// if not nil, runs right after the entry's Apply, or with ErrNotLeader.
 	Propose(command, payload []byte, done func(result any, err error))
 	// IsThrottled reports whether large proposals should wait, so that a follower can catch up.
-	// Propose does not enforce it. One follower keeps it true for at most 1.5 s at a time.
-	// Preferred proposals tolerate more lag, and do not wait for a follower that is too slow.
+	// Propose does not enforce it. Preferred proposals tolerate more lag, and wait at most 1 s at a time for one follower.
 	IsThrottled(isPreferred bool) bool
 	PayloadReader
 	// FreePayload frees an entry's payload. Only Apply may call it.

@@ -28,8 +28,10 @@ const (
 
 type maintenanceState struct {
 	// leaderBaseIndex is the last entry that the leader has trimmed. A heartbeat carries it as its Index.
-	leaderBaseIndex  uint64
-	trimIndex        uint64
+	leaderBaseIndex uint64
+	trimIndex       uint64
+	// changeIndex is the latest change of the members, or the start of the leadership.
+	changeIndex      uint64
 	recentIndexes    [2]uint64
 	heardAtTick      map[uint64]int
 	preferredIndex   int
@@ -39,8 +41,8 @@ type maintenanceState struct {
 	// Until leavingUntilTick, leavingVoter is known to be shutting down.
 	leavingVoter     uint64
 	leavingUntilTick int
-	// demotedVoter is the member that this replica demoted last, unless it was removed since.
-	demotedVoter uint64
+	// demotedVoter is the member that this replica demoted last, unless it was removed since. addedLearner is the one that it added last.
+	demotedVoter, addedLearner uint64
 	// isBlocked is IsBlocked of the last heartbeat.
 	isBlocked bool
 }
@@ -91,7 +93,7 @@ func (g *group) trimAppliedEntries(needsSpace bool) {
 	g.maintenance.trimIndex = g.storage.GetAppliedIndex()
 	switch {
 	case index > g.storage.Base.Index+maxRetainedEntries, needsSpace && len(g.storage.ListFreed()) > 0:
-		// Raft announces a newer snapshot, and the member keeps the payloads that it has pulled.
+		// Raft announces a newer snapshot.
 		for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
 			g.abandonUpload(to)
 		}
@@ -168,14 +170,14 @@ func (g *group) reconcileMembers() {
 		case slices.Contains(current.Voters, member):
 			continue
 		case !slices.Contains(current.Learners, member):
-			g.maintenance.demotedVoter = raft.None
+			g.maintenance.demotedVoter, g.maintenance.addedLearner = raft.None, member
 			g.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
 		case g.isPromotable(member):
 			g.proposeChange(raftpb.ConfChangeAddNode, member)
 		}
 		isComplete = false
 	}
-	isComplete = isComplete && len(slices.DeleteFunc(slices.Clone(placed), g.isCaughtUp)) <= (len(placed)-1)/2
+	isComplete = isComplete && len(slices.DeleteFunc(slices.Clone(placed), g.hasAllCommits)) <= (len(placed)-1)/2
 	for _, member := range current.ListAll() {
 		if isComplete && member != g.host.id && !slices.Contains(placed, member) {
 			g.proposeChange(raftpb.ConfChangeRemoveNode, member)
@@ -185,8 +187,10 @@ func (g *group) reconcileMembers() {
 
 func (g *group) reconcileLeader() {
 	placed := g.listPlacedIDs()
+	// A leader reads the payloads that it lacks from its peers, so a complete replica leads if it can.
 	isCandidate := func(member uint64) bool {
-		return member != g.host.id && slices.Contains(g.storage.Members.Voters, member) && g.isCaughtUp(member) && !g.refusesLeadership[member]
+		return member != g.host.id && slices.Contains(g.storage.Members.Voters, member) && g.isCaughtUp(member) && !g.refusesLeadership[member] &&
+			(g.hasAllCommits(member) || !g.mayLead())
 	}
 	hasAmpleSpace := func(member uint64) bool {
 		return isCandidate(member) && g.host.hasFreeSegments(member, ampleSegmentCount)
@@ -195,7 +199,7 @@ func (g *group) reconcileLeader() {
 	// Each level at which a member receives the leadership is above the one at which it hands over, so that leadership settles.
 	switch isLow := !g.host.hasFreeSegments(g.host.id, lowSegmentCount); {
 	case slices.ContainsFunc(placed, hasAmpleSpace), !isLow && !mustLeave:
-		isEligible, mustLeave = hasAmpleSpace, mustLeave || isLow
+		isEligible, mustLeave = hasAmpleSpace, mustLeave || isLow || g.storage.Payloads.HasMissing()
 	case !mustLeave:
 		isEligible = func(member uint64) bool {
 			return isCandidate(member) && g.host.hasFreeSegments(member, reservedSegmentCount+1)

@@ -26,6 +26,7 @@ type message struct {
 	Manifest       *manifest    `cbor:",omitempty"`
 	Pull           *pull        `cbor:",omitempty"`
 	Part           *pull        `cbor:",omitempty"`
+	Backfill       *backfill    `cbor:",omitempty"`
 	Repair         *repair      `cbor:",omitempty"`
 	Relay          *relay       `cbor:",omitempty"`
 	PayloadLengths []uint32     `cbor:",omitempty"`
@@ -44,6 +45,8 @@ type raftMessage struct {
 	IsRejected                               bool
 	Context                                  []byte
 	Entries                                  []raftlog.Entry
+	// OmittedChecksums has an element for each of the first entries, which are committed and travel without their payloads.
+	OmittedChecksums []uint32
 	// IsIsolated marks an append or heartbeat of a leader that hears no quorum.
 	IsIsolated bool
 	// RefusesLeadership marks a heartbeat response of a member that would ignore a transfer, which blocks proposals until its timeout.
@@ -64,7 +67,15 @@ func (m *message) countBytes() (byteCount int) {
 		return byteCount
 	}
 	for _, entry := range m.Raft.Entries {
-		byteCount += len(entry.Data) + entry.CountPayloadBytes()
+		byteCount += len(entry.Data)
+	}
+	return byteCount + m.Raft.countPayloadBytes()
+}
+
+// countPayloadBytes excludes the omitted payloads.
+func (m *raftMessage) countPayloadBytes() (byteCount int) {
+	for _, entry := range m.Entries[len(m.OmittedChecksums):] {
+		byteCount += entry.CountPayloadBytes()
 	}
 	return byteCount
 }

@@ -54,9 +54,11 @@ func (g *group) hasOtherCopy() bool {
 	}
 	status := g.node.BasicStatus()
 	if status.Lead != g.host.id {
-		return status.Lead != raft.None
+		return status.Lead != raft.None && g.host.peers[status.Lead] != nil && g.host.peers[status.Lead].completeGroups[g.id]
 	}
-	return slices.ContainsFunc(g.storage.Members.Voters, func(id uint64) bool { return id != g.host.id && g.getProgress(id).Match >= status.GetCommit() })
+	return slices.ContainsFunc(g.storage.Members.Voters, func(id uint64) bool {
+		return id != g.host.id && g.getProgress(id).Match >= status.GetCommit() && g.host.peers[id].completeGroups[g.id]
+	})
 }
 
 func (h *Host) tickOnlyCopyMarker() {

@@ -27,6 +27,10 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		g.repairPayload(index, nil, done)
 		return
 	}
+	if payloadstore.IsMissing(location) {
+		g.repairPayload(index, wal.ErrCorrupt, done)
+		return
+	}
 	host.reads.AddRead(location, func(payload []byte, err error) {
 		switch {
 		case err == nil:

@@ -30,8 +30,11 @@ type peer struct {
 	name         string
 	urgent, bulk []*message
 	appends      map[fleet.GroupID]*appendQueue
-	lag          peerLag
-	isRelayed    bool
+	// backfills has the answers of all groups to the peer's backfill requests.
+	backfills         appendQueue
+	lastBackfillBytes uint64
+	lag               peerLag
+	isRelayed         bool
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int
 	// disk is the last report, and writingAtTick the time of the last one without IsStalled.
@@ -95,14 +98,16 @@ func (p *peer) addBulk(next *message) {
 // isInTransit reports whether sent waits for the window, or went as bulk and has been neither acknowledged nor found to be lost.
 func (p *peer) isInTransit(sent *message) bool {
 	queue := p.appends[sent.Group]
-	return sent.bulkMark > p.ackedBytes || queue != nil && slices.Contains(queue.messages, sent)
+	return sent.bulkMark > p.ackedBytes || queue != nil && slices.Contains(queue.messages, sent) || slices.Contains(p.backfills.messages, sent)
 }
 
 func (g *group) sendMessage(to uint64, next *message) {
 	remote := g.host.peers[to]
 	switch next.Group = g.id; {
-	case remote == nil || to == g.host.id || next.Raft != nil && g.isAppendWithheld(to, next.Raft):
+	case remote == nil || to == g.host.id:
 		return
+	case next.Backfill != nil && next.payloads != nil:
+		remote.backfills.messages, remote.hasAppends = append(remote.backfills.messages, next), true
 	case next.Part != nil || next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
 		if remote.appends[g.id] == nil {
 			remote.appends[g.id] = &appendQueue{}
@@ -129,7 +134,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
 		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(), RefusesLeadership: output.GetType() == raftpb.MsgHeartbeatResp && !g.mayLead(),
-		IsRequired: output.GetType() == raftpb.MsgApp && g.isFullMemberRequired(output.GetTo()), IsComplete: g.isComplete(),
+		IsComplete: g.isComplete(),
 	}
 	if part.Type == raftpb.MsgHeartbeat {
 		part.Index, part.IsBlocked = g.storage.Base.Index, g.isBlocked(output.GetTo())
@@ -208,19 +213,39 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 		return false
 	}
 	next := queue.messages[0]
-	g, isSmall := h.groups[next.Group], next.countBytes() <= maxUrgentBytes
-	switch {
-	case g == nil || g.node == nil || next.Raft != nil && next.Raft.Term != g.writtenVote.Term || next.Part != nil && !g.isPartCurrent(remote.id, next):
-	case !isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes, next.payloads == nil && !g.attachPayloads(remote, queue):
-		return false
-	case isSmall && queue.bulkMark <= remote.ackedBytes:
-		remote.urgent = append(remote.urgent, next)
-	default:
-		remote.addBulk(next)
-		queue.bulkMark = remote.sentBytes
+	g := h.groups[next.Group]
+	if g != nil && g.isMessageCurrent(remote.id, next) {
+		if next.Raft != nil {
+			g.omitPayloads(remote, next)
+		}
+		switch isSmall := next.countBytes() <= maxUrgentBytes; {
+		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
+			!isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes,
+			next.payloads == nil && !g.attachPayloads(remote, queue):
+			return false
+		case isSmall && queue.bulkMark <= remote.ackedBytes:
+			remote.urgent = append(remote.urgent, next)
+		default:
+			remote.addBulk(next)
+			if queue.bulkMark = remote.sentBytes; next.Backfill != nil {
+				remote.lastBackfillBytes = uint64(next.countBytes())
+			}
+		}
 	}
 	queue.messages[0], queue.messages = nil, queue.messages[1:]
 	return true
+}
+
+// isMessageCurrent reports whether a peer still needs a message that has waited in an appendQueue.
+func (g *group) isMessageCurrent(to uint64, queued *message) bool {
+	switch {
+	case queued.Backfill != nil:
+		return g.backfill.answers[to] == queued
+	case queued.Part != nil:
+		return g.uploads[to] != nil && g.uploads[to].part == queued
+	default:
+		return g.node != nil && queued.Raft.Term == g.writtenVote.Term
+	}
 }
 
 // attachPayloads reports whether all payloads of the queue's first append were in memory. It starts to read the others.
@@ -229,6 +254,9 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 	next.payloads = make([][]byte, len(next.Raft.Entries))
 	var missing []uint64
 	for index, entry := range next.Raft.Entries {
+		if index < len(next.Raft.OmittedChecksums) {
+			continue
+		}
 		if next.payloads[index] = g.findUnstablePayload(entry.Position); next.payloads[index] == nil {
 			next.payloads[index] = g.host.cache.GetPayload(g.storage.Payloads.GetLocation(entry.Position.Index))
 		}
@@ -264,7 +292,7 @@ func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
 }
 
 // advanceQueues serves the control group first, and then the queue that sent bulk longest ago, so that a full window starves none.
-// Before them come the groups that have no other follower.
+// Before them come the groups that have no other follower. Backfill gets its share first, and what the others leave.
 func (h *Host) advanceQueues(remote *peer) {
 	var ids []fleet.GroupID
 	for id, queue := range remote.appends {
@@ -275,6 +303,9 @@ func (h *Host) advanceQueues(remote *peer) {
 	slices.SortFunc(ids, func(a, b fleet.GroupID) int {
 		return cmp.Or(cmp.Compare(min(a, 1), min(b, 1)), cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark), cmp.Compare(a, b))
 	})
+	if remote.isBackfillDue() {
+		h.advanceQueue(remote, &remote.backfills)
+	}
 	for _, id := range ids {
 		for g := h.groups[id]; g != nil && g.dependsOn(remote) && h.advanceQueue(remote, remote.appends[id]); {
 			continue
@@ -287,6 +318,10 @@ func (h *Host) advanceQueues(remote *peer) {
 			return isBlocked
 		})
 	}
+	for h.advanceQueue(remote, &remote.backfills) {
+		continue
+	}
+	remote.hasAppends = remote.hasAppends || len(remote.backfills.messages) > 0
 }
 
 func (h *Host) flushPeer(remote *peer) {
@@ -369,6 +404,8 @@ func (g *group) receiveMessage(from uint64, received *message) {
 		g.handleAnswer(from, received.Answer)
 	case received.Repair != nil:
 		g.handleRepair(from, received.Repair, received.payloads)
+	case received.Backfill != nil:
+		g.handleBackfill(from, received.Backfill, received.payloads)
 	case received.Relay != nil:
 		g.handleRelay(from, received.Relay, received.payloads)
 	case g.node == nil:
@@ -395,7 +432,11 @@ func (g *group) stepRaft(from uint64, input *raftMessage, payloads [][]byte) {
 		Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,
 	}
 	for index, entry := range input.Entries {
-		converted.Entries, g.arrived[entry.Position] = append(converted.Entries, entry.ToRaft()), payloads[index]
+		if converted.Entries = append(converted.Entries, entry.ToRaft()); index < len(input.OmittedChecksums) {
+			g.omittedChecksums[entry.Position] = input.OmittedChecksums[index]
+		} else {
+			g.arrived[entry.Position] = payloads[index]
+		}
 	}
 	_ = g.node.Step(converted) // fails only for a response from a node that is not a member
 }

@@ -82,7 +82,15 @@ func (g *group) isComplete() bool {
 			return false
 		}
 	}
-	return !g.recovery.hasLostEntries && g.download == nil
+	return !g.recovery.hasLostEntries && g.download == nil && !g.storage.Payloads.HasMissing()
+}
+
+// hasAllCommits reports, on a leader, whether member has every payload that was committed before the latest change of the members, and nearly all later ones.
+func (g *group) hasAllCommits(member uint64) bool {
+	if member == g.host.id {
+		return g.isComplete()
+	}
+	return g.isCaughtUp(member) && g.getProgress(member).Match >= g.maintenance.changeIndex && g.host.peers[member].completeGroups[g.id]
 }
 
 // isAvailable reports, on a leader, whether the group can rely on member if another one stops.
@@ -101,9 +109,9 @@ func (g *group) isAvailable(member uint64) bool {
 	return remote.completeGroups[g.id] && !hasJustCrashed && !remote.isRelayed && !wouldStopAdmission
 }
 
-// isStale reports whether this replica may have stopped applying what its group commits.
+// isStale reports whether this replica may have stopped applying what its group commits, or lacks payloads.
 func (g *group) isStale() bool {
-	return g.node == nil || g.download != nil || g.host.getDisk(g.host.id).IsStalled ||
+	return g.node == nil || !g.isComplete() || g.host.getDisk(g.host.id).IsStalled ||
 		g.leadingTerm == 0 && (g.maintenance.isBlocked || g.election.silentTicks >= leaderLeaseTicks || g.election.attemptCount > 0)
 }
 
@@ -141,7 +149,7 @@ func (h *Host) GetGroupFreeBytes(id fleet.GroupID) uint64 {
 	return h.GetFreeBytes()
 }
 
-// IsReplicaStale reports whether this node's replica of group id has lost its leader, or cannot follow it. It may be called from any goroutine.
+// IsReplicaStale reports whether this node's replica of group id has lost its leader, cannot follow it, or lacks payloads. It may be called from any goroutine.
 func (h *Host) IsReplicaStale(id fleet.GroupID) bool { return h.progress.Load().groups[id].isStale }
 
 // IsStalledAlone reports whether this node's disk completes no write, while that of a peer does. It may be called from any goroutine.

@@ -282,6 +282,15 @@ func TestLogIsBoundedDuringALongRebuild(t *testing.T) {
 	c.requireConvergence()
 	leader, wiped := c.nodes[0], c.nodes[2]
 	c.commitCommands(0, 60, partBytes, false)
+	for range 2 * maxUrgentBytes {
+		c.proposeCommand(0, 0, false)
+	}
+	c.RunFor(3 * trimTicks * tickInterval)
+	startCount, route := len(c.histories[0]), c.network.Route
+	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
+		delay, _ := route(from, to, protocol, data) // The image stays in transfer until the log would have passed its limit.
+		return delay, to.Name != wiped.name || len(data) <= maxUrgentBytes || len(c.histories[0])-startCount > maxLogLength
+	}
 	c.delay = 350 * time.Millisecond
 	c.RunFor(3 * time.Second)
 	c.crashNodes(wiped)
@@ -295,13 +304,13 @@ func TestLogIsBoundedDuringALongRebuild(t *testing.T) {
 			c.failTest("at step %d the rebuild is incomplete, and the log has %d entries", step, len(leader.host.groups[0].storage.Log))
 		}
 	}
-	if c.delay = time.Millisecond; len(c.histories[0]) <= maxLogLength {
-		c.failTest("only %d commands were committed during the rebuild", len(c.histories[0]))
+	if c.delay = time.Millisecond; len(c.histories[0])-startCount <= maxLogLength {
+		c.failTest("only %d commands were committed during the rebuild", len(c.histories[0])-startCount)
 	}
 	c.requireConvergence()
 }
 
-func TestSnapshotThatBlocksANewLeaderUsesLargeParts(t *testing.T) {
+func TestNewLeaderDoesNotWaitForTheSnapshotsPayloads(t *testing.T) {
 	const partCount, delay = 32, 50 * time.Millisecond
 	c := startCluster(t, 1, 1)
 	leader, current, lagging := c.nodes[0], c.nodes[1], c.nodes[2]

@@ -21,6 +21,8 @@ type relay struct {
 	Previous, Last raftlog.Position
 	Term           uint64
 	Entries        []raftlog.Entry
+	// OmittedChecksums is as in raftMessage.
+	OmittedChecksums []uint32 `cbor:",omitempty"`
 }
 
 // needsRelay includes a replica whose only other voter does not answer, since that one may require the entries.
@@ -57,7 +59,9 @@ func (g *group) answerRelay(to uint64, request *relay) {
 	for _, entry := range entries {
 		reply.Entries, indexes = append(reply.Entries, raftlog.ConvertEntry(entry)), append(indexes, entry.GetIndex())
 	}
+	reply.OmittedChecksums = g.listOmittedChecksums(reply.Entries, 0)
 	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
+		clear(payloads[:len(reply.OmittedChecksums)])
 		if stored.GetLast() == reply.Last {
 			g.sendMessage(to, &message{Relay: reply, payloads: payloads})
 		}
@@ -65,7 +69,14 @@ func (g *group) answerRelay(to uint64, request *relay) {
 }
 
 func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
-	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !hasAllPayloads(received.Entries, payloads) {
+	input := &raftMessage{
+		Type: raftpb.MsgApp, Term: g.writtenVote.Term, LogTerm: received.Previous.Term, Index: received.Previous.Index,
+		Entries: received.Entries, OmittedChecksums: received.OmittedChecksums,
+	}
+	if count := len(input.OmittedChecksums); count > 0 {
+		input.Commit = input.Index + uint64(count)
+	}
+	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !input.hasPayloads(payloads) {
 		return
 	}
 	if g.storage.GetPosition(received.Previous.Index) != received.Previous {
@@ -74,9 +85,7 @@ func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
 	}
 	// Raft sees an append from a leader of its current term. No node has that ID, so the acknowledgement goes nowhere.
 	const senderID = 1<<63 + 1
-	g.stepRaft(senderID, &raftMessage{
-		Type: raftpb.MsgApp, Term: g.writtenVote.Term, LogTerm: received.Previous.Term, Index: received.Previous.Index, Entries: received.Entries,
-	}, payloads)
+	g.stepRaft(senderID, input, payloads)
 	_ = g.node.ForgetLeader() // fails only on a leader
 	g.recovery.relayedIndex = received.Previous.Index + uint64(len(received.Entries))
 }

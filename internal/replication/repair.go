@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -63,8 +64,7 @@ func isPermanentDamage(err error) bool {
 
 // lacksEntry reports whether this member has received the entry at index neither in its log nor in a snapshot.
 func (g *group) lacksEntry(index uint64) bool {
-	_, isStaged := g.listStagedPayloads()[index]
-	return index > g.storage.GetLast().Index && !isStaged && (g.download == nil || !g.download.isWriting)
+	return index > g.storage.GetLast().Index
 }
 
 // checkStoredPayloads runs at start, and blocks. It finds the payloads of missing and
@@ -84,7 +84,7 @@ func (g *group) checkStoredPayloads() {
 		}
 	}
 	for index, location := range stored.Payloads.IterateLocations() {
-		if !g.host.log.ContainsLocation(location) {
+		if !payloadstore.IsMissing(location) && !g.host.log.ContainsLocation(location) {
 			g.damaged[index] = &damagedPayload{location: location, isCorrupt: true}
 		}
 	}

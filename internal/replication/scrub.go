@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+)
 
 // A follower never reads its payloads, so damage would stay unnoticed until the
 // other copies are needed. Scrubbing reads them all, and a failed read starts a repair.
@@ -43,7 +47,7 @@ func (h *Host) tickScrub() {
 		return
 	}
 	for g := state.groups[0]; len(state.indexes) > 0 && state.chargedBytes < scrubBytesPerTick; state.indexes = state.indexes[1:] {
-		if location := g.storage.Payloads.GetLocation(state.indexes[0]); location.Length > 0 && state.indexes[0] <= g.storage.GetAppliedIndex() {
+		if location := g.storage.Payloads.GetLocation(state.indexes[0]); location.Length > 0 && !payloadstore.IsMissing(location) && state.indexes[0] <= g.storage.GetAppliedIndex() {
 			state.chargedBytes, state.pendingCount = state.chargedBytes+max(int(location.Length), minScrubReadBytes), state.pendingCount+1
 			g.ReadPayload(state.indexes[0], func([]byte, error) { state.pendingCount-- })
 		}

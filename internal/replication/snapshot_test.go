@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +52,10 @@ func startClusterWithBacklog(t *testing.T, seed uint64) (*testCluster, *testNode
 	return c, c.nodes[2]
 }
 
+func (n *testNode) isComplete() bool {
+	return !slices.ContainsFunc(n.host.listGroups(), func(g *group) bool { return !g.isComplete() })
+}
+
 func TestRebuildOfManyGroupsWastesLittleOfASlowPath(t *testing.T) {
 	const bytesPerSecond = 500_000
 	for name, addFault := range map[string]func(*testCluster, *testNode){
@@ -69,7 +74,7 @@ func TestRebuildOfManyGroupsWastesLittleOfASlowPath(t *testing.T) {
 				sentBytes := c.limitInboundRate(rebuilt, bytesPerSecond)
 				c.startNodes(rebuilt)
 				addFault(c, rebuilt)
-				c.waitUntil("the rebuild", 2*time.Second*backlogBytes/bytesPerSecond, func() bool { return c.hasAppliedAll(c.histories) })
+				c.waitUntil("the rebuild", 2*time.Second*backlogBytes/bytesPerSecond, func() bool { return c.hasAppliedAll(c.histories) && rebuilt.isComplete() })
 				if limitBytes := backlogBytes * 5 / 4; *sentBytes > limitBytes {
 					c.failTest("%d bytes were sent, expected at most %d", *sentBytes, limitBytes)
 				}

@@ -4,15 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Freeing space needs space: for the commands, for copies out of sparse segments, and for a checkpoint. So payloads
 // stop at two levels. A leader admits them while a quorum has more than its reserve. The other replicas
-// receive them anyway, also from several leaders, so each refuses them at a lower level, and falls behind.
+// receive them anyway, also from several leaders, so each refuses them at a lower level, and copies them later.
 
 const (
 	// This many segments of disk are kept for checkpoints, copying, deletions and events.
@@ -79,13 +77,6 @@ func (h *Host) mayStorePayloads(isRequired bool) bool {
 	return h.hasFreeSegments(h.id, fullSegmentCount) || isRequired && h.hasFreeSegments(h.id, minFreeSegmentCount)
 }
 
-func (m *raftMessage) countPayloadBytes() (byteCount int) {
-	for _, entry := range m.Entries {
-		byteCount += entry.CountPayloadBytes()
-	}
-	return byteCount
-}
-
 // mayStoreEntries reports whether this node's disk takes the entries of an append. Raft repeats the others.
 func (h *Host) mayStoreEntries(received *raftMessage) bool {
 	payloadBytes := received.countPayloadBytes()
@@ -107,9 +98,10 @@ func (g *group) isFullMemberRequired(member uint64) bool {
 	return 2*writableCount <= len(voters)
 }
 
-// isAppendWithheld reports whether member would refuse the payloads of sent.
+// isAppendWithheld reports whether member would refuse the payloads of sent. It then gets the entries once they are committed.
 func (g *group) isAppendWithheld(member uint64, sent *raftMessage) bool {
-	return sent.Type == raftpb.MsgApp && !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countPayloadBytes() > 0
+	sent.IsRequired = g.isFullMemberRequired(member)
+	return !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countPayloadBytes() > 0
 }
 
 // computeQuorumFreeBytes returns, on a leader, the space for new payloads that enough followers have for a commit.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/google/btree"
@@ -18,6 +19,8 @@ const (
 	// CopyOverheadBytes is at least the header and metadata of a copied payload. Without
 	// it, a segment of tiny payloads would be sparse again after each copy.
 	CopyOverheadBytes = 40
+	// missingSegment is the segment of a payload that the replica has never stored.
+	missingSegment = math.MaxUint32
 )
 
 // Index maps entry indexes to payload locations. It grows with the backlog,
@@ -26,6 +29,8 @@ type Index struct {
 	tree *btree.BTreeG[indexEntry]
 	// SegmentBytes is what a copy of each segment's payloads would occupy. It is nil in a clone.
 	SegmentBytes map[uint32]int64
+	// missing has the indexes of the missing payloads that should be copied from a peer. It is nil in a clone.
+	missing *btree.BTreeG[uint64]
 }
 
 type indexEntry struct {
@@ -34,7 +39,34 @@ type indexEntry struct {
 }
 
 func NewIndex() *Index {
-	return &Index{btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), map[uint32]int64{}}
+	return &Index{btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), map[uint32]int64{}, btree.NewOrderedG[uint64](indexTreeDegree)}
+}
+
+// BuildMissingLocation describes a payload that only other replicas have.
+func BuildMissingLocation(length, checksum uint32) wal.Location {
+	return wal.Location{Segment: missingSegment, Length: length, Checksum: checksum}
+}
+
+// IsMissing reports whether location is a result of BuildMissingLocation.
+func IsMissing(location wal.Location) bool { return location.Segment == missingSegment }
+
+// HasMissing reports whether IterateMissing yields an index.
+func (p *Index) HasMissing() bool { return p.missing.Len() > 0 }
+
+// NeedsCopy reports whether IterateMissing yields index.
+func (p *Index) NeedsCopy(index uint64) bool { return p.missing.Has(index) }
+
+// IterateMissing yields, in ascending order, the indexes with a missing location, except those of ExcludeFromMissing.
+func (p *Index) IterateMissing() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) { p.missing.Ascend(yield) }
+}
+
+// ExcludeFromMissing keeps the location of index, and reports whether NeedsCopy was true for it.
+func (p *Index) ExcludeFromMissing(index uint64) (wasIncluded bool) {
+	if p.missing != nil {
+		_, wasIncluded = p.missing.Delete(index)
+	}
+	return wasIncluded
 }
 
 // CloneTree takes constant time. Another goroutine may use the result.
@@ -52,10 +84,14 @@ func (p *Index) SetLocation(index uint64, location wal.Location) {
 	previous, _ := p.tree.ReplaceOrInsert(indexEntry{index, location})
 	p.chargeSegment(location, +1)
 	p.chargeSegment(previous.location, -1)
+	if p.ExcludeFromMissing(index); IsMissing(location) {
+		p.missing.ReplaceOrInsert(index)
+	}
 }
 
 func (p *Index) DeleteLocation(index uint64) {
 	previous, _ := p.tree.Delete(indexEntry{index: index})
+	p.ExcludeFromMissing(index)
 	p.chargeSegment(previous.location, -1)
 }
 

@@ -121,7 +121,12 @@ func (s *Storage) SetAppliedIndex(index uint64) { s.appliedIndex = index }
 // ListFreed returns the indexes of the freed payloads, read-only.
 func (s *Storage) ListFreed() []uint64 { return s.freed }
 
-func (s *Storage) AddFreed(indexes ...uint64) { s.freed = append(s.freed, indexes...) }
+func (s *Storage) AddFreed(indexes ...uint64) {
+	s.freed = append(s.freed, indexes...)
+	for _, index := range indexes {
+		s.Payloads.ExcludeFromMissing(index)
+	}
+}
 
 // DetachPayloads gives a copy of a storage its own Payloads and freed list.
 func (s *Storage) DetachPayloads() {

@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/wal"
+)
+
+// A replica that is behind receives snapshots and committed entries without their payloads (lag.go), so its group
+// can commit with it at once. It then copies the missing payloads from its peers, oldest first and one batch at a
+// time, except those that have been freed meanwhile. Until it has all, it is not complete, and repair.go serves its reads.
+//
+// An entry commits only with replicas that have its payload, so a majority had each omitted one.
+
+const (
+	backfillBatchBytes = 1 << 20
+	maxBackfillCount   = 256
+	backfillRetryTicks = 20
+	// After this many ticks without an answer, the next member is asked.
+	backfillTimeoutTicks = 50
+	// Backfill gets one in this many bytes of a contended path.
+	backfillShareDivisor = 3
+)
+
+// backfill asks for the payloads Indexes. Its answer has an empty payload for each that the sender lacks,
+// or no payloads at all while that answer is delayed.
+type backfill struct {
+	Indexes  []uint64
+	IsAnswer bool `cbor:",omitempty"`
+}
+
+type backfillState struct {
+	// indexes is the batch that was requested from source, or nil.
+	indexes                   []uint64
+	source                    uint64
+	silentTicks, pendingCount int
+	// failedSources have had no payload of the latest batches, or were silent. isLacked says that one of them has answered.
+	failedSources []uint64
+	isLacked      bool
+	// answers has, for each peer, the batch that is being read or may be in transit.
+	answers map[uint64]*message
+}
+
+func (g *group) tickBackfill() {
+	state := &g.backfill
+	for id, sent := range state.answers {
+		if sent.payloads != nil && !g.host.peers[id].isInTransit(sent) {
+			delete(state.answers, id)
+		}
+	}
+	if state.indexes == nil {
+		g.requestBackfill()
+	} else if state.silentTicks++; state.silentTicks >= backfillTimeoutTicks {
+		g.changeBackfillSource()
+	} else if state.silentTicks%backfillRetryTicks == 0 {
+		g.sendMessage(state.source, &message{Backfill: &backfill{Indexes: state.indexes}})
+	}
+}
+
+// listBackfillSources returns the members that have not failed, with the last known leader first.
+func (g *group) listBackfillSources() []uint64 {
+	members := g.storage.Members.ListAll()
+	if slices.Contains(members, g.election.lastLeader) {
+		members = slices.Insert(members, 0, g.election.lastLeader)
+	}
+	return slices.DeleteFunc(members, func(id uint64) bool { return id == g.host.id || slices.Contains(g.backfill.failedSources, id) })
+}
+
+func (g *group) requestBackfill() {
+	state, host, payloads := &g.backfill, g.host, g.storage.Payloads
+	if !payloads.HasMissing() {
+		state.failedSources, state.isLacked = nil, false
+		return
+	}
+	sources := g.listBackfillSources()
+	if len(sources) == 0 {
+		state.failedSources = nil
+	}
+	if len(sources) == 0 || state.pendingCount > 0 || !host.mayStorePayloads(false) || host.log.GetStallTime() >= maxDiskStall {
+		return
+	}
+	remainingBytes := int64(min(backfillBatchBytes, host.getDisk(host.id).FreeBytes/fullSegmentCount))
+	for index := range payloads.IterateMissing() {
+		state.indexes, remainingBytes = append(state.indexes, index), remainingBytes-int64(payloads.GetLocation(index).Length)
+		if remainingBytes <= 0 || len(state.indexes) == maxBackfillCount {
+			break
+		}
+	}
+	state.source, state.silentTicks = sources[0], 0
+	g.sendMessage(state.source, &message{Backfill: &backfill{Indexes: state.indexes}})
+}
+
+// changeBackfillSource leaves a batch that no member has sent to repair.go, which finds out whether it is lost.
+func (g *group) changeBackfillSource() {
+	state, payloads := &g.backfill, g.storage.Payloads
+	if state.failedSources = append(state.failedSources, state.source); len(g.listBackfillSources()) == 0 {
+		for _, index := range state.indexes {
+			if state.isLacked && payloads.ExcludeFromMissing(index) && g.damaged[index] == nil {
+				g.damaged[index] = &damagedPayload{location: payloads.GetLocation(index), isCorrupt: true}
+			}
+		}
+		state.failedSources, state.isLacked = nil, false
+	}
+	state.indexes = nil
+}
+
+func (g *group) handleBackfill(from uint64, received *backfill, payloads [][]byte) {
+	switch state := &g.backfill; {
+	case len(received.Indexes) == 0 || len(received.Indexes) > maxBackfillCount:
+		g.host.DroppedMessageCount++
+	case !received.IsAnswer:
+		g.answerBackfill(from, received.Indexes)
+	case from != state.source || !slices.Equal(received.Indexes, state.indexes):
+	case len(payloads) != len(state.indexes):
+		state.silentTicks %= backfillRetryTicks // This must not postpone the next request, which replaces an answer that was lost.
+	case !g.host.mayStorePayloads(false): // Other groups have taken the space since the request.
+		state.indexes = nil
+	default:
+		g.storeBackfill(payloads)
+	}
+}
+
+// answerBackfill sends each batch once, however long it waits for the peer's window.
+func (g *group) answerBackfill(to uint64, indexes []uint64) {
+	answers, reply := g.backfill.answers, &message{Backfill: &backfill{Indexes: indexes, IsAnswer: true}}
+	if previous := answers[to]; previous != nil && slices.Equal(previous.Backfill.Indexes, indexes) {
+		g.sendMessage(to, reply)
+		return
+	}
+	answers[to] = reply
+	ReadPayloads(localReader{g}, indexes, func(payloads [][]byte, _ bool) {
+		reply.payloads = payloads
+		g.sendMessage(to, reply)
+	})
+}
+
+// localReader fails at once for a payload that only a peer could have.
+type localReader struct{ *group }
+
+// ReadPayload implements PayloadReader.
+func (r localReader) ReadPayload(index uint64, done func([]byte, error)) {
+	if r.damaged[index] != nil || payloadstore.IsMissing(r.storage.Payloads.GetLocation(index)) {
+		r.host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
+	} else {
+		r.group.ReadPayload(index, done)
+	}
+}
+
+func (g *group) storeBackfill(payloads [][]byte) {
+	state, hasLacked := &g.backfill, false
+	for position, index := range state.indexes {
+		switch source := g.storage.Payloads.GetLocation(index); {
+		case !g.storage.Payloads.NeedsCopy(index):
+		case !source.Matches(payloads[position]):
+			hasLacked = true
+		default:
+			state.pendingCount++
+			g.writeRecord(record{Repaired: index}, payloads[position], func(target wal.Location) {
+				if g.storage.Payloads.GetLocation(index) == source {
+					g.storage.Payloads.SetLocation(index, target)
+				}
+				if state.pendingCount--; state.pendingCount == 0 {
+					g.requestBackfill()
+				}
+			})
+		}
+	}
+	if hasLacked && state.pendingCount == 0 {
+		state.isLacked = true
+		g.changeBackfillSource()
+	} else if state.indexes, state.isLacked = nil, false; state.pendingCount == 0 {
+		g.requestBackfill()
+	}
+}
+
+// isBackfillDue reports whether other traffic has had its share of the path since the last batch.
+func (p *peer) isBackfillDue() bool {
+	return p.sentBytes-p.backfills.bulkMark >= (backfillShareDivisor-1)*p.lastBackfillBytes
+}

@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/transport"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+const (
+	downloadPayloadBytes   = 32 << 10
+	downloadInterval       = 20 * time.Millisecond
+	downloadBytesPerSecond = downloadPayloadBytes * float64(time.Second/downloadInterval)
+	retainedDownloadCount  = 500
+)
+
+// startDownloads stores payloads at a fixed rate, and frees each after retainedDownloadCount later ones.
+func (c *testCluster) startDownloads() (stop func()) {
+	isStopped := false
+	var proposeNext func()
+	proposeNext = func() {
+		if leader := c.findLeader(); leader != nil && !isStopped {
+			c.proposeCommand(0, downloadPayloadBytes, len(leader.machines[0].Payloads) >= retainedDownloadCount)
+		}
+		c.Schedule(downloadInterval, proposeNext)
+	}
+	proposeNext()
+	return func() { isStopped = true }
+}
+
+// returnSlowFollower restarts nodes[2] under load after an outage, behind paths that carry speedRatio times that load.
+func returnSlowFollower(t *testing.T, outage time.Duration, speedRatio float64) (c *testCluster, stopLoad func()) {
+	c = newCluster(t, 1, 3, 3, 1)
+	c.segmentBytes = 4 << 20
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.waitUntil("the preferred leader", convergenceTimeout, func() bool { return c.nodes[0].isLeading(0) })
+	stopLoad = c.startDownloads()
+	c.crashNodes(c.nodes[2])
+	c.RunFor(outage)
+	c.limitInboundRate(c.nodes[2], speedRatio*downloadBytesPerSecond)
+	c.startNodes(c.nodes[2])
+	return c, stopLoad
+}
+
+func TestGroupCommitsSoonAfterASecondFaultWhileAFollowerIsBehind(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 15 * time.Second} { // The second needs a snapshot.
+		for failedIndex := range 2 {
+			t.Run(fmt.Sprint(outage, ", gateway-", failedIndex), func(t *testing.T) {
+				c, stopLoad := returnSlowFollower(t, outage, 0.5)
+				c.RunFor(15 * time.Second)
+				stopLoad()
+				c.crashNodes(c.nodes[failedIndex])
+				firstID, crashedAt := c.lastID+1, c.Now()
+				c.waitUntil("the first commit", 3*time.Second, func() bool {
+					c.proposeCommand(0, 100, false)
+					return slices.Max(c.acknowledgedIDs[0]) >= firstID
+				})
+				t.Logf("the first commit took %v", c.Now()-crashedAt)
+				c.startNodes(c.nodes[failedIndex])
+				c.waitUntil("the backfill", time.Minute, c.isSettled)
+				c.requireConvergence()
+			})
+		}
+	}
+}
+
+func TestReturnedFollowerBecomesCompleteUnderSustainedLoad(t *testing.T) {
+	c, stopLoad := returnSlowFollower(t, 15*time.Second, 1.3)
+	c.RunFor(2 * time.Second)
+	if lagCount := len(c.histories[0]) - len(c.nodes[2].machines[0].AppliedIDs); lagCount > 2*int(time.Second/downloadInterval) {
+		c.failTest("the follower lacks %d entries after 2 s", lagCount)
+	}
+	c.waitUntil("the backfill", time.Minute, c.isSettled)
+	stopLoad()
+	c.RunFor(time.Second)
+	c.requireConvergence()
+}
+
+// startIncompleteFollower returns a cluster in which nodes[2] has every entry, but cannot receive the payloads until restorePath.
+func startIncompleteFollower(t *testing.T) (c *testCluster, restorePath func()) {
+	c = newCluster(t, 1, 4, 3, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.nodes[2].isIsolated = true
+	c.commitCommands(0, 10, 2*maxUrgentBytes, false)
+	c.RunFor(2 * time.Second)
+	route := c.network.Route
+	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
+		delay, isDelivered := route(from, to, protocol, data)
+		return delay, isDelivered && len(data) <= maxUrgentBytes
+	}
+	c.nodes[2].isIsolated = false
+	c.waitUntil("the entries", 2*time.Second, func() bool { return c.hasAppliedAll(c.histories) })
+	return c, func() { c.network.Route = route }
+}
+
+func TestIncompleteFollowerKeepsTheOtherCopiesInTheGroup(t *testing.T) {
+	for name, changeMembers := range map[string]func(*testCluster){
+		"move":     func(c *testCluster) { c.setReplicas(0, 0, 2, 3) },
+		"demotion": func(c *testCluster) { c.crashNodes(c.nodes[1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, restorePath := startIncompleteFollower(t)
+			changeMembers(c)
+			isVoter := func() bool { return slices.Contains(c.nodes[0].getStatus(0).Voters, c.nodes[1].name) }
+			if c.RunFor(time.Minute); !isVoter() || c.nodes[2].getStatus(0).State != StateRebuilding || !c.nodes[2].host.IsReplicaStale(0) {
+				c.failTest("expected %s to stay a voter while %s is rebuilding", c.nodes[1].name, c.nodes[2].name)
+			}
+			restorePath()
+			c.waitUntil("the change", convergenceTimeout, func() bool { return !isVoter() })
+		})
+	}
+}
+
+func TestOmittedPayloadIsNotLostWhileItsHolderIsDown(t *testing.T) {
+	c, restorePath := startIncompleteFollower(t)
+	c.crashNodes(c.nodes[:3]...)
+	c.nodes[1].disk = vfs.NewMemory()
+	c.startNodes(c.nodes[:3]...)
+	c.waitUntil("the entries", convergenceTimeout, func() bool { return c.hasAppliedAll(c.histories) && c.nodes[1].host.groups[0].mayCampaign() })
+	c.RunFor(time.Second)
+	c.nodes[0].isIsolated = true
+	c.RunFor(20 * time.Second)
+	c.commitCommands(0, 1, 0, false)
+	machine, failedCount := c.findLeader().machines[0], 0
+	for _, index := range slices.Sorted(maps.Keys(machine.Payloads)) {
+		c.nodes[2].machines[0].group.ReadPayload(index, func(_ []byte, err error) {
+			if errors.Is(err, ErrPayloadUnavailable) && !errors.Is(err, ErrPayloadLost) {
+				failedCount++
+			}
+		})
+	}
+	if c.RunFor(10 * time.Second); failedCount != len(machine.Payloads) {
+		c.failTest("%d of %d reads gave ErrPayloadUnavailable without ErrPayloadLost", failedCount, len(machine.Payloads))
+	}
+	restorePath()
+	c.nodes[0].isIsolated = false
+	c.requireConvergence()
+}
