@@ -142,6 +142,36 @@ func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 	}
 }
 
+// A client sends no further partial append until one is answered, even if all its bytes are saved.
+func TestDelayedUploadOfSmallPiecesProgressesEachSecond(t *testing.T) {
+	for _, pieceBytes := range []int{2 * protocol.MinBulkPieceBytes, bulk.ProgressPieceBytes + 1} {
+		for _, isHashed := range []bool{false, true} {
+			d := startDownload(t, nil)
+			group, stream := d.host.replicas[1].group.(*postingGroup), d.getLeader().Queue.GetStream(d.handle.GetInfo().ID.Number)
+			group.isThrottled, stream.Out.IsHashed = true, isHashed
+			d.handle.Close()
+			d.host.StartAttach(stream.ID, 0, func(handle *client.Handle, _ error) { d.handle = handle })
+			d.scheduler.RunFor(time.Millisecond)
+			content := fuzzinput.GenerateSeed(1, 100*pieceBytes)
+			for offset, saved := 0, uint64(0); offset < len(content); offset += pieceBytes {
+				d.handle.Write(uint64(offset), content[offset:offset+pieceBytes])
+				if d.scheduler.RunFor(500 * time.Millisecond); offset/pieceBytes%4 < 3 {
+					continue
+				}
+				status := d.handle.PeekStatus()
+				if status.Saved == saved || status.IsStalled {
+					t.Fatalf("pieceBytes %d, isHashed %t: nothing was saved for 2 s, or the stream is stalled: %+v", pieceBytes, isHashed, status)
+				}
+				saved = status.Saved
+			}
+			group.isThrottled = false
+			if d.scheduler.RunFor(time.Second); d.handle.PeekStatus().Saved != uint64(len(content)) {
+				t.Errorf("pieceBytes %d, isHashed %t: the status is %+v, expected %d saved bytes", pieceBytes, isHashed, d.handle.PeekStatus(), len(content))
+			}
+		}
+	}
+}
+
 func TestLaggingFollowerDoesNotStarveAnUpload(t *testing.T) {
 	for _, isHashed := range []bool{false, true} {
 		d := startDownload(t, nil)

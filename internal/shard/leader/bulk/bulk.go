@@ -133,20 +133,30 @@ func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 	})
 }
 
-// proposeProgress proposes a copy of an upload's next bytes. The waiting payload overlaps them later.
+// proposeProgress proposes an upload's next ProgressPieceBytes. Of a longer payload it proposes a copy, which that payload overlaps later.
+// A payload that ends within those bytes is proposed too, because its writer sends no further partial append before the answer.
 func (p *Proposer) proposeProgress(number uint64) {
 	queue, stream := p.waiting[number], p.Queue.GetStream(number)
-	queue.turnTimer.Reset(maxTurnInterval)
-	for _, next := range queue.proposals {
-		write := custody.GetOperation[custody.Append](next.command)
-		if stream == nil || write == nil || next.offset > stream.Out.Saved {
+	if queue.turnTimer.Reset(maxTurnInterval); stream == nil {
+		return
+	}
+	for offset, limit := stream.Out.Saved, stream.Out.Saved+ProgressPieceBytes; len(queue.proposals) > 0; {
+		next := queue.proposals[0]
+		write, end := custody.GetOperation[custody.Append](next.command), next.offset+uint64(len(next.payload))
+		if write == nil || next.offset > offset {
 			return
 		}
-		if start := int(stream.Out.Saved - next.offset); start < len(next.payload) {
-			command, end := *next.command, min(start+ProgressPieceBytes, len(next.payload))
-			command.Operation = new(SliceAppend(*write, next.payload, start, end, stream.Out.IsHashed))
-			p.Shard.ProposeCommand(command, next.payload[start:end], nil)
+		if pieceEnd := min(end, limit); offset < pieceEnd && (offset > next.offset || pieceEnd < end) {
+			command, first, last := *next.command, int(offset-next.offset), int(pieceEnd-next.offset)
+			command.Operation = new(SliceAppend(*write, next.payload, first, last, stream.Out.IsHashed))
+			p.Shard.ProposeCommand(command, next.payload[first:last], nil)
+		}
+		if end > limit {
 			return
+		}
+		offset = max(offset, end)
+		if p.proposeNext(number, func() {}); queue.transfer != nil && len(queue.proposals) > 0 {
+			queue.transfer.ByteCount = int64(len(queue.proposals[0].payload)) // The next payload keeps the turn.
 		}
 	}
 }
