@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kovarra-orbital/passvpn/api"
 )
 
@@ -44,5 +46,39 @@ func TestP3TrafficRefusedDuringAPauseNeverReachesThePayload(t *testing.T) {
 	_, _, err = socket.ReadFrom(make([]byte, 1))
 	if t.Logf("the datagram's event is %s, and reading it gave %v", datagramKind, err); err == nil && datagramKind != "outcome_unknown" {
 		t.Error("the refused datagram was delivered")
+	}
+}
+
+func getSendWindow(t *testing.T, connection net.Conn) (windowBytes uint32) {
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	requireSuccess(t, err)
+	requireSuccess(t, raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		requireSuccess(t, err)
+		windowBytes = info.Snd_wnd
+	}))
+	return windowBytes
+}
+
+func TestP3WriterGetsAZeroWindowWhileItsShardCannotCommit(t *testing.T) {
+	f := startStockClient(t)
+	f.openPass()
+	connection := f.dialPort("tcp", 7)
+	requireSuccess(t, tryEcho(connection, stallTimeout))
+	f.applyToNodes(f.PauseNode, "gateway-2", "gateway-3")
+	_, err := connection.Write([]byte{1})
+	requireSuccess(t, err)
+	for deadline := time.Now().Add(stallTimeout); getSendWindow(t, connection) > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the window stayed open for %v without a commit", stallTimeout)
+		}
+	}
+	f.applyToNodes(f.ResumeNode, "gateway-2", "gateway-3")
+	requireSuccess(t, f.WaitUntilReady(f.ctx))
+	for range 2 {
+		requireSuccess(t, tryEcho(connection, stallTimeout))
+	}
+	if getSendWindow(t, connection) == 0 {
+		t.Error("the window stayed closed after the commit")
 	}
 }

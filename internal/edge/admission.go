@@ -129,7 +129,7 @@ func (p *pump) admitBytes() bool {
 	}
 	verdict := p.writer.AdmitBytes(p.conn.PeekReceivedEnd())
 	windowVerdict := p.writer.GetWindowVerdict()
-	if p.setPaused(verdict == overload.Refused || windowVerdict == overload.Queued) && p.isPaused {
+	if p.setPaused(p.committed.isStalled || verdict == overload.Refused || windowVerdict == overload.Queued) && p.isPaused {
 		p.reportPause()
 	}
 	switch {

@@ -35,10 +35,12 @@ type pump struct {
 	reopenedUntil time.Time
 }
 
-// commitPoint holds the arguments of tcp.Conn.Commit.
+// commitPoint holds the causes of a tcp.Conn.Commit.
 type commitPoint struct {
 	saved, credit uint64
 	isFINSaved    bool
+	// isStalled says that the shard does not commit. The peer then has a zero window.
+	isStalled bool
 }
 
 func (s *stream) startPump() state {
@@ -77,7 +79,10 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	if errors.Is(status.Err, shard.ErrFenced) {
 		return true, status.Err
 	}
-	if point := (commitPoint{status.Saved, p.computeWindowEnd(), status.IsFINSaved}); point != p.committed {
+	if point := (commitPoint{status.Saved, p.computeWindowEnd(), status.IsFINSaved, status.IsStalled}); point != p.committed {
+		if point.isStalled != p.committed.isStalled {
+			p.setPaused(point.isStalled)
+		}
 		if point.saved > p.committed.saved {
 			p.closeWindowIfThrottled()
 		}

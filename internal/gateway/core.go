@@ -102,7 +102,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	getRegistry := func() *fleet.Registry { return core.Control.GetRegistry() }
 	core.Router = rpc.NewRouter(rpc.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Random: config.Random, GetRegistry: getRegistry,
-		ListElectedGroups: core.listElectedGroups, GetSilenceAllowance: core.getSilenceAllowance,
+		GetSilenceAllowance: core.getSilenceAllowance,
 	})
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
@@ -153,13 +153,6 @@ func (c *Core) listStationNames() (names []string) {
 		names = append(names, station.Name)
 	}
 	return names
-}
-
-func (c *Core) listElectedGroups() []fleet.GroupID {
-	if c.Replication == nil { // NewCore has not finished.
-		return nil
-	}
-	return c.Replication.ListElectedGroups()
 }
 
 // mayCreateGroup returns false if the cluster has run, and the group may have moved to a gateway that is not in its known placement.

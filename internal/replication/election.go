@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -86,17 +85,6 @@ func (g *group) hasHeardQuorum() bool {
 		}
 	}
 	return 2*heardCount > len(g.storage.Members.Voters)
-}
-
-// ListElectedGroups returns the groups in which this node is the Raft leader and hears a quorum, but has not yet
-// committed an entry. That lasts until a follower has caught up.
-func (h *Host) ListElectedGroups() (ids []fleet.GroupID) {
-	for _, g := range h.listGroups() {
-		if g.node != nil && g.leadingTerm == 0 && !g.election.isIsolated && g.node.BasicStatus().RaftState == raft.StateLeader {
-			ids = append(ids, g.id)
-		}
-	}
-	return ids
 }
 
 // findCandidateRank returns how many replicas should campaign before this one.

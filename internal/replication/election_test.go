@@ -3,8 +3,6 @@ package replication
 import (
 	"testing"
 	"time"
-
-	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 func TestLeaderThatHearsNoQuorumIsReplacedBeforeItStepsDown(t *testing.T) {
@@ -35,32 +33,6 @@ func TestPauseOfBothFollowersCausesNoElection(t *testing.T) {
 		stopLoad()
 		if c.requireConvergence(); c.fences[0] != fence {
 			c.failTest("seed %d: the fence went from %v to %v", seed, fence, c.fences[0])
-		}
-	}
-}
-
-func TestNewLeaderIsListedAsElectedWhileItsFollowerCatchesUp(t *testing.T) {
-	for _, isFollowerLost := range []bool{false, true} {
-		c := startCluster(t, 1, 1)
-		leader, current, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
-		lagging.isIsolated = true
-		for range 4 { // Unlike payloads, commands are never omitted.
-			leader.machines[0].group.Propose(append(encodeCommand(0, 0), make([]byte, maxMessageBytes)...), nil, nil)
-		}
-		c.RunFor(100 * time.Millisecond)
-		c.crashNodes(leader)
-		isBulkBlocked := true
-		c.network.Route = func(_, _ transport.Peer, _ transport.Protocol, data []byte) (time.Duration, bool) {
-			return c.delay, !isBulkBlocked || len(data) <= maxUrgentBytes
-		}
-		if c.RunFor(8 * time.Second); current.isLeading(0) || len(current.host.ListElectedGroups()) != 1 || len(lagging.host.ListElectedGroups()) != 0 {
-			c.failTest("expected only %s to be elected, without a commit", current.name)
-		}
-		if isBulkBlocked = false; isFollowerLost {
-			c.crashNodes(lagging)
-		}
-		if c.RunFor(time.Second); current.isLeading(0) == isFollowerLost || len(current.host.ListElectedGroups()) != 0 {
-			c.failTest("isFollowerLost %v: isLeading is %v, elected groups are %v", isFollowerLost, current.isLeading(0), current.host.ListElectedGroups())
 		}
 	}
 }

@@ -46,12 +46,10 @@ type Config struct {
 	Network     transport.Network
 	Random      *rand.Rand
 	GetRegistry func() *fleet.Registry
-	// ListElectedGroups, if not nil, returns the groups whose election this node has won, but which it cannot serve yet.
-	ListElectedGroups func() []fleet.GroupID
 	// GetSilenceAllowance, if not nil, returns how much longer than usual a live peer may be silent.
 	GetSilenceAllowance func() time.Duration
-	// Parent, if not nil, is the router of the node's main loop. It then decides which gateways are dead
-	// and which groups are elected, so this router's loop may be late, and announces itself less often while idle.
+	// Parent, if not nil, is the router of the node's main loop. It then decides which gateways are dead,
+	// so this router's loop may be late, and announces itself less often while idle.
 	Parent *Router
 }
 
@@ -79,7 +77,6 @@ type Router struct {
 	dirtyPeers       []*peer
 	flushTimer       loop.Timer
 	scratch          []byte
-	electedGroups    atomic.Pointer[[]fleet.GroupID]
 	publishedLeaders atomic.Pointer[map[fleet.GroupID]leader]
 	liveGateways     atomic.Pointer[[]string]
 	twoWayGateways   atomic.Pointer[[]string]
@@ -98,7 +95,6 @@ type peer struct {
 	incarnation    uint64
 	sent, received [transport.ClassCount]uint64
 	served         map[fleet.GroupID]fleet.Fence
-	elected        []fleet.GroupID
 	isLive         bool
 	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
@@ -144,7 +140,6 @@ func NewRouter(config Config) *Router {
 	router.longPollTimer = config.Loop.NewTimer(router.repeatLongPolls)
 	router.accepted, router.flushTimer = loop.NewFairQueue[fleet.CustomerID](config.Loop), config.Loop.NewTimer(router.flushOutboxes)
 	router.updateLeaders()
-	router.updateElectedGroups()
 	if config.Network != nil {
 		config.Network.SetHandler(transport.ProtocolRPC, router.receiveMessages)
 		config.Network.OnDisconnect(func(from transport.Peer) {
@@ -181,27 +176,7 @@ func (r *Router) GetLeader(group fleet.GroupID) string {
 	return (*r.publishedLeaders.Load())[group].name
 }
 
-// HasLeader reports whether a live gateway serves group, or has been elected to.
-func (r *Router) HasLeader(group fleet.GroupID) bool {
-	return r.GetLeader(group) != "" || slices.Contains(*r.getRoot().electedGroups.Load(), group)
-}
-
 func (r *Router) getRoot() *Router { return cmp.Or(r.config.Parent, r) }
-
-func (r *Router) updateElectedGroups() {
-	groups := r.listElectedGroups()
-	for _, remote := range r.peers {
-		groups = append(groups, remote.elected...)
-	}
-	r.electedGroups.Store(&groups)
-}
-
-func (r *Router) listElectedGroups() []fleet.GroupID {
-	if r.config.ListElectedGroups == nil {
-		return nil
-	}
-	return r.config.ListElectedGroups()
-}
 
 // ListLiveGateways returns this node and the gateways heard recently, sorted
 // and read-only. It may be called from any goroutine.
@@ -238,17 +213,13 @@ func (r *Router) announceGroups() {
 	if r.config.Network == nil {
 		return
 	}
-	var content body // The body is optional, and lists the elected groups.
-	if elected := r.listElectedGroups(); len(elected) > 0 {
-		content.value = &elected
-	}
 	for _, gateway := range r.config.GetRegistry().Gateways {
 		if gateway.Name != r.config.Name && r.needsAnnouncement(r.getPeer(gateway.Name)) {
 			kind := kindAnnounce
 			if !r.getPeer(gateway.Name).isLive {
 				kind = kindAnnounceOneWay
 			}
-			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, content)
+			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, body{})
 		}
 	}
 }
@@ -258,7 +229,6 @@ func (r *Router) runTick() {
 		child.config.Loop.PostFrom(r.config.Loop, child.runTick)
 	}
 	r.tickCount++
-	r.updateElectedGroups()
 	r.announceGroups()
 	for _, name := range slices.Sorted(maps.Keys(r.peers)) {
 		remote := r.peers[name]
@@ -320,7 +290,7 @@ func (r *Router) markDead(remote *peer) {
 	if !remote.isLive {
 		return
 	}
-	remote.isLive, remote.served, remote.elected = false, nil, nil
+	remote.isLive, remote.served = false, nil
 	// The skipped number makes the peer repeat the calls that are cancelled here.
 	remote.sent[transport.ClassUrgent]++
 	r.cancelCallsFrom(remote.name)
@@ -364,11 +334,6 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 		if isOneWay := head.Kind == kindAnnounceOneWay; isOneWay != remote.isOneWay {
 			remote.isOneWay = isOneWay
 			r.updateTwoWayGateways()
-		}
-		if remote.elected = nil; len(rest) > 0 {
-			if remote.elected, _, err = decodeBody[[]fleet.GroupID](content); err != nil {
-				r.MalformedCount.Add(1)
-			}
 		}
 		if !maps.Equal(remote.served, head.Served) {
 			remote.served = head.Served

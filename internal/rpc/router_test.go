@@ -132,24 +132,6 @@ func TestOnlyANodesOwnCallWaitsForASlowLeader(t *testing.T) {
 	}
 }
 
-func TestElectedLeaderIsKnownUntilItStepsDownOrDies(t *testing.T) {
-	cluster := newTestCluster(1, 0)
-	var elected []fleet.GroupID
-	cluster.routers["b"].config.ListElectedGroups = func() []fleet.GroupID { return elected }
-	for _, elected = range [][]fleet.GroupID{{1}, nil, {2}, {1, 2}} {
-		cluster.RunFor(2 * announceInterval)
-		for name, router := range cluster.routers {
-			if router.HasLeader(1) != slices.Contains(elected, 1) || router.GetLeader(1) != "" {
-				t.Fatalf("elected groups %v: on %s, HasLeader(1) is %v and GetLeader(1) is %q", elected, name, router.HasLeader(1), router.GetLeader(1))
-			}
-		}
-	}
-	cluster.loops["b"].Kill()
-	if cluster.RunFor(time.Second); cluster.routers["a"].HasLeader(1) {
-		t.Fatal("HasLeader(1) is true after the elected gateway was killed")
-	}
-}
-
 func TestCallsOfADeadGatewayAreCancelled(t *testing.T) {
 	cluster := newTestCluster(1, time.Hour)
 	server := cluster.routers["b"]

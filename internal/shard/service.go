@@ -220,7 +220,7 @@ type Status struct {
 	Credit uint64
 	// Refusal is set while Credit is used up and admission grants no more.
 	Refusal *RefusalError
-	// IsStalled says that writes wait for a quorum. They may still be committed, even after Close.
+	// IsStalled says that no write has been saved for seconds, until the next one is. They may still be committed, even after Close.
 	IsStalled bool `cbor:"-"`
 	// IsWriteCut says that no more bytes will be saved: the stream expired, failed
 	// or was cancelled. The edge delivers what is readable and a saved FIN, then sends a RST.

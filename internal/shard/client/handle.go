@@ -106,7 +106,11 @@ func (h *Handle) PeekStatus() shard.Status {
 func (h *Handle) SetObserver(callback func()) { h.observer = callback }
 
 func (h *Handle) publishStatus(status shard.Status) {
-	if status == h.status {
+	if status.Saved > h.status.Saved && h.writes.pendingCount > 0 { // A delayed append is saved in pieces before it is answered.
+		h.writes.endStall()
+		h.writes.stallTimer.start()
+	}
+	if status.IsStalled = h.writes.isStalled; status == h.status {
 		return
 	}
 	h.mutex.Lock()

@@ -11,13 +11,11 @@ const (
 	quorumPollInterval = 250 * time.Millisecond
 	// Under overload a leader is often unheard for a moment. Only leaderlessTimeout without one counts as a loss.
 	leaderlessTimeout = 2 * time.Second
-	// A leader that is heard but does not answer for this long cannot hear this gateway, or has no working disk.
-	SlowLeaderTimeout = 30 * time.Second
+	// SlowLeaderTimeout is the longest that a sender waits for an answer, whatever keeps a known leader from committing.
+	SlowLeaderTimeout = 8 * time.Second
 )
 
-// quorumTimer decides when new traffic is refused for lack of a quorum. A slow
-// commit is no reason: it is likely to succeed, which would make the refusal untrue.
-// That includes a new leader's first commit, which waits for a lagging follower.
+// quorumTimer decides when a sender is told that its shard does not commit: after callTimeout without a leader, and otherwise after SlowLeaderTimeout.
 type quorumTimer struct {
 	host       *Host
 	spacecraft fleet.SpacecraftID
@@ -64,7 +62,7 @@ func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, onLoss func()) *quo
 
 func (t *quorumTimer) pollLeader() {
 	now := t.host.config.Loop.Now()
-	if t.host.router.HasLeader(t.host.FindShard(t.spacecraft)) && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout {
+	if t.host.router.GetLeader(t.host.FindShard(t.spacecraft)) != "" && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout {
 		t.ledAt = now
 	}
 	if now-t.ledAt < leaderlessTimeout || t.isDue != nil && !t.isDue() {

@@ -9,20 +9,19 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
-func TestQuorumTimerWaitsForAnElectedLeader(t *testing.T) {
+func TestQuorumTimerExpiresWithinTenSecondsWithOrWithoutALeader(t *testing.T) {
 	const shardID, otherShardID = 4, 5
 	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: shardID}}})
-	for elected, expectedTimeout := range map[fleet.GroupID]time.Duration{shardID: SlowLeaderTimeout, otherShardID: callTimeout} {
+	for served, expectedTimeout := range map[fleet.GroupID]time.Duration{shardID: 8 * time.Second, otherShardID: callTimeout} {
 		scheduler := loop.NewScheduler(1)
 		nodeLoop := scheduler.NewLoop()
-		router := rpc.NewRouter(rpc.Config{
-			Name: "gateway", Loop: nodeLoop, Random: scheduler.Random, ListElectedGroups: func() []fleet.GroupID { return []fleet.GroupID{elected} },
-		})
+		router := rpc.NewRouter(rpc.Config{Name: "gateway", Loop: nodeLoop, Random: scheduler.Random})
+		router.Serve(served, fleet.Fence{Term: 1})
 		host := NewNode(Config{Loop: nodeLoop, Router: router, Random: scheduler.Random, GetRegistry: func() *fleet.Registry { return registry }}).GetHost(shardID)
 		var refusedAt time.Duration
 		host.newQuorumTimer(1, func() { refusedAt = scheduler.Now() }).start()
 		if scheduler.RunFor(time.Minute); refusedAt != expectedTimeout {
-			t.Errorf("elected group %d: refused at %v, expected %v", elected, refusedAt, expectedTimeout)
+			t.Errorf("served group %d: refused at %v, expected %v", served, refusedAt, expectedTimeout)
 		}
 	}
 }

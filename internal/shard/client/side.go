@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -33,12 +34,15 @@ func newClientSide(config *Config) clientSide {
 	return onboardClient{}
 }
 
+// slowCallTimeout applies to a gateway's own calls, for which no sender waits.
+const slowCallTimeout = 30 * time.Second
+
 // groundClient is the clientSide of a gateway.
 type groundClient struct{}
 
 // getCallOptions has a call wait for a slow leader, because its repeats would add to that leader's load.
 func (groundClient) getCallOptions() rpc.Options {
-	return rpc.Options{Timeout: callTimeout, SlowLeaderTimeout: SlowLeaderTimeout}
+	return rpc.Options{Timeout: callTimeout, SlowLeaderTimeout: slowCallTimeout}
 }
 
 func (groundClient) mayHoldWrites() bool { return true }

@@ -24,9 +24,11 @@ type writeQueue struct {
 	// lastTick is the latest tick in which the handle was counted as a writer.
 	lastTick int64
 	// isWaiting says that the writeScheduler will send the queued bytes.
-	isWaiting  bool
-	onFlushed  []func()
+	isWaiting bool
+	onFlushed []func()
+	// stallTimer runs from the latest progress of the unanswered appends. isStalled lasts from its expiry until the next progress.
 	stallTimer quorumTimer
+	isStalled  bool
 }
 
 func (q *writeQueue) canSend() bool {
@@ -55,6 +57,7 @@ func (h *Handle) buildAppend(payload []byte) protocol.AppendRequest {
 
 func (h *Handle) finishAppend(appended *protocol.AppendReply, err error) {
 	reply := protocol.StreamReply{Failure: appended.Failure, Status: &appended.Status, Version: appended.Version}
+	h.writes.endStall()
 	if h.acceptReply(reply, reply.GetError(err)); !h.isClosed {
 		h.writes.pendingCount--
 		h.writes.stallTimer.stop()
@@ -71,7 +74,9 @@ func (h *Handle) flushWrites() {
 		queue.customer.scheduleHandle(h)
 	}
 	if queue.pendingCount > 0 || queue.canSend() {
-		queue.stallTimer.start()
+		if !queue.isStalled {
+			queue.stallTimer.start()
+		}
 		return
 	}
 	callbacks := queue.onFlushed
@@ -94,11 +99,16 @@ func (h *Handle) discardWrites() {
 	h.flushWrites()
 }
 
-// reportStall tells the sender that the outcome of its unacknowledged bytes is unknown. The leader's next status clears IsStalled.
+// reportStall tells the sender that the outcome of its unacknowledged bytes is unknown.
 func (h *Handle) reportStall() {
 	status, event := h.status, protocol.BuildRefusalEvent(&h.info.Spec, h.info.Engineer)
 	event.Stream, event.SavedBytes, event.InDoubtBytes = h.info.ID, status.Saved, max(h.writes.end, status.Saved)-status.Saved
 	_ = h.host.LocalEvents.reportUnknownOutcome(h.info.ID.Spacecraft, event)
-	status.IsStalled = true
+	h.writes.isStalled = true
 	h.publishStatus(status)
+}
+
+func (q *writeQueue) endStall() {
+	q.isStalled = false
+	q.stallTimer.stop()
 }
