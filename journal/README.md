@@ -114,7 +114,7 @@ These decisions shape everything else.
 | [Storage speed](storage-speed.md) | Direct I/O, and bulk payloads wait outside the log | Ingest: about 190 to 300 MB/s |
 | [Replica recovery](replica-recovery.md) | A starting replica asks its peers before it votes | A new leader 80 ms after a crash, at the median |
 | [Voter demotion](voter-demotion.md) | Demote a dead voter, instead of using witnesses | Commits take 1.4 ms, against 81 ms |
-| [Follower lag](follower-lag.md) | Throttle bulk writes for a slow follower | Longest stall with a slow disk: 13.5 to 0.89 s |
+| [Follower lag](follower-lag.md) | Throttle bulk writes for a slow follower, and send a late one entries without payloads | Longest stall with a slow disk: 13.5 to 0.89 s. After a second fault: 29 to 2.4 s |
 | [Stored formats](stored-formats.md) | Stop at an unknown format, and keep each release's data as a test | Each of nine removed fsyncs fails a test |
 
 ## Speed and scale

@@ -75,3 +75,38 @@ Three more causes of shard-wide stalls of 12 to 36 s showed in the next runs, al
 
 The uplink class then caused a stall of its own. In a full run, a shard with one follower committed twice in 12.6 s, and resumed at the instant at which a flood of uploads to that follower's gateway could be throttled again.
 By that timing, strict priority had left replication nothing. The bulk class now keeps a third of a contended path.
+
+## Entries without payloads
+
+**Problem.** [Ten fleets on 16 gateways](scaling.md#ten-fleets-after-write-ticks) still had stalls of 20 to 46 s at a second fault. The guess was the ignored follower. That was half of it.
+The returned gateway logged no installed snapshot for one of the two shards from second 110 to 497, and a follower that pulls a snapshot was neither throttling nor ignored.
+A snapshot was installed only after its last payload, one batch in each round trip. After 20,000 entries the leader started another, whose stored downloads were mostly new. On a path slower than the writes, that never ends.
+Either way the first commit needed all bytes that the follower lacked, and no throttle can bound those after an outage.
+
+**Invariant.** The time until a follower can acknowledge does not depend on the payload bytes that it lacks.
+
+| Option | Verdict |
+|---|---|
+| Throttle for a follower that pulls a snapshot too | On paper: a fault soon after a return still stalls, and one defective gateway stops every bulk write |
+| Move the shard to another gateway | On paper: the new replica needs the same bytes, and three gateways have nowhere to move |
+| Omit payloads, and delete the throttle | On paper: under saturation both followers fall behind in turn, so most bytes would keep two copies |
+| **Omit committed payloads after 1 s, and backfill them. Keep the throttle for a follower within that second** | Chosen |
+
+It deleted the staged payloads of snapshots, their larger parts for a blocked group, the excused lag, the rate deficit, and the announcement of elected leaders. The exemption remains, but no longer lets the log fall behind.
+The price is that Raft's match no longer means that a replica has the bytes. So removal, demotion, the promotion of a new replica, the return of leadership and the only-copy marker also require a complete replica.
+
+| First commit after the second fault | Before | After |
+|---|---|---|
+| Virtual time: a path of half the write rate, outages of 3 and 15 s, and either other node killed | 26.8, 23.9, 17.7, 35.2 s | 1.43, 0.18, 0.82, 1.27 s |
+| Processes: 16 Mbit/s to one of three gateways, which was killed from 4 to 24 s under 6 MB/s of uploads. Another was partitioned from 40 to 68 s. Longest gap between the ACKs of six streams that write each second; one run each | 29.0 to 29.2 s | 1.7 to 2.4 s |
+
+The five randomized fault tests of the replication package passed 600 seeds each.
+
+**An answer in any case.** A known or elected leader postponed each refusal for 30 s, and a TCP writer never got one. The limit is now 8 s from the last saved byte, and the connection then has a zero window.
+It gets no `refused` event, because its unacknowledged bytes may still be saved, and `outcome_unknown` says so.
+
+## Uploads without an ACK before any fault
+
+In the same run, some shards' uploads had no ACK for 10 to 34 s, while a stream of small writes on one of those shards had one every second or two. So the log was committing.
+The ACKs before each gap came in pairs of about 2.7 kB. A client has at most two partial appends in flight. The turn of each second saved *copies* of them, but their calls were answered only once they got credit.
+So after two turns the leader had no bytes left to save, and the client sent none. A payload that a turn completes is now proposed itself. A test with a throttled shard and pieces of 2 KiB stopped for good before, and progresses every second now.

@@ -76,7 +76,7 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 		}
 		for _, follower := range r[name].Replicas.SlowFollowers {
 			addProblem(status, api.SeverityWarning, "follower_slow", "stop no other gateway meanwhile; if this lasts, repair its disk or network, or replace it",
-				"%s is far behind its leader %s, and their shards save nothing without a third replica until it has caught up", follower, name)
+				"%s is far behind its leader %s, and some saved bytes lack their third copy until it has caught up", follower, name)
 		}
 	}
 }
