@@ -87,8 +87,8 @@ func listContactBoundaries(pass fleet.Contact, actual []fleet.Contact) []fleet.T
 	boundaries := []fleet.Time{pass.Start, pass.End}
 	for _, contact := range actual {
 		boundaries = append(boundaries, contact.End)
-		for _, segment := range contact.Rates {
-			boundaries = append(boundaries, segment.Start)
+		for _, period := range contact.Rates {
+			boundaries = append(boundaries, period.Start)
 		}
 	}
 	slices.Sort(boundaries)

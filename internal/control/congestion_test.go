@@ -44,7 +44,7 @@ func TestCongestedGatewayLeadsFewerPasses(t *testing.T) {
 	const gatewayCount, passCount = 6, 48
 	state := newClusterState(gatewayCount, gatewayCount, 1)
 	records := fleet.Records{Gateways: state.View.Registry.Gateways, Groups: BuildPlacement(state.Live, passCount)}
-	rates := []fleet.RateSegment{{Start: testNow, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
+	rates := []fleet.RatePeriod{{Start: testNow, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
 	var contacts []fleet.Contact
 	for index := range passCount {
 		name := fmt.Sprint("sat-", index)

@@ -29,7 +29,7 @@ func simulatePasses(t testing.TB, gatewayCount, shardCount, spacecraftCount int,
 		records.Spacecraft = append(records.Spacecraft, fleet.Spacecraft{Name: name, Shard: fleet.GroupID(1 + index%shardCount)})
 		for offset := -time.Duration(random.IntN(5250)) * time.Second; offset < duration+passDuration; offset += time.Duration(4250+random.IntN(2000)) * time.Second {
 			start := testNow.Add(offset)
-			rates := []fleet.RateSegment{{Start: start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
+			rates := []fleet.RatePeriod{{Start: start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
 			contacts = append(contacts, fleet.Contact{Station: "gs", Spacecraft: name, Start: start, End: start.Add(passDuration), Rates: rates})
 		}
 	}

@@ -28,7 +28,7 @@ func TestLeadersMoveTowardTheirComingStations(t *testing.T) {
 		for index := range test.shardCount {
 			spacecraft, start := fmt.Sprint("sat-", index), testNow.Add(test.delay)
 			records.Spacecraft = append(records.Spacecraft, fleet.Spacecraft{Name: spacecraft, Shard: fleet.GroupID(1 + index)})
-			rates := []fleet.RateSegment{{Start: start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
+			rates := []fleet.RatePeriod{{Start: start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
 			contacts = append(contacts, fleet.Contact{Station: "gs", Spacecraft: spacecraft, Start: start, End: start.Add(7 * time.Minute), Rates: rates})
 		}
 		var err error

@@ -20,7 +20,7 @@ const testNow = fleet.Time(1_800_000_000 * time.Second)
 
 func newContact(station string, startMinute int) fleet.Contact {
 	start := testNow.Add(time.Duration(startMinute) * time.Minute)
-	return fleet.Contact{Station: station, Spacecraft: "sat-1", Start: start, End: start.Add(time.Minute / 2), Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 2e6}}}
+	return fleet.Contact{Station: station, Spacecraft: "sat-1", Start: start, End: start.Add(time.Minute / 2), Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 2e6}}}
 }
 
 func newAccount(name string, key byte) fleet.Records {

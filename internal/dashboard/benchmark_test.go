@@ -52,7 +52,7 @@ func startLargeFleet(t testing.TB, spacecraftCount, stationCount int) largeFleet
 		name, station := fmt.Sprintf("sat-%04d", index+1), records.Stations[index%stationCount].Name
 		records.Spacecraft = append(records.Spacecraft, fleet.Spacecraft{ID: fleet.SpacecraftID(index + 1), Name: name, Shard: 1, TLE: generated.TLE})
 		start := fleet.FromTime(now.Add(passInterval*time.Duration(index)/time.Duration(spacecraftCount) - passInterval/2))
-		contact := fleet.Contact{Station: station, Spacecraft: name, Start: start, End: start.Add(passDuration), Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 2e6, DownlinkBPS: 5e7}}}
+		contact := fleet.Contact{Station: station, Spacecraft: name, Start: start, End: start.Add(passDuration), Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 2e6, DownlinkBPS: 5e7}}}
 		if contacts = append(contacts, contact); start <= cluster.Now() && cluster.Now() < contact.End {
 			routes = append(routes, api.Route{Spacecraft: name, Station: station, IsSelected: true, ExpiresAt: contact.End.ToTime(), UplinkBPS: 2e6})
 		}

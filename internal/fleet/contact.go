@@ -17,23 +17,23 @@ type Contact struct {
 	Start      Time      `json:"start"`
 	End        Time      `json:"end"`
 	// Rates is sorted by Start, and Rates[0].Start equals the contact's Start.
-	Rates []RateSegment `json:"rates"`
+	Rates []RatePeriod `json:"rates"`
 }
 
-// RateSegment gives a contact's rates in bit/s from Start until the next
-// segment. An UplinkBPS of 0 is receive-only.
-type RateSegment struct {
+// RatePeriod gives a contact's rates in bit/s from Start until the next
+// period. An UplinkBPS of 0 is receive-only.
+type RatePeriod struct {
 	Start       Time   `json:"start"`
 	UplinkBPS   uint64 `json:"uplink_bps"`
 	DownlinkBPS uint64 `json:"downlink_bps"`
 }
 
-// GetRate returns the segment in force at the given time, or the nearest one.
-func (c *Contact) GetRate(at Time) RateSegment {
+// GetRate returns the period in force at the given time, or the nearest one.
+func (c *Contact) GetRate(at Time) RatePeriod {
 	current := c.Rates[0]
-	for _, segment := range c.Rates[1:] {
-		if segment.Start <= at {
-			current = segment
+	for _, period := range c.Rates[1:] {
+		if period.Start <= at {
+			current = period
 		}
 	}
 	return current

@@ -23,7 +23,7 @@ func TestPlanDiffChecksTheLastByteOfEachDeadline(t *testing.T) {
 	start := fleet.FromTime(earlyDeadline)
 	reference, err := plan.New(1, start.Add(time.Hour), []fleet.Contact{{
 		ID: "reference", Station: "gs-01", Spacecraft: "sat-001", Start: start, End: start.Add(time.Minute),
-		Rates: []fleet.RateSegment{{Start: start, UplinkBPS: uplinkBPS, DownlinkBPS: 1e6}},
+		Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: uplinkBPS, DownlinkBPS: 1e6}},
 	}})
 	if err != nil {
 		t.Fatal(err)

@@ -24,7 +24,7 @@ type station struct {
 	antennas   []antenna
 	turnaround time.Duration
 	// rate applies to new contacts.
-	rate fleet.RateSegment
+	rate fleet.RatePeriod
 }
 
 // findEarliestAntenna returns the index of the antenna whose reservations end first.

@@ -73,7 +73,7 @@ func buildStations(request *Request) ([]*station, error) {
 		if stationsByName[site.Name] != nil {
 			return nil, fmt.Errorf("two stations are named %q", site.Name)
 		}
-		rate := fleet.RateSegment{UplinkBPS: *cmp.Or(site.UplinkBPS, &request.Policy.UplinkBPS), DownlinkBPS: *cmp.Or(site.DownlinkBPS, &request.Policy.DownlinkBPS)}
+		rate := fleet.RatePeriod{UplinkBPS: *cmp.Or(site.UplinkBPS, &request.Policy.UplinkBPS), DownlinkBPS: *cmp.Or(site.DownlinkBPS, &request.Policy.DownlinkBPS)}
 		stationsByName[site.Name] = &station{site.Name, newObserver(site), make([]antenna, site.AntennaCount), request.Policy.Turnaround, rate}
 		stations = append(stations, stationsByName[site.Name])
 	}

@@ -106,13 +106,13 @@ func (c *candidate) restoreContact() {
 }
 
 // listRates returns the rates of a booked pass: those of its previous contact, or else of its station.
-func (c *candidate) listRates() []fleet.RateSegment {
-	rates := []fleet.RateSegment{c.station.rate}
+func (c *candidate) listRates() []fleet.RatePeriod {
+	rates := []fleet.RatePeriod{c.station.rate}
 	if c.previous != nil {
 		rates[0] = c.previous.GetRate(c.span.start)
-		for _, segment := range c.previous.Rates[1:] {
-			if segment.Start > c.span.start && segment.Start < c.span.end {
-				rates = append(rates, segment)
+		for _, period := range c.previous.Rates[1:] {
+			if period.Start > c.span.start && period.Start < c.span.end {
+				rates = append(rates, period)
 			}
 		}
 	}

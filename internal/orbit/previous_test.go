@@ -21,7 +21,7 @@ func TestPreviousContactsAreKeptUnchanged(t *testing.T) {
 	passes := bookPasses(t, request).Contacts
 	addPrevious := func(id fleet.ContactID, contact fleet.Contact, offset time.Duration) {
 		contact.ID, contact.Start, contact.End = id, contact.Start.Add(offset), contact.Start.Add(offset+2*time.Minute)
-		contact.Rates = []fleet.RateSegment{{Start: contact.Start, DownlinkBPS: 9600}, {Start: contact.Start.Add(time.Minute), UplinkBPS: 1200}}
+		contact.Rates = []fleet.RatePeriod{{Start: contact.Start, DownlinkBPS: 9600}, {Start: contact.Start.Add(time.Minute), UplinkBPS: 1200}}
 		request.Previous = append(request.Previous, contact)
 	}
 	passes[1].Station, passes[2].Spacecraft = "rented", "other"
@@ -74,7 +74,7 @@ func buildPartnerContact(request *Request, offset time.Duration) fleet.Contact {
 	start := request.Start.Add(offset)
 	return fleet.Contact{
 		ID: fleet.ContactID("partner-" + offset.String()), Station: "partner", Spacecraft: request.Spacecraft[0].getName(),
-		Start: start, End: start.Add(6 * time.Minute), Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 9600}},
+		Start: start, End: start.Add(6 * time.Minute), Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 9600}},
 	}
 }
 

@@ -33,7 +33,7 @@ func AssignUplink(contacts []*fleet.Contact, from fleet.Time, isDraining func(st
 			for _, contact := range active {
 				uplink := contact.GetUplink(now)
 				uplink.IsDraining = isDraining != nil && isDraining(contact.Station)
-				current.End, current.MaxBPS = min(current.End, findSegmentEnd(contact, now)), max(current.MaxBPS, uplink.BPS)
+				current.End, current.MaxBPS = min(current.End, findPeriodEnd(contact, now)), max(current.MaxBPS, uplink.BPS)
 				if current.Contact != nil {
 					if order, _ := fleet.CompareUplinks(uplink, current.Uplink); order >= 0 {
 						continue
@@ -54,10 +54,10 @@ func (a Assignment) Excludes(contact *fleet.Contact) bool {
 	return a.Contact.ID != contact.ID && a.Uplink.BPS > 0 && (!a.Uplink.IsTwoWay || !contact.GetUplink(a.Start).IsTwoWay)
 }
 
-func findSegmentEnd(contact *fleet.Contact, at fleet.Time) fleet.Time {
-	for _, segment := range contact.Rates {
-		if segment.Start > at {
-			return min(segment.Start, contact.End)
+func findPeriodEnd(contact *fleet.Contact, at fleet.Time) fleet.Time {
+	for _, period := range contact.Rates {
+		if period.Start > at {
+			return min(period.Start, contact.End)
 		}
 	}
 	return contact.End

@@ -12,8 +12,8 @@ import (
 
 // A contact is encoded relative to the previous one:
 //
-//	contact:  station name, interval from the previous start, interval to its end, list of segment
-//	segment:  interval from the contact's start, uplink and downlink rate XOR those of the previous segment
+//	contact:  station name, interval from the previous start, interval to its end, list of period
+//	period:  interval from the contact's start, uplink and downlink rate XOR those of the previous period
 //	name:     1 + its index among the earlier names, or 0 and a string
 //	interval: 1 + its zigzag-encoded milliseconds, or 0 and its nanoseconds
 const (
@@ -22,8 +22,8 @@ const (
 )
 
 type codecState struct {
-	previousStart   fleet.Time
-	previousSegment fleet.RateSegment
+	previousStart  fleet.Time
+	previousPeriod fleet.RatePeriod
 }
 
 type contactWriter struct {
@@ -63,10 +63,10 @@ func (w *contactWriter) writeContact(contact *fleet.Contact) {
 	w.writeInterval(contact.Start - w.previousStart)
 	w.writeInterval(contact.End - contact.Start)
 	w.writeIntegers(uint64(len(contact.Rates)))
-	for _, segment := range contact.Rates {
-		w.writeInterval(segment.Start - contact.Start)
-		w.writeIntegers(segment.UplinkBPS^w.previousSegment.UplinkBPS, segment.DownlinkBPS^w.previousSegment.DownlinkBPS)
-		w.previousSegment = segment
+	for _, period := range contact.Rates {
+		w.writeInterval(period.Start - contact.Start)
+		w.writeIntegers(period.UplinkBPS^w.previousPeriod.UplinkBPS, period.DownlinkBPS^w.previousPeriod.DownlinkBPS)
+		w.previousPeriod = period
 	}
 	w.previousStart = contact.Start
 }
@@ -91,7 +91,7 @@ func decodeValue[T any](data []byte, maxListLength int, target *T, readValue fun
 	reader := &contactReader{Reader: wire.NewUnversionedReader(data[1:]), maxListLength: maxListLength}
 	value := readValue(reader)
 	if reader.excessiveLength > 0 {
-		return fmt.Errorf("%w: a list has %d contacts or rate segments, expected at most %d", ErrInvalid, reader.excessiveLength, maxListLength)
+		return fmt.Errorf("%w: a list has %d contacts or rate periods, expected at most %d", ErrInvalid, reader.excessiveLength, maxListLength)
 	}
 	if rest, err := reader.GetRemainder(); err != nil || len(rest) > 0 {
 		return fmt.Errorf("%w: the encoding of %d bytes is malformed, truncated or has trailing bytes", ErrInvalid, len(data))
@@ -140,29 +140,29 @@ func (r *contactReader) readInterval() fleet.Time {
 	return fleet.Time(zigzag>>1^-(zigzag&1)) * intervalUnit
 }
 
-// readContact stores the segments in the empty slice rates, if it has the capacity.
-func (r *contactReader) readContact(spacecraft string, id fleet.ContactID, rates []fleet.RateSegment) fleet.Contact {
+// readContact stores the periods in the empty slice rates, if it has the capacity.
+func (r *contactReader) readContact(spacecraft string, id fleet.ContactID, rates []fleet.RatePeriod) fleet.Contact {
 	station, start := r.readName(), r.previousStart+r.readInterval()
-	end, segmentCount := start+r.readInterval(), r.readListLength()
-	if segmentCount > cap(rates) {
-		rates = make([]fleet.RateSegment, 0, segmentCount)
+	end, periodCount := start+r.readInterval(), r.readListLength()
+	if periodCount > cap(rates) {
+		rates = make([]fleet.RatePeriod, 0, periodCount)
 	}
-	for ; segmentCount > 0 && !r.HasFailed(); segmentCount-- {
-		r.previousSegment.Start = start + r.readInterval()
-		r.previousSegment.UplinkBPS ^= r.readInteger()
-		r.previousSegment.DownlinkBPS ^= r.readInteger()
-		rates = append(rates, r.previousSegment)
+	for ; periodCount > 0 && !r.HasFailed(); periodCount-- {
+		r.previousPeriod.Start = start + r.readInterval()
+		r.previousPeriod.UplinkBPS ^= r.readInteger()
+		r.previousPeriod.DownlinkBPS ^= r.readInteger()
+		rates = append(rates, r.previousPeriod)
 	}
 	r.previousStart = start
 	return fleet.Contact{ID: id, Spacecraft: spacecraft, Station: station, Start: start, End: end, Rates: rates}
 }
 
-// readNewContact makes one allocation for a contact and its usual single segment.
+// readNewContact makes one allocation for a contact and its usual single period.
 // In an array, one contact that later versions keep would retain all the others.
 func (r *contactReader) readNewContact(spacecraft string, id fleet.ContactID) *fleet.Contact {
 	var storage struct {
 		contact fleet.Contact
-		rates   [1]fleet.RateSegment
+		rates   [1]fleet.RatePeriod
 	}
 	storage.contact = r.readContact(spacecraft, id, storage.rates[:0])
 	return &storage.contact

@@ -35,7 +35,7 @@ func TestContactListLimitAppliesToEveryList(t *testing.T) {
 		prefix         []byte
 	}{
 		{"contacts", "at most 500000", wire.AppendVarints([]byte{formatVersion}, length)},
-		{"segments", "at most 500000", wire.AppendVarints(oneContact[:len(oneContact)-1], length)},
+		{"periods", "at most 500000", wire.AppendVarints(oneContact[:len(oneContact)-1], length)},
 		{"padded length", "at most 500000", paddedLength},
 		{"padded version", "format version", wire.AppendVarints([]byte{0x80 | formatVersion, 0}, length)},
 	} {

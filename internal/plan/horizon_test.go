@@ -14,7 +14,7 @@ func TestHorizonBelongsToEachSpacecraft(t *testing.T) {
 		start := now.Add(delay)
 		return Edit{IsMerge: true, Contacts: []fleet.Contact{{
 			ID: fleet.ContactID(spacecraft), Spacecraft: spacecraft, Station: "gs-1", Start: start, End: start.Add(time.Minute),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
 		}}}
 	}
 	for name, test := range map[string]struct {

@@ -86,17 +86,17 @@ func groupRows(rows []fleet.Contact) (groups [][]rowKey, stationNames []string) 
 }
 
 func normalizeRows(rows []fleet.Contact) (normalizedRows, error) {
-	statedCount, segmentCount := 0, 0
+	statedCount, periodCount := 0, 0
 	for index := range rows {
 		if err := ValidateContact(&rows[index]); err != nil {
 			return normalizedRows{}, &ContactError{index, err}
 		}
-		if segmentCount += len(rows[index].Rates); rows[index].ID != "" {
+		if periodCount += len(rows[index].Rates); rows[index].ID != "" {
 			statedCount++
 		}
 	}
 	result := normalizedRows{contacts: make([]fleet.Contact, 0, len(rows)), byStatedID: make(map[fleet.ContactID]*fleet.Contact, statedCount)}
-	freeSegments := make([]fleet.RateSegment, segmentCount)
+	freePeriods := make([]fleet.RatePeriod, periodCount)
 	groups, stationNames := groupRows(rows)
 	latestByStation := make([]*fleet.Contact, len(stationNames))
 	for _, group := range groups {
@@ -110,10 +110,10 @@ func normalizeRows(rows []fleet.Contact) (normalizedRows, error) {
 			if current == nil || row.Start > current.End || row.ID != "" && current.ID != "" && row.ID != current.ID {
 				result.contacts = append(result.contacts, fleet.Contact{Station: stationNames[key.stationIndex], Spacecraft: spacecraft, Start: row.Start})
 				current = &result.contacts[len(result.contacts)-1]
-				current.Rates, freeSegments = freeSegments[:0:len(row.Rates)], freeSegments[len(row.Rates):]
+				current.Rates, freePeriods = freePeriods[:0:len(row.Rates)], freePeriods[len(row.Rates):]
 				latestByStation[key.stationIndex] = current
 			}
-			current.End, current.Rates = row.End, appendSegments(current.Rates, row.Rates)
+			current.End, current.Rates = row.End, appendPeriods(current.Rates, row.Rates)
 			if row.ID == "" {
 				continue
 			}
@@ -131,12 +131,12 @@ func normalizeRows(rows []fleet.Contact) (normalizedRows, error) {
 	return result, nil
 }
 
-// appendSegments appends the segments that change a rate.
-func appendSegments(rates, segments []fleet.RateSegment) []fleet.RateSegment {
-	for _, segment := range segments {
+// appendPeriods appends the periods that change a rate.
+func appendPeriods(rates, periods []fleet.RatePeriod) []fleet.RatePeriod {
+	for _, period := range periods {
 		last := len(rates) - 1
-		if last < 0 || rates[last].UplinkBPS != segment.UplinkBPS || rates[last].DownlinkBPS != segment.DownlinkBPS {
-			rates = append(rates, segment)
+		if last < 0 || rates[last].UplinkBPS != period.UplinkBPS || rates[last].DownlinkBPS != period.DownlinkBPS {
+			rates = append(rates, period)
 		}
 	}
 	return rates

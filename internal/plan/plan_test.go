@@ -27,7 +27,7 @@ func toTime(second int) fleet.Time { return testEpoch.Add(time.Duration(second) 
 func newRow(station, spacecraft string, start, end int, uplinkBPS uint64) fleet.Contact {
 	return fleet.Contact{
 		Station: station, Spacecraft: spacecraft, Start: toTime(start), End: toTime(end),
-		Rates: []fleet.RateSegment{{Start: toTime(start), UplinkBPS: uplinkBPS, DownlinkBPS: 50e6}},
+		Rates: []fleet.RatePeriod{{Start: toTime(start), UplinkBPS: uplinkBPS, DownlinkBPS: 50e6}},
 	}
 }
 
@@ -145,7 +145,7 @@ func TestAdjacentRowsMergeAndIDSurvivesShift(t *testing.T) {
 	}})
 	merged := first.ListContacts(0, MaxTime)[0]
 	if first.CountContacts() != 2 || merged.End != toTime(30) || len(merged.Rates) != 2 {
-		t.Fatalf("first contact = %+v of %d, expected 2 segments and 2 contacts", merged, first.CountContacts())
+		t.Fatalf("first contact = %+v of %d, expected 2 periods and 2 contacts", merged, first.CountContacts())
 	}
 	for isMerge, expectedHorizon := range map[bool]int{true: 99, false: 35} {
 		second, summary := applyEdit(t, first, Edit{Contacts: []fleet.Contact{newRow("gs", "sat", 5, 35, 1e6)}, IsMerge: isMerge})
@@ -252,7 +252,7 @@ func TestOutcomeJustBeforeLOSIsEstimatedForTheNextPass(t *testing.T) {
 	for _, start := range []int{10, 30} {
 		rows = append(rows, fleet.Contact{
 			Station: "gs-0", Spacecraft: "sat-0", Start: toTime(start), End: toTime(start + 10),
-			Rates: []fleet.RateSegment{{Start: toTime(start), UplinkBPS: 8000, DownlinkBPS: 8000}},
+			Rates: []fleet.RatePeriod{{Start: toTime(start), UplinkBPS: 8000, DownlinkBPS: 8000}},
 		})
 	}
 	current, _ := applyEdit(t, &Plan{}, Edit{Contacts: rows})

@@ -48,8 +48,8 @@ func (s *Shifter) shiftIndex(source, previous, previousShifted map[string]*timel
 
 func (s *Shifter) shiftContact(contact fleet.Contact) *fleet.Contact {
 	contact.Start, contact.End, contact.Rates = contact.Start.AddUnlessZero(s.offset), contact.End.AddUnlessZero(s.offset), slices.Clone(contact.Rates)
-	for index, segment := range contact.Rates {
-		contact.Rates[index].Start = segment.Start.AddUnlessZero(s.offset)
+	for index, period := range contact.Rates {
+		contact.Rates[index].Start = period.Start.AddUnlessZero(s.offset)
 	}
 	return &contact
 }

@@ -51,13 +51,13 @@ func ValidateContact(contact *fleet.Contact) error {
 	case contact.Start <= 0 || contact.End >= maxContactTime:
 		return fmt.Errorf("start %s or end %s is outside the years 1970 to 2200", contact.Start, contact.End)
 	case len(contact.Rates) == 0 || contact.Rates[0].Start != contact.Start:
-		return fmt.Errorf("the first rate segment must begin at start %s", contact.Start)
+		return fmt.Errorf("the first rate period must begin at start %s", contact.Start)
 	}
-	for index, segment := range contact.Rates {
-		if segment.Start >= contact.End || index > 0 && segment.Start <= contact.Rates[index-1].Start {
-			return fmt.Errorf("the rate segment at %s is out of order or outside the contact", segment.Start)
+	for index, period := range contact.Rates {
+		if period.Start >= contact.End || index > 0 && period.Start <= contact.Rates[index-1].Start {
+			return fmt.Errorf("the rate period at %s is out of order or outside the contact", period.Start)
 		}
-		if rate := max(segment.UplinkBPS, segment.DownlinkBPS); rate > MaxRateBPS {
+		if rate := max(period.UplinkBPS, period.DownlinkBPS); rate > MaxRateBPS {
 			return fmt.Errorf("rate %d bit/s exceeds the limit of %d bit/s", rate, uint64(MaxRateBPS))
 		}
 	}

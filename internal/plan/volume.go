@@ -20,9 +20,9 @@ const (
 	oneWayCodingEfficiency       = 0.83
 	oneWayOverheadBytesPerSecond = 60
 	minOneWayEfficiency          = 0.25
-	// Before LOS, its station reserves one segment and four parity rows for parity and for streams of up to maxCommandBytes.
-	// The segment takes oneWaySegmentTime, and the reserve at most maxOneWayReserveTime and maxOneWayReserveBytes.
-	oneWaySegmentTime     = 5 * time.Second
+	// Before LOS, its station reserves one period and four parity rows for parity and for streams of up to maxCommandBytes.
+	// The period takes oneWayPeriodTime, and the reserve at most maxOneWayReserveTime and maxOneWayReserveBytes.
+	oneWayPeriodTime      = 5 * time.Second
 	oneWayParityBytes     = 4 * fleet.MaxFrameBytes
 	maxOneWayReserveTime  = 15 * time.Second
 	maxOneWayReserveBytes = 20 << 10
@@ -53,7 +53,7 @@ func (i interval) computeCodedByteRate() float64 {
 // computeOneWayContactVolume returns the stream bytes from contactStart until the reserve before LOS.
 func (i interval) computeOneWayContactVolume() float64 {
 	radioRate := float64(i.Uplink.BPS) / 8
-	reserveBytes := (radioRate*oneWaySegmentTime.Seconds() + oneWayParityBytes) * oneWayCodingEfficiency
+	reserveBytes := (radioRate*oneWayPeriodTime.Seconds() + oneWayParityBytes) * oneWayCodingEfficiency
 	reserveBytes = min(reserveBytes, radioRate*maxOneWayReserveTime.Seconds(), maxOneWayReserveBytes)
 	return max(i.computeCodedByteRate()*i.Contact.End.Sub(i.contactStart).Seconds()-reserveBytes, maxCommandBytes)
 }

@@ -13,7 +13,7 @@ func TestVolumeWindowSpansContacts(t *testing.T) {
 		start := now.Add(delay)
 		current, _ = applyEdit(t, current, Edit{IsMerge: true, Contacts: []fleet.Contact{{
 			ID: fleet.ContactID(delay.String()), Spacecraft: "sat-1", Station: "gs-1", Start: start, End: start.Add(time.Minute),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
 		}}})
 	}
 	passBytes, _ := current.GetUplinkVolume("sat-1", now, now.Add(2*time.Hour))

@@ -131,15 +131,15 @@ func (im *importer) pairLinks() error {
 		linksByPair[pair] = append(linksByPair[pair], link)
 	}
 	for _, pair := range pairs {
-		if err := im.addSegments(pair, linksByPair[pair]); err != nil {
+		if err := im.addPeriods(pair, linksByPair[pair]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addSegments adds a row for each interval with constant rates. An absent direction has rate 0.
-func (im *importer) addSegments(row Row, links []directedLink) error {
+// addPeriods adds a row for each interval with constant rates. An absent direction has rate 0.
+func (im *importer) addPeriods(row Row, links []directedLink) error {
 	slices.SortStableFunc(links, func(a, b directedLink) int { return cmp.Compare(a.start, b.start) })
 	var boundaries []fleet.Time
 	for _, link := range links {

@@ -1,7 +1,7 @@
 // Package planfile reads contact plans in the native CSV and JSON formats, writes them
 // as CSV, and imports the schedules of other tools.
 //
-// A row is one contact, or one rate segment of a contact. Readers return
+// A row is one contact, or one rate period of a contact. Readers return
 // validated contacts with millisecond times, sorted by start, with adjacent rows
 // of one link merged. Errors name the line and the cause.
 //
@@ -36,24 +36,24 @@ type Row struct {
 	ID          fleet.ContactID `json:"id,omitempty"`
 }
 
-// ToContact returns the row as a contact with one rate segment.
+// ToContact returns the row as a contact with one rate period.
 func (r Row) ToContact() fleet.Contact {
 	return fleet.Contact{
 		ID: r.ID, Station: r.Station, Spacecraft: r.Spacecraft, Start: r.Start, End: r.End,
-		Rates: []fleet.RateSegment{{Start: r.Start, UplinkBPS: r.UplinkBPS, DownlinkBPS: r.DownlinkBPS}},
+		Rates: []fleet.RatePeriod{{Start: r.Start, UplinkBPS: r.UplinkBPS, DownlinkBPS: r.DownlinkBPS}},
 	}
 }
 
-// ListRows returns one row for each rate segment of contacts.
+// ListRows returns one row for each rate period of contacts.
 func ListRows(contacts []fleet.Contact) []Row {
 	rows := make([]Row, 0, len(contacts))
 	for _, contact := range contacts {
-		for index, segment := range contact.Rates {
+		for index, period := range contact.Rates {
 			end := contact.End
 			if index+1 < len(contact.Rates) {
 				end = contact.Rates[index+1].Start
 			}
-			rows = append(rows, Row{contact.Station, contact.Spacecraft, segment.Start, end, segment.UplinkBPS, segment.DownlinkBPS, contact.ID})
+			rows = append(rows, Row{contact.Station, contact.Spacecraft, period.Start, end, period.UplinkBPS, period.DownlinkBPS, contact.ID})
 		}
 	}
 	return rows

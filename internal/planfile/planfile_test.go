@@ -32,7 +32,7 @@ func rewriteCSV(replacements ...string) string {
 func TestVariantsGiveTheSamePlan(t *testing.T) {
 	expected, err := readPlan(strings.NewReader(cleanCSV))
 	if err != nil || len(expected.Contacts) != 1 || len(expected.Contacts[0].Rates) != 2 || expected.Contacts[0].End.String() != "2027-01-08T12:07:00.000Z" {
-		t.Fatalf("plan = %+v, error %v, expected one contact with two segments", expected, err)
+		t.Fatalf("plan = %+v, error %v, expected one contact with two periods", expected, err)
 	}
 	for name, text := range map[string]string{
 		"JSON array":     "\ufeff" + cleanJSON,

@@ -21,7 +21,7 @@ func toTime(seconds float64) fleet.Time {
 func buildContact(id fleet.ContactID, station string, start, end float64) fleet.Contact {
 	return fleet.Contact{
 		ID: id, Station: station, Spacecraft: "sat-1", Start: toTime(start), End: toTime(end),
-		Rates: []fleet.RateSegment{{Start: toTime(start), UplinkBPS: 2000, DownlinkBPS: 5000}},
+		Rates: []fleet.RatePeriod{{Start: toTime(start), UplinkBPS: 2000, DownlinkBPS: 5000}},
 	}
 }
 

@@ -188,9 +188,9 @@ func findNextTransition(contact *fleet.Contact, now fleet.Time) fleet.Time {
 	if drainStart := contact.End.Add(-route.DrainTime); drainStart > now {
 		next = drainStart
 	}
-	for _, segment := range contact.Rates {
-		if segment.Start > now {
-			return min(next, segment.Start)
+	for _, period := range contact.Rates {
+		if period.Start > now {
+			return min(next, period.Start)
 		}
 	}
 	return next

@@ -29,7 +29,7 @@ func toTime(seconds float64) fleet.Time {
 func buildContact(station, spacecraft string, start, end float64) fleet.Contact {
 	return fleet.Contact{
 		ID: fleet.ContactID(station + "-" + spacecraft), Station: station, Spacecraft: spacecraft, Start: toTime(start), End: toTime(end),
-		Rates: []fleet.RateSegment{{Start: toTime(start), UplinkBPS: uplinkBPS, DownlinkBPS: 50e6}},
+		Rates: []fleet.RatePeriod{{Start: toTime(start), UplinkBPS: uplinkBPS, DownlinkBPS: 50e6}},
 	}
 }
 

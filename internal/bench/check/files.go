@@ -68,7 +68,7 @@ func (r *run) measureRadioYield() {
 				offeredBytes, groundBytes = offeredBytes+row.Bytes, groundBytes+min(r.getScoredBytes(row).getValueAt(r.Duration), row.received.getLastValue())
 			}
 		}
-		capacity := min(float64(offeredBytes), craft.integrateRate(intervalSet{{0, r.Duration}}, func(part segment) float64 { return part.radioDownlinkRate }))
+		capacity := min(float64(offeredBytes), craft.integrateRate(intervalSet{{0, r.Duration}}, func(part period) float64 { return part.radioDownlinkRate }))
 		if capacity > 0 {
 			yields = append(yields, Measurement{Value: float64(groundBytes) / capacity, Subject: craft.name})
 			totalBytes, totalCapacity = totalBytes+float64(groundBytes), totalCapacity+capacity

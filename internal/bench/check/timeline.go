@@ -32,8 +32,8 @@ type link struct {
 	staged []stagedInterval
 }
 
-// segment is an interval in which a spacecraft's rates are constant. Rates are in bytes a second.
-type segment struct {
+// period is an interval in which a spacecraft's rates are constant. Rates are in bytes a second.
+type period struct {
 	interval
 	// bestRate is, for each direction, the largest rate x (1 - loss) of any available link.
 	// The backhaul limits that of the downlink.
@@ -55,8 +55,8 @@ type spacecraft struct {
 	uplinkIdle  []interval
 
 	// passes is the union of the planned contacts.
-	passes   intervalSet
-	segments []segment
+	passes  intervalSet
+	periods []period
 	// usable is the time with a positive best rate; twoWay is the time in which both directions have one.
 	usable [2]intervalSet
 	twoWay intervalSet
@@ -100,7 +100,7 @@ func (s *spacecraft) buildTimeline(faults *faultSchedule, network *groundNetwork
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 	for i := 1; i < len(boundaries); i++ {
-		s.segments = append(s.segments, segment{interval: interval{boundaries[i-1], boundaries[i]}})
+		s.periods = append(s.periods, period{interval: interval{boundaries[i-1], boundaries[i]}})
 	}
 	for _, link := range s.links {
 		s.addRates(link, network)
@@ -111,9 +111,9 @@ func (s *spacecraft) buildTimeline(faults *faultSchedule, network *groundNetwork
 	}
 	for _, direction := range directions {
 		var usable []interval
-		for _, segment := range s.segments {
-			if segment.bestRate[direction] > 0 {
-				usable = append(usable, segment.interval)
+		for _, period := range s.periods {
+			if period.bestRate[direction] > 0 {
+				usable = append(usable, period.interval)
 			}
 		}
 		s.usable[direction] = newIntervalSet(usable...)
@@ -157,43 +157,43 @@ func (l *link) buildTimeline(spacecraftName string, faults *faultSchedule, netwo
 func (s *spacecraft) addRates(link *link, network *groundNetwork) {
 	lossByStart := map[float64]float64{}
 	for _, condition := range link.conditions {
-		for _, segment := range s.findSegments(interval{condition.Start, condition.End}) {
-			lossByStart[segment.start] = max(lossByStart[segment.start], condition.Loss)
+		for _, period := range s.findPeriods(interval{condition.Start, condition.End}) {
+			lossByStart[period.start] = max(lossByStart[period.start], condition.Loss)
 		}
 	}
 	for _, contact := range link.contacts {
 		rates := [2]float64{uplink: float64(contact.UplinkBPS) / 8, downlink: float64(contact.DownlinkBPS) / 8}
-		segments := s.findSegments(interval{contact.Start, contact.End})
-		for i := range segments {
-			segment := &segments[i]
-			if link.planned.containsTime(segment.start) {
-				segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
+		periods := s.findPeriods(interval{contact.Start, contact.End})
+		for i := range periods {
+			period := &periods[i]
+			if link.planned.containsTime(period.start) {
+				period.plannedUplinkRate = max(period.plannedUplinkRate, rates[uplink])
 			}
-			share := 1 - lossByStart[segment.start]
-			if link.carrier.containsTime(segment.start) {
-				segment.radioDownlinkRate = max(segment.radioDownlinkRate, rates[downlink]*share)
+			share := 1 - lossByStart[period.start]
+			if link.carrier.containsTime(period.start) {
+				period.radioDownlinkRate = max(period.radioDownlinkRate, rates[downlink]*share)
 			}
-			if link.available.containsTime(segment.start) {
-				segment.bestRate[uplink] = max(segment.bestRate[uplink], rates[uplink]*share)
-				segment.bestRate[downlink] = max(segment.bestRate[downlink], min(rates[downlink]*share, network.findBestRate(link.station, segment.start)))
-			} else if slices.ContainsFunc(link.staged, func(part stagedInterval) bool { return part.start <= segment.start && segment.start < part.end }) {
-				segment.stagedRate = max(segment.stagedRate, rates[uplink]*share)
+			if link.available.containsTime(period.start) {
+				period.bestRate[uplink] = max(period.bestRate[uplink], rates[uplink]*share)
+				period.bestRate[downlink] = max(period.bestRate[downlink], min(rates[downlink]*share, network.findBestRate(link.station, period.start)))
+			} else if slices.ContainsFunc(link.staged, func(part stagedInterval) bool { return part.start <= period.start && period.start < part.end }) {
+				period.stagedRate = max(period.stagedRate, rates[uplink]*share)
 			}
 		}
 	}
 }
 
-// findSegments returns the subslice of segments that overlap window.
-func (s *spacecraft) findSegments(window interval) []segment {
-	rest := s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].end > window.start }):]
+// findPeriods returns the subslice of periods that overlap window.
+func (s *spacecraft) findPeriods(window interval) []period {
+	rest := s.periods[sort.Search(len(s.periods), func(i int) bool { return s.periods[i].end > window.start }):]
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].start >= window.end })]
 }
 
-func (s *spacecraft) integrateRate(windows intervalSet, getRate func(segment) float64) float64 {
+func (s *spacecraft) integrateRate(windows intervalSet, getRate func(period) float64) float64 {
 	total := 0.0
 	for _, window := range windows {
-		for _, segment := range s.findSegments(window) {
-			total += getRate(segment) * (min(segment.end, window.end) - max(segment.start, window.start))
+		for _, period := range s.findPeriods(window) {
+			total += getRate(period) * (min(period.end, window.end) - max(period.start, window.start))
 		}
 	}
 	return total
@@ -201,7 +201,7 @@ func (s *spacecraft) integrateRate(windows intervalSet, getRate func(segment) fl
 
 // computeCapacity returns the bytes that the best link could carry in direction during windows.
 func (s *spacecraft) computeCapacity(direction history.Direction, windows intervalSet) float64 {
-	return s.integrateRate(windows, func(part segment) float64 {
+	return s.integrateRate(windows, func(part period) float64 {
 		if direction == uplink && part.bestRate[uplink] == 0 {
 			return part.stagedRate
 		}
@@ -211,5 +211,5 @@ func (s *spacecraft) computeCapacity(direction history.Direction, windows interv
 
 // computePlannedVolume returns the uplink bytes that the plan offers during window.
 func (s *spacecraft) computePlannedVolume(window interval) float64 {
-	return s.integrateRate(newIntervalSet(window), func(part segment) float64 { return part.plannedUplinkRate })
+	return s.integrateRate(newIntervalSet(window), func(part period) float64 { return part.plannedUplinkRate })
 }

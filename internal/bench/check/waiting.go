@@ -108,7 +108,7 @@ func (r *run) checkDownlinkPassUsed(craft *spacecraft, rows []*row, pass interva
 	if usable.getLength() < minUsableSeconds {
 		return
 	}
-	capacity := craft.integrateRate(usable, func(part segment) float64 {
+	capacity := craft.integrateRate(usable, func(part period) float64 {
 		return min(part.bestRate[downlink], r.network.findBestRate(workload.Engineers, part.start)/float64(len(r.spacecraft)))
 	})
 	var deliveredBytes int64

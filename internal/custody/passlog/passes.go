@@ -97,18 +97,18 @@ func (p *PassRecord) mayHaveCarriedBytes() bool { return len(p.Locks)+len(p.Outa
 func (p *PassRecord) keepElapsedPlan(replanned *fleet.Contact) *fleet.Contact {
 	merged, own := *replanned, cmp.Or(p.ReportedContact, p.Contact)
 	merged.Start, merged.Rates = own.Start, nil
-	appendRates := func(rates []fleet.RateSegment, from, to fleet.Time) {
-		for index, segment := range rates {
-			if segment.Start = max(segment.Start, from); segment.Start < to && (index+1 == len(rates) || rates[index+1].Start > from) {
-				merged.Rates = append(merged.Rates, segment)
+	appendRates := func(rates []fleet.RatePeriod, from, to fleet.Time) {
+		for index, period := range rates {
+			if period.Start = max(period.Start, from); period.Start < to && (index+1 == len(rates) || rates[index+1].Start > from) {
+				merged.Rates = append(merged.Rates, period)
 			}
 		}
 	}
 	changedAt := max(p.AccountedAt, merged.Start)
 	appendRates(own.Rates, merged.Start, min(changedAt, merged.End))
-	appendRates([]fleet.RateSegment{{}}, changedAt, replanned.Start)
+	appendRates([]fleet.RatePeriod{{}}, changedAt, replanned.Start)
 	appendRates(replanned.Rates, changedAt, merged.End)
-	merged.Rates = slices.CompactFunc(merged.Rates, func(a, b fleet.RateSegment) bool { return a.UplinkBPS == b.UplinkBPS && a.DownlinkBPS == b.DownlinkBPS })
+	merged.Rates = slices.CompactFunc(merged.Rates, func(a, b fleet.RatePeriod) bool { return a.UplinkBPS == b.UplinkBPS && a.DownlinkBPS == b.DownlinkBPS })
 	if slices.Equal(merged.Rates, replanned.Rates) {
 		return nil
 	}
@@ -226,14 +226,14 @@ func countBits(rateBPS uint64, duration time.Duration) uint64 {
 
 // CountPlannedBits returns a contact's planned uplink volume between from and to.
 func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) uint64 {
-	return countRateBits(contact, from, to, func(segment fleet.RateSegment) uint64 { return segment.UplinkBPS })
+	return countRateBits(contact, from, to, func(period fleet.RatePeriod) uint64 { return period.UplinkBPS })
 }
 
-func countRateBits(contact *fleet.Contact, from, to fleet.Time, getRate func(fleet.RateSegment) uint64) (bitCount uint64) {
+func countRateBits(contact *fleet.Contact, from, to fleet.Time, getRate func(fleet.RatePeriod) uint64) (bitCount uint64) {
 	to = min(to, contact.End)
-	for _, segment := range slices.Backward(contact.Rates) {
-		bitCount += countBits(getRate(segment), to.Sub(max(from, segment.Start)))
-		to = min(to, segment.Start)
+	for _, period := range slices.Backward(contact.Rates) {
+		bitCount += countBits(getRate(period), to.Sub(max(from, period.Start)))
+		to = min(to, period.Start)
 	}
 	return bitCount
 }
@@ -319,7 +319,7 @@ func (l *Log) CountDownlinkBytes(now fleet.Time, customer fleet.CustomerID, carr
 // countUnusedDownlinkBytes returns the planned downlink volume before now, less the pass's traffic.
 func (p *PassRecord) countUnusedDownlinkBytes(now fleet.Time) uint64 {
 	contact := cmp.Or(p.ReportedContact, p.Contact)
-	byteCount := countRateBits(contact, contact.Start, now, func(segment fleet.RateSegment) uint64 { return segment.DownlinkBPS }) / 8
+	byteCount := countRateBits(contact, contact.Start, now, func(period fleet.RatePeriod) uint64 { return period.DownlinkBPS }) / 8
 	for _, traffic := range p.Traffic {
 		byteCount -= min(byteCount, traffic.DownlinkBytes)
 	}

@@ -16,7 +16,7 @@ import (
 func (p *testPair) newLockedPass(station string) passlog.PassObservation {
 	return passlog.PassObservation{IsLocked: true, IsStationReachable: true, UplinkBPS: 1000, Contact: &fleet.Contact{
 		ID: fleet.ContactID(fmt.Sprint(station, p.now)), Station: station, Start: p.now, End: p.now.Add(100 * time.Second),
-		Rates: []fleet.RateSegment{{Start: p.now, UplinkBPS: 1000}},
+		Rates: []fleet.RatePeriod{{Start: p.now, UplinkBPS: 1000}},
 	}}
 }
 

@@ -70,14 +70,14 @@ func TestReplannedPassKeepsItsElapsedVolume(t *testing.T) {
 		pair.now = pair.now.Add(time.Minute)
 		second, start := first, first.Contact.Start.Add(startDelay)
 		second.Contact = new(*first.Contact)
-		second.Contact.Start, second.Contact.Rates = start, []fleet.RateSegment{{Start: start, UplinkBPS: 100}}
+		second.Contact.Start, second.Contact.Rates = start, []fleet.RatePeriod{{Start: start, UplinkBPS: 100}}
 		for range 3 {
 			pair.observePasses(false, second)
 			pair.now = pair.now.Add(time.Second)
 		}
 		recorded := pair.ground.GetQueue(1).ListReportedPasses(0, pair.now, pair.now)[0].Contact
 		if bitCount := passlog.CountPlannedBits(recorded, recorded.Start, recorded.End); bitCount != 64000 || len(recorded.Rates) != 2 {
-			t.Errorf("with startDelay %s, the record has %d planned bits in %+v, expected 64000 in 2 segments", startDelay, bitCount, recorded.Rates)
+			t.Errorf("with startDelay %s, the record has %d planned bits in %+v, expected 64000 in 2 periods", startDelay, bitCount, recorded.Rates)
 		}
 	}
 }

@@ -141,8 +141,8 @@ func IsPassCut(before, after *fleet.Contact, now fleet.Time) bool {
 	if !after.ContainsTime(now) || after.End < before.End || after.Station != before.Station || after.Spacecraft != before.Spacecraft {
 		return true
 	}
-	return slices.ContainsFunc(slices.Concat(before.Rates, after.Rates), func(segment fleet.RateSegment) bool {
-		at := max(segment.Start, now)
+	return slices.ContainsFunc(slices.Concat(before.Rates, after.Rates), func(period fleet.RatePeriod) bool {
+		at := max(period.Start, now)
 		old, next := before.GetRate(at), after.GetRate(at)
 		return at < before.End && (old.UplinkBPS > 0 && next.UplinkBPS == 0 || old.DownlinkBPS > 0 && next.DownlinkBPS == 0)
 	})

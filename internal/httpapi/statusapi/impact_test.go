@@ -20,7 +20,7 @@ func buildContact(station string, seconds time.Duration) fleet.Contact {
 	start := getPassTime(seconds)
 	return fleet.Contact{
 		ID: fleet.ContactID(station + seconds.String()), Station: station, Spacecraft: "sat-1", Start: start, End: start.Add(10 * time.Second),
-		Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 8000, DownlinkBPS: 8000}},
+		Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 8000, DownlinkBPS: 8000}},
 	}
 }
 
@@ -69,7 +69,7 @@ func TestLostLinkOrDirectionCutsAPass(t *testing.T) {
 	}{
 		"other spacecraft": {func(c *fleet.Contact) { c.Spacecraft = "sat-2" }, true},
 		"no uplink":        {func(c *fleet.Contact) { c.Rates[0].UplinkBPS = 0 }, true},
-		"no later link":    {func(c *fleet.Contact) { c.Rates = append(c.Rates, fleet.RateSegment{Start: getPassTime(8)}) }, true},
+		"no later link":    {func(c *fleet.Contact) { c.Rates = append(c.Rates, fleet.RatePeriod{Start: getPassTime(8)}) }, true},
 		"lower rate":       {func(c *fleet.Contact) { c.Rates[0].UplinkBPS = 1 }, false},
 	} {
 		after := buildContact("gs-1", 0)

@@ -173,11 +173,11 @@ func addVolumeShortfalls(report *api.PassReport, record *passlog.PassRecord) {
 // countUplinkOnlyBits returns the planned uplink volume of the times without a downlink.
 func countUplinkOnlyBits(contact *fleet.Contact) (bitCount uint64) {
 	end := contact.End
-	for _, segment := range slices.Backward(contact.Rates) {
-		if segment.DownlinkBPS == 0 {
-			bitCount += passlog.CountPlannedBits(contact, segment.Start, end)
+	for _, period := range slices.Backward(contact.Rates) {
+		if period.DownlinkBPS == 0 {
+			bitCount += passlog.CountPlannedBits(contact, period.Start, end)
 		}
-		end = segment.Start
+		end = period.Start
 	}
 	return bitCount
 }

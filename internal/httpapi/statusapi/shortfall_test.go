@@ -19,7 +19,7 @@ func getPassTime(seconds time.Duration) fleet.Time {
 
 // newEndedPass returns a contact with 50 s at 100 B/s, then 50 s at 200 B/s.
 func newEndedPass() *passlog.PassRecord {
-	contact := &fleet.Contact{Start: getPassTime(0), End: getPassTime(100), Rates: []fleet.RateSegment{
+	contact := &fleet.Contact{Start: getPassTime(0), End: getPassTime(100), Rates: []fleet.RatePeriod{
 		{Start: getPassTime(0), UplinkBPS: 800, DownlinkBPS: 800}, {Start: getPassTime(50), UplinkBPS: 1600, DownlinkBPS: 800},
 	}}
 	return &passlog.PassRecord{

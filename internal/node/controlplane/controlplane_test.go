@@ -58,7 +58,7 @@ func newContacts(firstMinute, count int) []fleet.Contact {
 	var contacts []fleet.Contact
 	for minute := firstMinute; minute < firstMinute+count; minute++ {
 		start := testNow.Add(time.Duration(minute) * time.Minute)
-		contacts = append(contacts, fleet.Contact{Station: fmt.Sprint("gs-", minute%2), Spacecraft: "sat", Start: start, End: start.Add(time.Second), Rates: []fleet.RateSegment{{Start: start}}})
+		contacts = append(contacts, fleet.Contact{Station: fmt.Sprint("gs-", minute%2), Spacecraft: "sat", Start: start, End: start.Add(time.Second), Rates: []fleet.RatePeriod{{Start: start}}})
 	}
 	return contacts
 }

@@ -168,7 +168,7 @@ func (f *fixture) startRadio(passes []pass) {
 		window := channel.Window{Station: planned.station, Spacecraft: "sat-1", Start: toTime(planned.start), End: toTime(planned.end)}
 		contacts = append(contacts, fleet.Contact{
 			ID: fleet.ContactID(fmt.Sprint("contact-", index+1)), Station: window.Station, Spacecraft: window.Spacecraft, Start: window.Start, End: window.End,
-			Rates: []fleet.RateSegment{{Start: window.Start, UplinkBPS: planned.uplinkBPS, DownlinkBPS: planned.downlinkBPS}},
+			Rates: []fleet.RatePeriod{{Start: window.Start, UplinkBPS: planned.uplinkBPS, DownlinkBPS: planned.downlinkBPS}},
 		})
 		schedule.Conditions = append(schedule.Conditions, channel.Condition{Window: window, DelayMS: planned.delayMS, Loss: planned.loss, BurstFrames: f.burstFrames})
 	}

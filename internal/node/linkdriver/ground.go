@@ -258,11 +258,11 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact, rou
 	})
 	overlapping := schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End)
 	contact.StandbyWindows = l.listStandbyWindows(now, planned, overlapping, routes)
-	if contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 }); contact.IsUplinkOnly {
+	if contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 }); contact.IsUplinkOnly {
 		contact.OneWayBytes = l.countAssignedBytes(max(now, planned.Start), planned.End, contact.StandbyWindows)
 	}
 	for _, other := range overlapping {
-		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
+		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RatePeriod) bool { return rate.UplinkBPS > 0 }) {
 			contact.Listeners = append(contact.Listeners, segmentcache.Window{Start: other.Start, End: other.End})
 		}
 	}

@@ -43,7 +43,7 @@ func (l *groundLink) sendReserves(now time.Duration) (deadline time.Duration) {
 	clusterNow, keyTag, previous, sealedCount := l.config.Clock.Now(), l.GetKeyTag(), l.reserves.sent, 0
 	l.reserves, deadline = reserves{sent: map[reserve]bool{}, dueAt: now + reserveInterval}, airtime.Never
 	for _, contact := range l.config.Control.GetPlan().ListSpacecraftContacts(l.spacecraft.Name, clusterNow, clusterNow.Add(reserveLead)) {
-		isTwoWay := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS > 0 })
+		isTwoWay := slices.ContainsFunc(contact.Rates, func(rate fleet.RatePeriod) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS > 0 })
 		if keyTag == 0 || !isTwoWay || contact.Start <= clusterNow || registry.GetStationRecorder(contact.Station) == nil {
 			continue
 		}

@@ -11,7 +11,7 @@ import (
 func (f *fixture) updateContact(id fleet.ContactID, update func(*fleet.Contact)) {
 	contact := *f.plan.GetContact("sat-1", id)
 	update(&contact)
-	contact.Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: uplinkBPS, DownlinkBPS: downlinkBPS}}
+	contact.Rates = []fleet.RatePeriod{{Start: contact.Start, UplinkBPS: uplinkBPS, DownlinkBPS: downlinkBPS}}
 	var err error
 	if f.plan, err = plan.New(2, 0, []fleet.Contact{contact}); err != nil {
 		f.t.Fatal(err)

@@ -41,13 +41,13 @@ func (l *groundLink) applyObservations(now fleet.Time, planned *fleet.Contact, r
 	if !planned.ContainsTime(now) || !l.config.Backhaul.IsStationReachable(planned.Station) {
 		return planned
 	}
-	observed, until := fleet.RateSegment{Start: planned.Start}, now.Add(route.HoldTime)
+	observed, until := fleet.RatePeriod{Start: planned.Start}, now.Add(route.HoldTime)
 	if index := slices.IndexFunc(routes, func(candidate route.Route) bool { return candidate.Contact == planned.ID }); index >= 0 && !l.IsHopSilent(planned.ID) {
 		observed.UplinkBPS, observed.DownlinkBPS = routes[index].GetUplink().BPS, routes[index].DownlinkBPS
 	}
 	corrected, resumed := *planned, planned.GetRate(until)
 	resumed.Start = until
-	corrected.Rates = append([]fleet.RateSegment{observed, resumed}, slices.DeleteFunc(slices.Clone(planned.Rates), func(rate fleet.RateSegment) bool { return rate.Start <= until })...)
+	corrected.Rates = append([]fleet.RatePeriod{observed, resumed}, slices.DeleteFunc(slices.Clone(planned.Rates), func(rate fleet.RatePeriod) bool { return rate.Start <= until })...)
 	return &corrected
 }
 

@@ -25,7 +25,7 @@ type oneWayPasses []oneWayPass
 func ListOneWayPasses(queue *statemachine.Queue, now fleet.Time) (passes oneWayPasses) {
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
 		contact, pass := record.Contact, oneWayPass{record.Contact, record.Locks}
-		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
+		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 })
 		hasUplink := passlog.CountPlannedBits(contact, contact.Start, contact.End) > 0
 		switch {
 		case len(record.Locks) == 0 || !hasUplink:
@@ -64,7 +64,7 @@ func (passes oneWayPasses) BuildProgress(queue *statemachine.Queue, now fleet.Ti
 	}
 	var start fleet.Time
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
-		if len(record.Locks) == 0 || !slices.ContainsFunc(record.Contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 }) {
+		if len(record.Locks) == 0 || !slices.ContainsFunc(record.Contact.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 }) {
 			continue
 		}
 		if start = max(start, record.Locks[len(record.Locks)-1].End); record.IsLocked && !record.IsEnded {

@@ -30,7 +30,7 @@ func TestEstimateAndAdmissionFollowTheDependency(t *testing.T) {
 				start := origin.Add(delay)
 				return fleet.Contact{
 					ID: id, Station: "gs-1", Spacecraft: "sat-001", Start: start, End: start.Add(20 * time.Second),
-					Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: downlinkBPS}},
+					Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e5, DownlinkBPS: downlinkBPS}},
 				}
 			}
 			f.Plan.Store(require(plan.New(1, origin.Add(3*time.Hour), []fleet.Contact{
@@ -78,7 +78,7 @@ func TestDependentGetsARetryTimeIfItsDependencyOutlastsThePlan(t *testing.T) {
 	start := f.Now().Add(time.Minute)
 	f.Plan.Store(require(plan.New(1, start.Add(time.Hour), []fleet.Contact{{
 		ID: "c-1", Station: "gs-1", Spacecraft: "sat-001", Start: start, End: start.Add(10 * time.Second),
-		Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
+		Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
 	}})))
 	request := demoRequest
 	request.Lifetime = 4 * time.Hour

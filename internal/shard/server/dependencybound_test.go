@@ -24,7 +24,7 @@ func TestDependentIsRefusedOnlyForUnreleasedBytesOfItsDependency(t *testing.T) {
 		start := estimateTestTime.Add(time.Minute)
 		contactPlan, err := plan.New(1, start.Add(time.Hour), []fleet.Contact{{ // It carries about 120 kB.
 			ID: "c-1", Station: "gs-1", Spacecraft: "sat-1", Start: start, End: start.Add(10 * time.Second),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
 		}})
 		if err != nil {
 			t.Fatal(err)
@@ -51,7 +51,7 @@ func TestDependentThatArrivesJustBeforeLOSIsAdmitted(t *testing.T) {
 	for id, start := range map[fleet.ContactID]fleet.Time{"c-1": estimateTestTime.Add(time.Minute), "c-2": estimateTestTime.Add(time.Hour)} {
 		contacts = append(contacts, fleet.Contact{
 			ID: id, Station: "gs-1", Spacecraft: "sat-1", Start: start, End: start.Add(10 * time.Second),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
 		})
 	}
 	contactPlan, err := plan.New(1, estimateTestTime.Add(2*time.Hour), contacts)

@@ -45,7 +45,7 @@ func startEstimateLeader(t *testing.T, firstDelay time.Duration, routes fixedRou
 		start := estimateTestTime.Add(delay)
 		contacts = append(contacts, fleet.Contact{
 			ID: fleet.ContactID(station), Station: station, Spacecraft: "sat-1", Start: start, End: start.Add(9 * time.Minute),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 8e6, DownlinkBPS: 8e6}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 8e6, DownlinkBPS: 8e6}},
 		})
 	}
 	contactPlan, err := plan.New(1, 0, contacts)

@@ -75,7 +75,7 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 		l, q := startEstimateLeader(t, 0, fixedRoutes{isReachable: true, hasLock: true})
 		config, start := &q.host.config, l.Now()
 		oneWay := *config.GetPlan().GetContact("sat-1", "gs-1")
-		oneWay.Rates = []fleet.RateSegment{{Start: oneWay.Start, UplinkBPS: 8000}}
+		oneWay.Rates = []fleet.RatePeriod{{Start: oneWay.Start, UplinkBPS: 8000}}
 		contactPlan, err := plan.New(2, 0, []fleet.Contact{oneWay, *config.GetPlan().GetContact("sat-1", "gs-2")})
 		if err != nil {
 			t.Fatal(err)
@@ -102,7 +102,7 @@ func TestEstimateCountsWhatAnUplinkOnlyPassHasCarried(t *testing.T) {
 		config, start := &q.host.config, l.Now()
 		contacts := []fleet.Contact{*config.GetPlan().GetContact("sat-1", "gs-1"), *config.GetPlan().GetContact("sat-1", "gs-2")}
 		for index, contact := range contacts {
-			contacts[index].Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: 8000}}
+			contacts[index].Rates = []fleet.RatePeriod{{Start: contact.Start, UplinkBPS: 8000}}
 		}
 		contactPlan, err := plan.New(2, 0, contacts)
 		if err != nil {

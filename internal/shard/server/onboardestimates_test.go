@@ -13,7 +13,7 @@ func TestStreamThatWaitsOnBoardUntilALaterPassIsDelayed(t *testing.T) {
 	origin := fleet.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)) // A deadline near estimateTestTime counts as relative.
 	var contacts []fleet.Contact
 	for id, start := range map[fleet.ContactID]fleet.Time{"gs-1": origin, "later": origin.Add(2 * time.Hour)} {
-		rates := []fleet.RateSegment{{Start: start, UplinkBPS: 8e6, DownlinkBPS: 8e6}}
+		rates := []fleet.RatePeriod{{Start: start, UplinkBPS: 8e6, DownlinkBPS: 8e6}}
 		contacts = append(contacts, fleet.Contact{ID: id, Station: "gs-1", Spacecraft: "sat-1", Start: start, End: start.Add(9 * time.Minute), Rates: rates})
 	}
 	contactPlan, err := plan.New(1, 0, contacts)

@@ -135,7 +135,7 @@ func TestOneBurstOfAFastLinkIsNoOverload(t *testing.T) {
 	d := startDownload(t, []byte{1})
 	start := d.host.config.Clock.Now()
 	contacts, err := plan.New(1, 0, []fleet.Contact{{
-		Station: "gs", Spacecraft: "sat", Start: start, End: start.Add(time.Minute), Rates: []fleet.RateSegment{{Start: start, DownlinkBPS: 800e6}},
+		Station: "gs", Spacecraft: "sat", Start: start, End: start.Add(time.Minute), Rates: []fleet.RatePeriod{{Start: start, DownlinkBPS: 800e6}},
 	}})
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ func (unlockedRoutes) IsStationReachable(string) bool            { return true }
 func TestOldPlanOpensNoPass(t *testing.T) {
 	contacts, err := plan.New(1, 0, []fleet.Contact{{
 		ID: "c-1", Station: "gs-1", Spacecraft: "sat-1", Start: 1, End: fleet.Time(time.Minute),
-		Rates: []fleet.RateSegment{{Start: 1, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
+		Rates: []fleet.RatePeriod{{Start: 1, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
 	}})
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ func buildVolumePlan(t *testing.T, now fleet.Time) *plan.Plan {
 		start := now.Add(delay)
 		return fleet.Contact{
 			ID: fleet.ContactID(station), Station: station, Spacecraft: "sat-1", Start: start, End: start.Add(20 * time.Second),
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e6, DownlinkBPS: downlinkBPS}},
+			Rates: []fleet.RatePeriod{{Start: start, UplinkBPS: 1e6, DownlinkBPS: downlinkBPS}},
 		}
 	}
 	contactPlan, err := plan.New(1, now.Add(2*time.Hour), []fleet.Contact{buildContact("gs-1", 2*time.Second, 0), buildContact("gs-2", 10*time.Minute, 1e6)})

@@ -360,7 +360,7 @@ func (f fault) editPlan() {
 		edited.End, edited.Rates = edited.Start.Add(now.Sub(edited.Start).Truncate(time.Millisecond)+time.Millisecond), edited.Rates[:1]
 		change.Contacts = append(change.Contacts, edited)
 	case 1:
-		edited.Rates, onCommit = []fleet.RateSegment{drawRates(f.random, edited.Start)}, func() {}
+		edited.Rates, onCommit = []fleet.RatePeriod{drawRates(f.random, edited.Start)}, func() {}
 		change.Contacts = append(change.Contacts, edited)
 	}
 	command, _, err := control.PreparePlanChange(view, change, f.getClusterTime())

@@ -143,7 +143,7 @@ func (s *scenario) addContact(station, spacecraft int, start, end time.Duration)
 		Station: formatName(fleet.RoleStation, station), Spacecraft: formatName(fleet.RoleSpacecraft, spacecraft),
 		Start: startTime.Add(start.Truncate(time.Millisecond)), End: startTime.Add(end.Truncate(time.Millisecond)),
 	}
-	contact.Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
+	contact.Rates = []fleet.RatePeriod{{Start: contact.Start, UplinkBPS: fleet.DefaultUplinkBPS, DownlinkBPS: fleet.DefaultDownlinkBPS}}
 	s.contacts = append(s.contacts, contact)
 	return &s.contacts[len(s.contacts)-1]
 }
@@ -166,8 +166,8 @@ func (s *scenario) addExactPass(contact *fleet.Contact) {
 	}
 }
 
-func drawRates(random randomSource, start fleet.Time) fleet.RateSegment {
-	rates := fleet.RateSegment{Start: start, UplinkBPS: drawLogUniform[uint64](random, 2400, 8e6), DownlinkBPS: drawLogUniform[uint64](random, 9600, 200e6)}
+func drawRates(random randomSource, start fleet.Time) fleet.RatePeriod {
+	rates := fleet.RatePeriod{Start: start, UplinkBPS: drawLogUniform[uint64](random, 2400, 8e6), DownlinkBPS: drawLogUniform[uint64](random, 9600, 200e6)}
 	if random.drawBool(0.3) {
 		rates.UplinkBPS = 0
 	}
@@ -194,7 +194,7 @@ func (s *scenario) addUnreliablePass(random randomSource, planned *fleet.Contact
 		actual.End = actual.End.Add(-random.drawDuration(0, third))
 	}
 	if random.drawBool(probability / 2) {
-		actual.Rates = []fleet.RateSegment{drawRates(random, actual.Start)}
+		actual.Rates = []fleet.RatePeriod{drawRates(random, actual.Start)}
 	}
 	s.addExactPass(&actual)
 	s.truth.Conditions = append(s.truth.Conditions, channel.Condition{
