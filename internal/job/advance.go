@@ -78,7 +78,9 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); receipt.Status == protocol.StatusArchiveRejected {
 		return s.replaceArchive(ctx, t, receipt)
 	}
-	if outcome := t.interpretReceipt(receipt); outcome.State != "" {
+	if outcome := t.interpretReceipt(receipt); outcome.State == api.JobExpired {
+		return s.finishTransfer(ctx, t, t.markDoubt(outcome))
+	} else if outcome.State != "" {
 		if t.IsInDoubt = false; outcome.State.IsInstalled() || outcome.State == api.JobCompleted {
 			if err := s.recordVersions(ctx, t); err != nil {
 				return err
@@ -95,7 +97,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 			return err
 		} else if dependency != nil {
 			if t.endAttempt(info.DeliveredBytes); isHeld {
-				t.Request.Offset, t.ResumeOffset, t.IsInDoubt = t.Request.BodyBytes, t.Request.BodyBytes, false
+				t.Request.Offset, t.ResumeOffset = t.Request.BodyBytes, t.Request.BodyBytes
 			}
 			t.IsAutomatic, t.IsAwaitingDependency, t.Message = true, true, "waiting for job "+dependency.JobID
 			return s.saveTransfer(ctx, t)
@@ -132,7 +134,7 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 
 // replaceBody follows a receipt that rejects the body.
 func (s *Service) replaceBody(ctx context.Context, t *Transfer, receipt protocol.Receipt) error {
-	t.IsInDoubt, t.Message = false, cmp.Or(fmt.Sprintf("%.2000s", receipt.Message), "the payload lacks the base of the first delta")
+	t.Message = cmp.Or(fmt.Sprintf("%.2000s", receipt.Message), "the payload lacks the base of the first delta")
 	if t.IsCancelled {
 		return s.stopTransfer(ctx, t, api.JobCancelled, "")
 	}
@@ -153,14 +155,15 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 		}
 		t.ResumeOffset, estimatedOffset, t.Message = nextOffset, nextOffset, fmt.Sprintf("resumed at %d of %d bytes", nextOffset, t.Request.BodyBytes)
 	}
-	t.IsInDoubt = receipt.Status == 0 && (t.IsInDoubt || info.DeliveredBytes+info.InDoubtBytes >= uint64(t.Request.CountStreamBytes()))
+	t.IsInDoubt = t.IsInDoubt || receipt.Status == 0 && info.DeliveredBytes+info.InDoubtBytes >= uint64(t.Request.CountStreamBytes())
 	outcome := Outcome{Message: info.Reason, ResumeOffset: estimatedOffset}
 	switch {
 	case info.State == custody.StateCancelled || info.State == custody.StateExpired || info.Reason == custody.ReasonOverridden || !protocol.IsTransient(info.Reason):
 		outcome.State = api.JobState(info.State)
 		outcome = t.markDoubt(outcome)
-	case t.IsCancelled && !t.IsInDoubt:
+	case t.IsCancelled && (!t.IsInDoubt || receipt.Status != 0):
 		outcome.State = api.JobCancelled
+		outcome = t.markDoubt(outcome)
 	case t.StalledCount > maxStalledCount:
 		outcome.State, outcome.Message = api.JobFailed, fmt.Sprintf("%d attempts brought no new byte to the payload: %s", t.StalledCount, t.Message)
 		outcome = t.markDoubt(outcome)

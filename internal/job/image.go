@@ -64,7 +64,7 @@ func (s *Service) findPlatform(ctx context.Context, t *Transfer) (string, error)
 
 // replaceArchive follows a receipt that rejects the archive: it is for another platform, or the payload cannot compress its layers.
 func (s *Service) replaceArchive(ctx context.Context, t *Transfer, receipt protocol.Receipt) error {
-	t.IsInDoubt, t.Message = false, fmt.Sprintf("%.2000s", receipt.Message)
+	t.Message = fmt.Sprintf("%.2000s", receipt.Message)
 	isOtherPlatform := t.Request.Archive.Platform != "" && t.Request.Archive.Platform != t.Platform
 	switch t.StalledCount++; {
 	case t.IsCancelled:

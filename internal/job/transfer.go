@@ -108,7 +108,8 @@ type Transfer struct {
 	IsCancelled bool `cbor:",omitempty"`
 	// CancelledAt identifies the latest cancellation, so that its repeat does not stop a later retry.
 	CancelledAt fleet.Time `cbor:",omitempty"`
-	// IsInDoubt says that the agent may have got all bytes of an attempt whose receipt was lost.
+	// IsInDoubt says that the agent may have got all bytes of an attempt whose receipt was lost. Only an outcome from the agent clears it:
+	// one that has lost its state asks for the body again, although it has installed the file.
 	IsInDoubt bool `cbor:",omitempty"`
 	// IsAwaitingDependency says that the next attempt waits for the outcome of the job of the stream After.
 	IsAwaitingDependency bool `cbor:",omitempty"`
