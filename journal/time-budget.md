@@ -47,3 +47,7 @@ So the job is within 3 % of its airtime, typical requests are within 2.2 times t
 ## The imaging fleet
 
 **Question.** Do six gateways, one of them down, carry the whole imaging fleet's 5.6 Gbit/s into buckets? A tenth of that fleet fills one machine. The run takes six gateways and ten load machines.
+
+## After backfill
+
+**Question.** Does [backfill](follower-lag.md) end the stalls of the first table? The run repeats its workload and machines.
