@@ -34,6 +34,8 @@ type Config struct {
 	Network transport.Network
 	Clock   fleet.Clock
 	Control Control
+	// IsSaturated, unless nil, implements that method of segment.Network.
+	IsSaturated func() bool
 }
 
 // RouteStatus is a route with the result of route selection.

@@ -78,6 +78,9 @@ func (b *Backhaul) IsHolderReachable(tag uint32) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(b.holders.offers)), func(offer *holderOffer) bool { return offer.tag == tag })
 }
 
+// IsSaturated implements segment.Network.
+func (b *Backhaul) IsSaturated() bool { return b.config.IsSaturated != nil && b.config.IsSaturated() }
+
 // SendRequest implements segment.Network.
 func (b *Backhaul) SendRequest(holder string, request *segment.Request) {
 	b.config.Network.Send(holder, transport.ProtocolHolder, transport.ClassUrgent, radio.EncodeValue(segment.KindRequest, request))

@@ -92,6 +92,8 @@ type Core struct {
 	routeQuery routeQuery
 	load       *loadMonitor
 	recorder   *membershipRecorder
+	// saturatedUntil is a time of the main loop.
+	saturatedUntil atomic.Int64
 	// renewal is nil on a simulated network, which has no certificates.
 	renewal *renewal.Service
 }
@@ -118,7 +120,9 @@ func NewCore(config CoreConfig) (*Core, error) {
 		ListSources: core.Control.ListControlGateways, ReadWallClock: config.ReadWallClock, ResumedTime: config.ResumedTime, OnStepBack: config.OnStepBack,
 		StoredTime: config.StoredTime, ListStations: core.listStationNames, GetUTCOffset: core.Control.GetUTCOffset, CorrectUTCOffset: core.Control.CorrectUTCOffset,
 	})
-	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: core.Control.FilterStations(config.Network), Clock: core.Clock, Control: core.Control})
+	core.Backhaul = backhaul.New(backhaul.Config{
+		Loop: config.Loop, Network: core.Control.FilterStations(config.Network), Clock: core.Clock, Control: core.Control, IsSaturated: core.wasRecentlySaturated,
+	})
 	core.startPartitions()
 	var err error
 	core.Replication, err = replication.Open(replication.Config{

@@ -28,6 +28,8 @@ const (
 	utilizationWeight = 0.5
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
+	// Downloads treat a gateway as saturated for saturationMemory longer, in which their backlog drains.
+	saturationMemory = 5 * time.Second
 
 	// A tick that is minLateness or more late on a saturated gateway allows every peer latenessFactor times that much silence, for latenessMemory.
 	minLateness, latenessMemory, maxSilenceAllowance = 50 * time.Millisecond, 10 * time.Second, 2 * time.Second
@@ -71,6 +73,11 @@ func (c *Core) getSilenceAllowance() time.Duration {
 		return 0
 	}
 	return c.load.allowance.getDuration(c.config.Loop.Now())
+}
+
+// wasRecentlySaturated is safe for concurrent use.
+func (c *Core) wasRecentlySaturated() bool {
+	return c.config.Loop.Now() < time.Duration(c.saturatedUntil.Load())
 }
 
 // resourceLoad describes a loop, or all processors.
@@ -131,6 +138,9 @@ func (m *loadMonitor) runTick() {
 		m.inputDelay = m.getInputDelay()
 	}
 	isSaturated := m.utilization >= saturatedUtilization
+	if isSaturated {
+		c.saturatedUntil.Store(int64(now + saturationMemory))
+	}
 	for _, name := range c.Router.ListLiveGateways() {
 		if isSaturated && name != c.config.Name {
 			saturationNotification.Send(c.Router, name, lateness)

@@ -38,6 +38,8 @@ func (m modelHolders) ListHolders(fleet.SpacecraftID) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(name string) bool { return !m[name].isReachable })
 }
 
+func (modelHolders) IsSaturated() bool { return false }
+
 func (m modelHolders) IsHolderReachable(tag uint32) bool {
 	return slices.ContainsFunc(m.ListHolders(0), func(name string) bool { return segment.ComputeHolderTag(name) == tag })
 }

@@ -50,6 +50,8 @@ type Network interface {
 	ListHolders(spacecraft fleet.SpacecraftID) []string
 	// IsHolderReachable takes a result of ComputeHolderTag.
 	IsHolderReachable(tag uint32) bool
+	// IsSaturated reports whether this gateway has recently lacked CPU time.
+	IsSaturated() bool
 	SendRequest(holder string, request *Request)
 	SendQuery(holder string, query *Query)
 }
@@ -80,8 +82,8 @@ type subscription struct {
 	receivedBytes, limitBytes uint64
 	recentBytes               float64
 	requestedAt               time.Duration
-	// A client's gateway takes streams from the leader only until heardUntil, because the holder may not reach it.
-	heardUntil time.Duration
+	// heardAt is the time of the last delivery, or 0.
+	heardAt time.Duration
 	// isUrgent says that the holder waits for the next request.
 	isUrgent bool
 	streams  map[uint64]*fetchedStream
@@ -129,7 +131,7 @@ func (f *Fetcher) startEpoch(s *subscription) {
 	f.config.FirstEpoch++
 	*s = subscription{
 		holder: s.holder, epoch: f.config.FirstEpoch, recentBytes: s.recentBytes, requestedAt: s.requestedAt,
-		heardUntil: s.heardUntil, isUrgent: true, streams: map[uint64]*fetchedStream{},
+		heardAt: s.heardAt, isUrgent: true, streams: map[uint64]*fetchedStream{},
 	}
 }
 
@@ -140,8 +142,8 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		return
 	}
 	s := f.subscriptions[index]
-	s.isUrgent = s.isUrgent || now >= s.heardUntil && f.config.ListStreams != nil
-	if s.heardUntil = now + ClientTimeout + RenewalInterval; delivery.IsOutOfSync || delivery.SentBytes != s.receivedBytes {
+	s.isUrgent = s.isUrgent || f.config.ListStreams != nil && !f.hearsHolder(now, s)
+	if s.heardAt = now; delivery.IsOutOfSync || delivery.SentBytes != s.receivedBytes {
 		f.startEpoch(s)
 		return
 	}
@@ -157,6 +159,11 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		}
 		s.applyResult(now, delivery.RequestCount, label.Range, result)
 	}
+}
+
+// hearsHolder is false if the holder may not reach this gateway. A client's gateway then takes no stream from the leader.
+func (f *Fetcher) hearsHolder(now time.Duration, s *subscription) bool {
+	return s.heardAt != 0 && now < s.heardAt+getTimeout(f.config.Network.IsSaturated())+RenewalInterval
 }
 
 func (s *subscription) applyResult(now time.Duration, requestCount uint64, received Range, result Result) {
@@ -224,9 +231,9 @@ func (f *Fetcher) sendRequest(now time.Duration, s *subscription) {
 	s.limitBytes, s.requestedAt, s.isUrgent = f.computeLimitBytes(s), now, false
 	request := &Request{
 		Spacecraft: f.config.Spacecraft, Epoch: s.epoch, Number: s.requestCount, IsLeader: f.config.ListStreams == nil,
-		Fence: f.config.Fence, KeyID: f.config.KeyID, LimitBytes: s.limitBytes, Discards: s.discards,
+		Fence: f.config.Fence, KeyID: f.config.KeyID, LimitBytes: s.limitBytes, Discards: s.discards, IsSaturated: f.config.Network.IsSaturated(),
 	}
-	if s.requestCount, s.discards = s.requestCount+1, nil; !request.IsLeader && now < s.heardUntil {
+	if s.requestCount, s.discards = s.requestCount+1, nil; !request.IsLeader && f.hearsHolder(now, s) {
 		s.replaceStreams(f.config.ListStreams())
 	} else if !request.IsLeader {
 		s.replaceStreams(nil)

@@ -26,6 +26,7 @@ func newFetchRun() *fetchRun {
 }
 
 func (*fetchRun) ListHolders(fleet.SpacecraftID) []string { return []string{"holder"} }
+func (*fetchRun) IsSaturated() bool                       { return false }
 func (*fetchRun) IsHolderReachable(uint32) bool           { return true }
 func (*fetchRun) SendQuery(string, *Query)                {}
 func (*fetchRun) GetPosition(stream uint64) Position      { return Position{Stream: stream} }

@@ -15,12 +15,22 @@ const (
 	OfferTimeout  = 3 * OfferInterval
 	// RenewalInterval is the most that separates the requests of a subscription.
 	RenewalInterval = 250 * time.Millisecond
-	// A subscription ends this long after its last request. That of a client's gateway keeps streams from the leader, so it ends sooner.
+	// A subscription ends this long after its last request. That of a client's gateway keeps streams from the leader, so it ends sooner, unless that gateway is saturated.
 	LeaderTimeout = 3 * time.Second
 	ClientTimeout = 3 * RenewalInterval
 	// MaxRangeCount bounds the ranges of a Query, and the positions of a Request.
 	MaxRangeCount = 2048
 )
+
+// GetTimeout returns how long the subscription lasts after this request.
+func (r *Request) GetTimeout() time.Duration { return getTimeout(r.IsLeader || r.IsSaturated) }
+
+func getTimeout(isLong bool) time.Duration {
+	if isLong {
+		return LeaderTimeout
+	}
+	return ClientTimeout
+}
 
 // ComputeHolderTag abbreviates a holder's node name for the radio. The result is never 0.
 func ComputeHolderTag(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), 1) }
@@ -68,6 +78,8 @@ type Request struct {
 	// IsLeader says that the gateway leads the spacecraft's shard. Among leaders, the highest live Fence wins.
 	IsLeader bool
 	Fence    fleet.Fence
+	// IsSaturated says that the gateway lacks CPU time. Its path then seems slow, and a detour through the leader would cost it more.
+	IsSaturated bool `cbor:",omitempty"`
 	// KeyID selects the segments. Those under another key than the leader's will never be opened.
 	KeyID uint32
 	// LimitBytes is the credit: the holder starts no segment once it has sent that many sealed bytes in this Epoch.

@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache/holder"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache/recording"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache/store"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 // This file passes data segments to the site's recorder, or holds them in memory for the rest of the pass.
@@ -99,7 +100,7 @@ func (c *Core) needsOffer(gateway string) bool {
 }
 
 // mayServeClient lets the downlink be split only between gateways that have a connection of their own.
-func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string) bool {
+func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string, isSaturated bool) bool {
 	now := c.config.Loop.Now()
 	return slices.ContainsFunc(c.passes, func(current *pass) bool {
 		leader := current.findServingGateway(now)
@@ -107,18 +108,28 @@ func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string) bool {
 			return current.spacecraft == id
 		}
 		current.checkBackhaul(now, leader)
-		return current.data.maySplit && c.config.Network.GetPath(gateway).Relay == ""
+		return (current.data.maySplit || isSaturated) && c.config.Network.GetPath(gateway).Relay == ""
 	})
 }
 
 // checkBackhaul lets the downlink be split between gateways once the path to the leader has carried nearly the radio's rate.
 // On a slower backhaul, several connections would compete for one queue. A rate of 0 is not measured.
 func (p *pass) checkBackhaul(now time.Duration, leader string) {
-	const minRateShare = 0.9
 	if !p.data.maySplit && now >= p.data.leaderOnlyUntil {
 		path := p.core.config.Network.GetPath(leader)
-		p.data.maySplit = path.IsConnected && (path.RateBytesPerSecond == 0 || 8*path.RateBytesPerSecond >= minRateShare*float64(p.link.DownlinkBPS))
+		p.data.maySplit = path.IsConnected && (path.RateBytesPerSecond == 0 || p.carriesRadioRate(path))
 	}
+}
+
+func (p *pass) carriesRadioRate(path transport.Path) bool {
+	const minRateShare = 0.9
+	return 8*path.RateBytesPerSecond >= minRateShare*float64(p.link.DownlinkBPS)
+}
+
+// isPathSlow is false for a path that merely has a burst to send, as after a repair on the radio.
+func (p *pass) isPathSlow(gateway string) bool {
+	path := p.core.config.Network.GetPath(gateway)
+	return !path.IsConnected || path.IsSaturated && !p.carriesRadioRate(path)
 }
 
 // takeData empties the hop's bulk lane as far as the recorder has room, and reports whether the spacecraft must wait.
@@ -157,7 +168,7 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		backhaulRate := p.getBackhaulRate(c.config.Network.GetPath(leader))
 		isThrottled = backlog.LeaderBytes+backlog.ClientBytes > uint64(backhaulRate.CountBytes(readyTime))
 	}
-	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && backlog.HasClientCredit {
+	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && slices.ContainsFunc(c.holder.ListWaitingClients(p.spacecraft), p.isPathSlow) {
 		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
 	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(readyTime), maxMessageBytes)

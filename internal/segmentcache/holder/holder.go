@@ -30,8 +30,8 @@ type Config struct {
 	NeedsOffer func(gateway string) bool
 	// GetDeadline, unless nil, returns the cluster time until which a spacecraft's segments may be sent, or 0 if they may not.
 	GetDeadline func(fleet.SpacecraftID) fleet.Time
-	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe.
-	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string) bool
+	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe. isSaturated says that it or the leader lacks CPU time.
+	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string, isSaturated bool) bool
 	// HasSiteWindow bounds what is in flight to all gateways together. A station leaves it off, because its slower start would cost airtime.
 	HasSiteWindow bool
 	// CompleteOffer, unless nil, adds to each offer. Such a holder also sends empty offers.
@@ -244,8 +244,6 @@ type Backlog struct {
 	// ClientBytes are for other gateways than the leader.
 	ClientBytes uint64
 	HasLeader   bool
-	// HasClientCredit says that some of ClientBytes wait for their path, not for credit.
-	HasClientCredit bool
 }
 
 // GetBacklog returns the backlog of a spacecraft.
@@ -259,11 +257,22 @@ func (h *Holder) GetBacklog(id fleet.SpacecraftID) (backlog Backlog) {
 			backlog.LeaderBytes += current.pendingBytes
 		} else {
 			backlog.ClientBytes += current.pendingBytes
-			backlog.HasClientCredit = backlog.HasClientCredit || current.pendingBytes > 0 && current.sentBytes < current.limitBytes
 		}
 	}
 	backlog.HasLeader = true
 	return backlog
+}
+
+// ListWaitingClients returns the gateways for which some of Backlog.ClientBytes wait, although they have credit and CPU time.
+func (h *Holder) ListWaitingClients(id fleet.SpacecraftID) (gateways []string) {
+	if target := h.spacecraft[id]; target != nil && target.leader != nil {
+		for _, current := range target.subscriptions {
+			if current.gateway != target.leader.gateway && current.pendingBytes > 0 && current.sentBytes < current.limitBytes && !current.isSaturated {
+				gateways = append(gateways, current.gateway)
+			}
+		}
+	}
+	return gateways
 }
 
 // ListHeld describes the segments of a spacecraft, by customer and contact. It omits those under another key than its leader's.

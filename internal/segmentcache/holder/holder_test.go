@@ -107,6 +107,8 @@ func (g *gateway) ListHolders(spacecraft fleet.SpacecraftID) []string {
 	return nil
 }
 
+func (g *gateway) IsSaturated() bool { return false }
+
 func (g *gateway) IsHolderReachable(uint32) bool { return true }
 
 func (g *gateway) SendRequest(holder string, request *segment.Request) {

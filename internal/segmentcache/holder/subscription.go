@@ -14,12 +14,12 @@ import (
 // This file applies requests, and decides which subscription has each stream.
 
 type subscription struct {
-	spacecraft          *spacecraft
-	gateway             string
-	isLeader            bool
-	fence               fleet.Fence
-	keyID               uint32
-	epoch, requestCount uint64
+	spacecraft            *spacecraft
+	gateway               string
+	isLeader, isSaturated bool
+	fence                 fleet.Fence
+	keyID                 uint32
+	epoch, requestCount   uint64
 	// limitBytes and sentBytes count from the start of the epoch.
 	limitBytes, sentBytes uint64
 	// It last sent a delivery at deliveredAt, and a segment at sentAt.
@@ -65,7 +65,8 @@ func (s *stream) getPosition() uint64 {
 func (h *Holder) applyRequest(gateway string, request *segment.Request) {
 	now, target := h.config.Loop.Now(), h.ensureSpacecraft(request.Spacecraft)
 	isReplaced := func(old *subscription) bool { return old.gateway == gateway && old.isLeader == request.IsLeader }
-	if !request.IsLeader && h.config.MayServeClient != nil && !h.config.MayServeClient(target.id, gateway) {
+	isSaturated := request.IsSaturated || target.leader != nil && target.leader.isSaturated
+	if !request.IsLeader && h.config.MayServeClient != nil && !h.config.MayServeClient(target.id, gateway, isSaturated) {
 		h.removeSubscriptions(target, isReplaced)
 		return
 	}
@@ -84,9 +85,7 @@ func (h *Holder) applyRequest(gateway string, request *segment.Request) {
 	}
 	current := target.subscriptions[index]
 	current.requestCount, current.limitBytes, current.fence = request.Number+1, request.LimitBytes, request.Fence
-	if current.expiry = now + segment.ClientTimeout; current.isLeader {
-		current.expiry = now + segment.LeaderTimeout
-	}
+	current.expiry, current.isSaturated = now+request.GetTimeout(), request.IsSaturated
 	h.applyPositions(current, request)
 	h.selectLeader(target)
 	h.rankSubscription(current, true)

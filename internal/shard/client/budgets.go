@@ -8,6 +8,8 @@ import (
 
 const (
 	directMemoryBytes = 80 << 20
+	// maxDirectOverdraftBytes takes what a holder sends on the credit that it had when the budget ran out.
+	maxDirectOverdraftBytes = 128 << 20
 	// readBytes is a quarter of a send queue.
 	readBytes = 8 << 20
 )

@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,11 @@ type directReceiver struct {
 	fetcher     *segment.Fetcher
 	cipher      *session.DataCipher
 	cancelWatch func()
-	memory      credit.Accounts
+	// memory is charged for heldBytes, the segments of all buffers.
+	memory    credit.Accounts
+	heldBytes int
+	// saturatedAt is the last time at which checkSaturation returned true.
+	saturatedAt time.Duration
 
 	buffers map[uint64]*directBuffer
 	// streams has the buffers that fetch, oldest first. extended has those to which the current delivery has added.
@@ -70,7 +75,7 @@ func (r *directReceiver) watchKey(knownKeyID uint32) {
 				return
 			}
 			for _, number := range slices.Sorted(maps.Keys(r.buffers)) {
-				r.buffers[number].releaseSegments(len(r.buffers[number].segments))
+				r.buffers[number].discardSegments()
 				r.buffers[number].publishStatus()
 			}
 			r.cipher, r.fetcher = key.NewCipher(), segment.NewFetcher(segment.FetcherConfig{
@@ -123,6 +128,13 @@ func (r *directReceiver) hasMemory(customer fleet.CustomerID) bool {
 	return !r.memory.IsExhausted(customer)
 }
 
+func (r *directReceiver) checkSaturation() (isSaturated bool) {
+	if isSaturated = r.host.config.Holders.IsSaturated(); isSaturated {
+		r.saturatedAt = r.host.config.Loop.Now()
+	}
+	return isSaturated
+}
+
 // ReceiveDelivery takes a holder's delivery to the subscription of this gateway's clients, and owns its segments.
 func (h *Host) ReceiveDelivery(holder string, delivery *segment.Delivery) {
 	r := h.directReceivers[delivery.Spacecraft]
@@ -141,6 +153,9 @@ func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segme
 	buffer := r.buffers[label.Stream]
 	if !slices.Contains(r.streams, label.Stream) {
 		return segment.ResultAccepted // The leader gets it again.
+	}
+	if r.memory.CountFreeBytes() < -maxDirectOverdraftBytes {
+		return segment.ResultDeferred
 	}
 	received, err := chunk.OpenDataSegment(r.cipher, label, sealed, labelBytes)
 	if err != nil {
@@ -165,8 +180,17 @@ func (r *directReceiver) GetPosition(number uint64) segment.Position {
 	return segment.Position{Stream: number, Committed: 1 + b.leaderStatus.Delivered, Next: 1 + b.getNextOffset(), OwnerEpoch: b.handle.ownerEpoch}
 }
 
-// CountBacklogBytes is 0, because a stream whose client is behind leaves the subscription.
-func (*directReceiver) CountBacklogBytes() int { return 0 }
+// CountBacklogBytes lets a saturated gateway fetch no faster than it delivers. Elsewhere, a stream whose client is behind leaves the subscription.
+func (r *directReceiver) CountBacklogBytes() int {
+	switch {
+	case !r.checkSaturation():
+		return 0
+	case r.heldBytes > 0 && r.memory.CountFreeBytes() <= 0:
+		return math.MaxInt
+	default:
+		return r.heldBytes
+	}
+}
 
 const (
 	// After a repair on the radio and one on the backhaul, up to burstTime of a downlink arrives at once.

@@ -13,9 +13,13 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// directRetryDelay is how long a stream goes through its leader once a segment has missed ComputeBufferDeadline.
-// In that time the leader stores the bytes of a slow client, and then withholds Status.Announced.
-const directRetryDelay = 3 * time.Second
+const (
+	// directRetryDelay is how long a stream goes through its leader once a segment has missed its deadline.
+	// In that time the leader stores the bytes of a slow client, and then withholds Status.Announced.
+	directRetryDelay = 3 * time.Second
+	// maxSaturatedWait bounds the time for which a slow client of a saturated gateway holds up the other downloads of its pass.
+	maxSaturatedWait = 15 * time.Second
+)
 
 // directState is a Handle's part in the direct downlink.
 type directState struct {
@@ -26,20 +30,21 @@ type directState struct {
 	retryRead func()
 }
 
-// directBuffer holds a stream's fetched bytes until their ACK is committed or the leader has them, and extends the leader's status by them.
+// directBuffer holds a stream's fetched bytes until the client has acknowledged them, and extends the leader's status by them.
 type directBuffer struct {
 	handle   *Handle
 	receiver *directReceiver
 	// leaderStatus is the latest from the leader.
 	leaderStatus shard.Status
-	// segments are contiguous, and end at endOffset.
-	segments       []heldSegment
-	endOffset      uint64
-	requestedLimit uint64
-	carrier        passlog.Carrier
-	// progressAt is when the last ACK was committed.
-	progressAt time.Duration
-	timer      loop.Timer
+	// The bytes from startOffset to endOffset were fetched, and their ACK is not committed. segments has those of them that the client has not acknowledged.
+	segments               []heldSegment
+	startOffset, endOffset uint64
+	requestedLimit         uint64
+	carrier                passlog.Carrier
+	// ackedOffset is the client's progress. At progressAt, it last rose or was at the read limit.
+	ackedOffset uint64
+	progressAt  time.Duration
+	timer       loop.Timer
 }
 
 type heldSegment struct {
@@ -59,11 +64,12 @@ func (h *Handle) applyDirect(status shard.Status) shard.Status {
 	if b == nil {
 		return status
 	}
-	if status.Delivered > b.leaderStatus.Delivered {
-		b.progressAt = now
+	if committedEnd := min(status.Delivered, b.endOffset); committedEnd > b.startOffset {
+		h.host.Counters.DirectBytes.Add(committedEnd - b.startOffset)
+		b.startOffset = committedEnd
 	}
 	b.leaderStatus = status
-	if b.releaseSegments(b.findSegment(status.Delivered)); mayStart || status.Announced == 0 {
+	if b.releaseAckedSegments(); mayStart || status.Announced == 0 {
 		b.receiver.setFetching(h.info.ID.Number, mayStart)
 	}
 	// A stream that has left the subscription keeps the bytes that the leader lacks, because their pass may have ended.
@@ -91,7 +97,7 @@ func (h *Handle) startDirect() {
 func (h *Handle) stopDirect() {
 	if b := h.direct.buffer; b != nil {
 		b.receiver.removeBuffer(h.info.ID.Number)
-		b.releaseSegments(len(b.segments))
+		b.discardSegments()
 		b.timer.Stop()
 		h.setDirectBuffer(nil)
 	}
@@ -110,9 +116,11 @@ func (b *directBuffer) findSegment(offset uint64) int {
 	})
 }
 
+func (b *directBuffer) isEmpty() bool { return b.startOffset == b.endOffset }
+
 // getNextOffset returns the end of the bytes that the client can get from the buffer or from the leader.
 func (b *directBuffer) getNextOffset() uint64 {
-	if len(b.segments) == 0 {
+	if b.isEmpty() {
 		return b.leaderStatus.Readable
 	}
 	return max(b.endOffset, b.leaderStatus.Readable)
@@ -125,23 +133,41 @@ func (b *directBuffer) addSegment(offset uint64, data []byte) bool {
 		return offset <= next
 	}
 	if next != b.endOffset {
-		b.releaseSegments(len(b.segments))
+		b.discardSegments()
+		b.startOffset = next
 	}
 	data = data[next-offset:]
-	b.receiver.memory.ChargeBytes(h.info.Spec.Customer, int64(len(data)))
+	b.chargeBytes(len(data))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, h.host.config.Loop.Now()}), next+uint64(len(data))
 	return true
 }
 
+func (b *directBuffer) chargeBytes(byteCount int) {
+	b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, int64(byteCount))
+	b.receiver.heldBytes += byteCount
+}
+
+func (b *directBuffer) discardSegments() {
+	b.releaseSegments(len(b.segments))
+	b.startOffset = b.endOffset
+}
+
+// releaseAckedSegments does not wait for the commit of an ACK, because the holder keeps the bytes until then.
+func (b *directBuffer) releaseAckedSegments() {
+	progress, _ := b.handle.getProgress()
+	offset := max(progress.Offset, b.leaderStatus.Delivered)
+	if offset > b.ackedOffset || offset >= b.leaderStatus.ReadLimit {
+		b.ackedOffset, b.progressAt = offset, b.handle.host.config.Loop.Now()
+	}
+	b.releaseSegments(b.findSegment(offset))
+}
+
 // releaseSegments removes the first count segments.
 func (b *directBuffer) releaseSegments(count int) {
 	for _, released := range b.segments[:count] {
-		b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, -int64(len(released.data)))
-		if released.offset+uint64(len(released.data)) <= b.leaderStatus.Delivered {
-			b.handle.host.Counters.DirectBytes.Add(uint64(len(released.data)))
-		}
+		b.chargeBytes(-len(released.data))
 	}
 	b.handle.mutex.Lock()
 	defer b.handle.mutex.Unlock()
@@ -152,7 +178,7 @@ func (b *directBuffer) releaseSegments(count int) {
 // finishBatch follows calls of addSegment. It keeps the read limit ahead of them, and wakes the reader.
 func (b *directBuffer) finishBatch() {
 	h := b.handle
-	if !b.receiver.hasMemory(h.info.Spec.Customer) {
+	if b.releaseAckedSegments(); !b.receiver.hasMemory(h.info.Spec.Customer) && !b.receiver.checkSaturation() {
 		b.fallBackToLeader()
 	}
 	b.raiseReadLimit(protocol.ReadLimitLeadBytes / 2)
@@ -162,10 +188,10 @@ func (b *directBuffer) finishBatch() {
 
 // computeLeadBytes includes what the buffer holds, so that a read limit lasts until the next record of progress at any rate.
 func (b *directBuffer) computeLeadBytes() uint64 {
-	if len(b.segments) == 0 {
+	if b.isEmpty() {
 		return 0
 	}
-	return protocol.ReadLimitLeadBytes/2 + b.endOffset - b.segments[0].offset
+	return protocol.ReadLimitLeadBytes/2 + b.endOffset - b.startOffset
 }
 
 // raiseReadLimit requests a higher limit unless the last is minLeadBytes beyond the buffer.
@@ -177,16 +203,22 @@ func (b *directBuffer) raiseReadLimit(minLeadBytes uint64) {
 }
 
 func (b *directBuffer) checkTimeout() {
-	progress, _ := b.handle.getProgress()
-	index := b.findSegment(progress.Offset)
-	if index == len(b.segments) {
+	if b.releaseAckedSegments(); len(b.segments) == 0 {
 		return
 	}
-	if delay := protocol.ComputeBufferDeadline(b.segments[index].receivedAt, b.progressAt) - b.handle.host.config.Loop.Now(); delay > 0 {
-		b.timer.Reset(delay)
+	if delay := b.computeDeadline(b.segments[0].receivedAt) - b.handle.host.config.Loop.Now(); delay > 0 {
+		b.timer.Reset(min(delay, protocol.BufferTimeout))
 	} else {
 		b.fallBackToLeader()
 	}
+}
+
+// computeDeadline is later for a segment that has waited on a saturated gateway. Its client is probably not the cause, and the leader's path costs more CPU time.
+func (b *directBuffer) computeDeadline(receivedAt time.Duration) time.Duration {
+	if b.receiver.checkSaturation(); b.receiver.saturatedAt < receivedAt {
+		return protocol.ComputeBufferDeadline(receivedAt, b.progressAt)
+	}
+	return min(max(receivedAt, b.progressAt)+protocol.CongestedBufferTimeout, receivedAt+maxSaturatedWait)
 }
 
 func (b *directBuffer) fallBackToLeader() {
@@ -200,7 +232,7 @@ func (b *directBuffer) publishStatus() { b.handle.publishStatus(b.extendStatus(b
 func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
 	leader := &b.leaderStatus
 	status.Readable, status.HasMore, status.IsReadableFinal = leader.Readable, leader.HasMore, leader.IsReadableFinal
-	if end := min(b.endOffset, leader.ReadLimit); len(b.segments) > 0 && b.segments[0].offset <= leader.Readable && end > leader.Readable {
+	if end := min(b.endOffset, leader.ReadLimit); !b.isEmpty() && b.startOffset <= leader.Readable && end > leader.Readable {
 		status.Readable, status.HasMore, status.IsReadableFinal = end, end < leader.Announced, end >= leader.Announced && leader.IsAnnouncedFinal
 	}
 	return status

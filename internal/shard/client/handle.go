@@ -222,6 +222,7 @@ func (h *Handle) sendDueProgress() {
 	// All gateways record progress at the same instants, so that their streams share messages and commits.
 	h.progressTimer.Reset(ProgressInterval - time.Duration(h.host.config.Clock.Now())%ProgressInterval)
 	if b := h.direct.buffer; b != nil {
+		b.releaseAckedSegments()
 		b.raiseReadLimit(b.computeLeadBytes())
 	}
 	callLeader(h, protocol.MethodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Operation: &progress}, func() {

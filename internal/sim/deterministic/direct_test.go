@@ -78,6 +78,19 @@ func (r *downloadRun) dropMessages(first, second *node) {
 	r.network.impairments = []*impairment{{from: first, to: second, loss: 1}, {from: second, to: first, loss: 1}}
 }
 
+func (r *downloadRun) limitPathRate(gateway *node, bytesPerSecond float64) {
+	r.network.GetConditions = func(from, to transport.Peer) (conditions transport.Conditions) {
+		if from == r.stations[0].Peer && to == gateway.Peer {
+			conditions.RateBytesPerSecond = bytesPerSecond
+		}
+		return conditions
+	}
+}
+
+func (r *downloadRun) countReceivedBytes() uint64 {
+	return r.clients[0].receivedBytes + r.clients[1].receivedBytes + r.clients[2].receivedBytes
+}
+
 // measureFault returns the airtime from the fault on that delivered nothing (framing takes 200 ms), and each client's longest wait.
 func (r *downloadRun) measureFault(inject func(*downloadRun)) (lostTime time.Duration, stalls [3]time.Duration) {
 	const step = 10 * time.Millisecond
@@ -113,6 +126,76 @@ func TestSlowBackhaulIsNotSplitBetweenGateways(t *testing.T) {
 	}
 }
 
+// saturateGateway has a gateway report that it uses all of its processors.
+func (r *downloadRun) saturateGateway(gateway *node) { gateway.readProcessorTime = r.scheduler.Now }
+
+func (r *downloadRun) countDownlinkPaths() (directBytes, storedBytes int) {
+	for _, gateway := range r.gateways {
+		r.countDownlinkBytes(gateway.process)
+	}
+	return r.result.Counts["downlink bytes direct"], r.result.Counts["downlink bytes stored"]
+}
+
+func TestSaturatedGatewaySlowsItsDownloadsInsteadOfStoringThem(t *testing.T) {
+	t.Parallel()
+	const readBytesPerSecond = downloadBytesPerSecond / 5
+	r := startDownloadRun(*firstSeed, false)
+	r.measureFault(func(r *downloadRun) {
+		r.saturateGateway(r.readers[0])
+		r.clients[0].readBytesPerSecond = readBytesPerSecond
+	})
+	receivedBytes := r.clients[0].receivedBytes
+	r.scheduler.RunFor(20 * time.Second)
+	receivedBytes = r.clients[0].receivedBytes - receivedBytes
+	if _, storedBytes := r.countDownlinkPaths(); storedBytes > 1e6 || receivedBytes < 18*readBytesPerSecond || r.result.Violation != nil {
+		t.Errorf("%d bytes were stored, and the client got %d in 20 s (violation: %v); expected under 1,000,000, and %d a second", storedBytes, receivedBytes, r.result.Violation, readBytesPerSecond)
+	}
+}
+
+func TestSlowClientOfASaturatedGatewayDelaysOthersOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	r := startDownloadRun(*firstSeed, false)
+	lostTime, _ := r.measureFault(func(r *downloadRun) {
+		r.saturateGateway(r.readers[0])
+		r.clients[0].readBytesPerSecond = 20_000
+	})
+	r.scheduler.RunFor(10 * time.Second)
+	receivedBytes := r.clients[1].receivedBytes
+	r.scheduler.RunFor(5 * time.Second)
+	if receivedBytes = r.clients[1].receivedBytes - receivedBytes; receivedBytes < 4*downloadBytesPerSecond/3 || r.result.Violation != nil {
+		t.Errorf("after %v of lost airtime, another client got %d bytes in 5 s (violation: %v), expected a third of the radio's rate", lostTime, receivedBytes, r.result.Violation)
+	}
+}
+
+func TestSlowPathToASaturatedGatewayIsNotAvoided(t *testing.T) {
+	t.Parallel()
+	r := startDownloadRun(*firstSeed, false)
+	r.measureFault(func(r *downloadRun) {
+		r.saturateGateway(r.readers[0])
+		r.limitPathRate(r.readers[0], downloadBytesPerSecond/10)
+	})
+	r.requireDirectShare(t, 0.9)
+}
+
+func TestBurstAtTheStationKeepsDownloadsDirect(t *testing.T) {
+	t.Parallel()
+	r := startDownloadRun(*firstSeed, false)
+	r.measureFault(func(r *downloadRun) {
+		station := r.stations[0].process.loop
+		station.Pause()
+		r.scheduler.Schedule(time.Second, station.Resume)
+	})
+	r.requireDirectShare(t, 0.9)
+}
+
+func (r *downloadRun) requireDirectShare(t *testing.T, minShare float64) {
+	t.Helper()
+	directBytes, _ := r.countDownlinkPaths()
+	if receivedBytes := r.countReceivedBytes(); float64(directBytes) < minShare*float64(receivedBytes) || r.result.Violation != nil {
+		t.Errorf("%d of %d bytes were direct (violation: %v), expected a share of %.2f", directBytes, receivedBytes, r.result.Violation, minShare)
+	}
+}
+
 func TestDirectDownlinkUnderFaults(t *testing.T) {
 	const ms = time.Millisecond
 	for name, test := range map[string]struct {
@@ -141,23 +224,14 @@ func TestDirectDownlinkUnderFaults(t *testing.T) {
 		"gateway does not hear the station": {func(r *downloadRun) {
 			r.network.impairments = []*impairment{{from: r.stations[0], to: r.readers[0], loss: 1}}
 		}, 1100 * ms, 2500 * ms, 200 * ms, 0.7},
-		"path to the gateway is slow": {func(r *downloadRun) {
-			r.network.GetConditions = func(from, to transport.Peer) (conditions transport.Conditions) {
-				if from == r.stations[0].Peer && to == r.readers[0].Peer {
-					conditions.RateBytesPerSecond = downloadBytesPerSecond / 10
-				}
-				return conditions
-			}
-		}, 600 * ms, 500 * ms, 500 * ms, 0.2},
+		"path to the gateway is slow": {func(r *downloadRun) { r.limitPathRate(r.readers[0], downloadBytesPerSecond/10) }, 600 * ms, 500 * ms, 500 * ms, 0.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := startDownloadRun(*firstSeed, name == "handover")
 			lostTime, stalls := r.measureFault(test.inject)
-			for _, gateway := range r.gateways {
-				r.countDownlinkBytes(gateway.process)
-			}
-			directShare := float64(r.result.Counts["downlink bytes direct"]) / float64(r.clients[0].receivedBytes+r.clients[1].receivedBytes+r.clients[2].receivedBytes)
+			directBytes, _ := r.countDownlinkPaths()
+			directShare := float64(directBytes) / float64(r.countReceivedBytes())
 			t.Logf("%s: lost airtime %v, stalls %v, direct share %.2f", name, lostTime.Round(ms), stalls, directShare)
 			if r.result.Violation != nil {
 				t.Error(r.result.Violation)

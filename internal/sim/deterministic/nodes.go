@@ -56,7 +56,9 @@ type node struct {
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
-	dishonesty  dishonesty
+	// readProcessorTime, unless nil, replaces a gateway's CPU time of 0.
+	readProcessorTime func() time.Duration
+	dishonesty        dishonesty
 	// storedTime is that of a gateway's last process that had cluster time.
 	storedTime fleet.Time
 	// bootClockOffset, unless 0, is cluster time less the scheduler's. Only setAllClocks sets it; any other start counts as a reboot.
@@ -202,6 +204,12 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		BusyWriterCount: min(target.index, 1), // All gateways but the first hold small writes under the lightest load.
 		OnFatal:         func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, DemotionDelay: s.demotionDelay, StagingLead: s.stagingLead,
+		ReadProcessorTime: func() time.Duration {
+			if target.readProcessorTime == nil {
+				return 0
+			}
+			return target.readProcessorTime()
+		},
 		StoredTime: target.storedTime, ResumedTime: fleet.Time(target.bootClockOffset).AddUnlessZero(s.scheduler.Now()),
 	})
 	if err == nil {
