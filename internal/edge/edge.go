@@ -110,6 +110,8 @@ const (
 	fencedDevices
 	startedMoves
 	pausedConnections
+	receivedPackets
+	receivedBatches
 	counterCount
 )
 
@@ -118,7 +120,7 @@ var counterNames = [counterCount]string{
 	refusedConnections: "refused_connections", rebuiltConnections: "rebuilt_connections", unknownFlowResets: "unknown_flow_resets",
 	refusedDatagrams: "refused_datagrams", oversizeDatagrams: "oversize_datagrams", expiredDatagrams: "expired_datagrams",
 	undeliverableNotices: "undeliverable_notices", adoptedDevices: "adopted_devices", fencedDevices: "fenced_devices",
-	startedMoves: "offered_devices", pausedConnections: "paused_connections",
+	startedMoves: "offered_devices", pausedConnections: "paused_connections", receivedPackets: "received_packets", receivedBatches: "received_batches",
 }
 
 const deviceDropsName = "device_drops"

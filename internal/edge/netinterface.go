@@ -65,6 +65,8 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 	if n.edge.IsEnded {
 		return
 	}
+	n.edge.counters[receivedPackets] += uint64(len(packets))
+	n.edge.counters[receivedBatches]++
 	var sender *peer
 	for _, packet := range packets {
 		ip := header.IPv4(packet)

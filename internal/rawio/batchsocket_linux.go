@@ -22,11 +22,16 @@ const batchSocketID = timerID + 1
 // BatchSocket is an unconnected UDP socket with the batch methods of ipv4.PacketConn. One goroutine may read while any number write.
 type BatchSocket struct {
 	*descriptor
+	// ReceiveBufferBytes is as in Datagram.
+	ReceiveBufferBytes int
+
 	events  *eventSet
 	address net.Addr
 
 	headers []multiMessageHeader
 	slots   []receiveSlot
+	// The headers from usedCount on are as prepareReceive left them.
+	usedCount int
 	// isMuted says that an arriving datagram causes no event.
 	isMuted bool
 }
@@ -51,6 +56,7 @@ func NewBatchSocket(socket *net.UDPConn) (s *BatchSocket, err error) {
 	if s.descriptor, err = detachSocket(socket); err != nil {
 		return nil, err
 	}
+	s.ReceiveBufferBytes = s.readReceiveBufferBytes()
 	if s.events, err = newEventSet(); err != nil {
 		_ = s.close()
 		return nil, err
@@ -86,13 +92,15 @@ func (s *BatchSocket) setMuted(isMuted bool) {
 	}
 }
 
-// ReadBatch waits for datagrams, and fills the first buffer of some messages. Each Addr is valid until the next call. The flags are ignored.
+// ReadBatch waits for datagrams, and fills the first buffer of some messages. Each Addr is valid until the next call,
+// which must pass the same buffers, and may add more. The flags are ignored.
 func (s *BatchSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 	if len(s.slots) < len(messages) {
 		s.headers, s.slots = make([]multiMessageHeader, len(messages)), make([]receiveSlot, len(messages))
+		s.usedCount = len(messages)
 	}
-	for index, message := range messages {
-		s.headers[index].prepareReceive(&s.slots[index].vector, &s.slots[index].source, message.Buffers[0], message.OOB)
+	for index := range s.usedCount {
+		s.headers[index].prepareReceive(&s.slots[index].vector, &s.slots[index].source, messages[index].Buffers[0], messages[index].OOB)
 	}
 	outcome, err := s.receiveMessages(s.headers[:len(messages)])
 	for err == nil && outcome.errno == unix.EAGAIN {
@@ -101,6 +109,7 @@ func (s *BatchSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 			outcome, err = s.receiveMessages(s.headers[:len(messages)])
 		}
 	}
+	s.usedCount = outcome.count
 	for index, received := range s.headers[:outcome.count] {
 		message := &messages[index]
 		message.N, message.NN, message.Addr = int(received.length), int(received.header.Controllen), s.slots[index].decodeSource()

@@ -34,7 +34,7 @@ func NewDatagram(socket *net.UDPConn) (*Datagram, error) {
 	if err != nil {
 		return nil, err
 	}
-	wrapped := &Datagram{descriptor: detached}
+	wrapped := &Datagram{descriptor: detached, ReceiveBufferBytes: detached.readReceiveBufferBytes()}
 	_, wrapped.wallOffset = readClocks()
 	return wrapped, wrapped.runCall(func(number uintptr) { wrapped.setOptions(int(number)) })
 }
@@ -45,8 +45,6 @@ func (d *Datagram) setOptions(number int) {
 	_ = unix.SetsockoptInt(number, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 	_ = unix.SetsockoptInt(number, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	_ = unix.SetsockoptInt(number, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	bufferBytes, _ := unix.GetsockoptInt(number, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	d.ReceiveBufferBytes = bufferBytes / 2
 	d.hasSegmentation = unix.SetsockoptInt(number, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
 }
 

@@ -26,6 +26,12 @@ func (d *descriptor) runCall(call func(number uintptr)) error {
 	return nil
 }
 
+// readReceiveBufferBytes returns 0 for a closed socket.
+func (d *descriptor) readReceiveBufferBytes() (byteCount int) {
+	_ = d.runCall(func(number uintptr) { byteCount, _ = unix.GetsockoptInt(int(number), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+	return byteCount / 2
+}
+
 func (d *descriptor) close() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -17,12 +17,14 @@ const (
 	// Reads are paced for a pacingWindow after one in which the sender changed minSenderChangeCount times.
 	pacingWindow         = 64 * time.Millisecond
 	minSenderChangeCount = int(2 * pacingWindow / readInterval)
-	// More than maxPacedBytes between two waits end the pacing for the window. They fit in the kernel's default receive buffer.
-	maxPacedBytes = 32 << 10
+	// A small datagram takes several times its size of the socket's buffer, so only this part of that may arrive during a wait.
+	bufferDivisor = 8
 )
 
 // readPacer decides when a socket is read next. Its times are those of rawio.ReadTime.
 type readPacer struct {
+	// More than maxPacedBytes between two waits end the pacing for the window.
+	maxPacedBytes     int
 	windowStart       time.Duration
 	senderChangeCount int
 	lastSender        netip.AddrPort
@@ -43,8 +45,8 @@ func (p *readPacer) recordRead(now time.Duration, datagrams []ipv4.Message, isFu
 		}
 		p.byteCount += datagrams[index].N
 	}
-	if p.isPacing = p.isPacing && p.byteCount <= maxPacedBytes; isFull {
-		p.byteCount = min(p.byteCount, maxPacedBytes+1)
+	if p.isPacing = p.isPacing && p.byteCount <= p.maxPacedBytes; isFull {
+		p.byteCount = min(p.byteCount, p.maxPacedBytes+1)
 		return 0
 	}
 	if p.byteCount = 0; p.isPacing {
@@ -62,7 +64,10 @@ type pacedSocket struct {
 
 func wrapUDPSocket(socket *net.UDPConn) (DatagramSocket, error) {
 	wrapped, err := rawio.NewBatchSocket(socket)
-	return &pacedSocket{BatchSocket: wrapped}, err
+	if err != nil {
+		return nil, err
+	}
+	return &pacedSocket{BatchSocket: wrapped, pacer: readPacer{maxPacedBytes: wrapped.ReceiveBufferBytes / bufferDivisor}}, nil
 }
 
 func (s *pacedSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {

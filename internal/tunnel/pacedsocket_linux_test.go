@@ -11,6 +11,7 @@ import (
 )
 
 func TestOnlyManyLightSendersArePaced(t *testing.T) {
+	const maxPacedBytes = 32 << 10
 	for name, test := range map[string]struct {
 		senderCount, byteCount int
 		interval               time.Duration
@@ -22,7 +23,7 @@ func TestOnlyManyLightSendersArePaced(t *testing.T) {
 		"an upload":          {100, maxPacedBytes + 1, 300 * time.Microsecond, false, false},
 		"a backlog":          {100, 180, 300 * time.Microsecond, true, false},
 	} {
-		var pacer readPacer
+		pacer := readPacer{maxPacedBytes: maxPacedBytes}
 		var now, nextReadAt time.Duration
 		for index := range 1000 {
 			now += test.interval
