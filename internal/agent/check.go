@@ -69,6 +69,9 @@ func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, 
 func (a *agent) rollBackPush(previous *snapshot, reason string, output []byte) protocol.Receipt {
 	receipt := protocol.Receipt{Status: protocol.StatusRolledBack, Message: reason}
 	err := a.restoreSnapshot(previous)
+	if err == nil && a.checkStateAge(previous.Request) != nil {
+		err = errSnapshotIsNewer
+	}
 	if receipt.CommandReply = output; err != nil {
 		receipt = protocol.BuildFailure(fmt.Errorf("%s; the previous version is not completely restored: %w", reason, err))
 	} else {

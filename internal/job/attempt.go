@@ -106,7 +106,7 @@ func (s *Service) openStream(ctx context.Context, t *Transfer) (_ fleet.StreamID
 
 // saveStream makes a new stream the transfer's, or cancels it if the transfer can no longer use it.
 func (s *Service) saveStream(ctx context.Context, t *Transfer, id fleet.StreamID) error {
-	t.Stream, t.Request.IsRepeat = id.Number, t.Request.IsRepeat || t.IsInDoubt && (t.Request.Operation == protocol.OperationRun || t.Request.Command.Port != 0)
+	t.Stream, t.Request.IsRepeat = id.Number, t.Request.IsRepeat || t.IsInDoubt && t.hasCommand()
 	err := s.saveTransfer(ctx, t)
 	if !errors.Is(err, shard.ErrConflict) {
 		return err
@@ -172,9 +172,14 @@ func (s *Service) handleRefusal(ctx context.Context, t *Transfer, refusal *shard
 	return s.saveTransfer(ctx, t)
 }
 
+// hasCommand reports whether the agent runs a program or a check, or sends a command.
+func (t *Transfer) hasCommand() bool {
+	return t.Request.Operation == protocol.OperationRun || t.Request.Command.Port != 0 || t.Request.Check.Command != ""
+}
+
 // setDeadline also sets that of the command and the check.
 func (t *Transfer) setDeadline(deadline fleet.Time) {
-	if t.Deadline, t.Request.Deadline = deadline, 0; t.Request.Operation == protocol.OperationRun || t.Request.Command.Port != 0 || t.Request.Check.Command != "" || t.isUpdate() {
+	if t.Deadline, t.Request.Deadline = deadline, 0; t.hasCommand() || t.isUpdate() {
 		t.Request.Deadline = deadline
 	}
 }

@@ -22,15 +22,19 @@ func TestRequestWithACommandHasTheJobID(t *testing.T) {
 	}
 }
 
-// An agent that has lost its state asks for the body again, which ends the doubt about the installation, but not that about the command.
+// A failure on the payload ends the doubt about the installation, but not that about the command or the check.
 func TestEachAttemptAfterOneInDoubtIsARepeat(t *testing.T) {
 	shards := &recordingShards{}
 	service := &Service{Config: Config{Shards: shards, Clock: shards}}
-	transfer := NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: protocol.OperationPush, Command: protocol.Command{Port: 9001}})
-	for attempt, isInDoubt := range []bool{false, true, false} {
-		transfer.IsInDoubt = isInDoubt
-		if err := service.saveStream(t.Context(), transfer, fleet.StreamID{Number: 7}); err != nil || transfer.Request.IsRepeat != (attempt > 0) {
-			t.Errorf("attempt %d has IsRepeat %t and error %v, expected a repeat from attempt 1", attempt, transfer.Request.IsRepeat, err)
+	withCommand, withCheck := protocol.Request{Operation: protocol.OperationPush}, protocol.Request{Operation: protocol.OperationPush}
+	withCommand.Command.Port, withCheck.Check.Command = 9001, "false"
+	for _, request := range []protocol.Request{withCommand, withCheck} {
+		transfer := NewTransfer("job", &fleet.Payload{}, Sender{}, request)
+		for attempt, isInDoubt := range []bool{false, true, false} {
+			transfer.IsInDoubt = isInDoubt
+			if err := service.saveStream(t.Context(), transfer, fleet.StreamID{Number: 7}); err != nil || transfer.Request.IsRepeat != (attempt > 0) {
+				t.Errorf("attempt %d with check %q has IsRepeat %t and error %v, expected a repeat from attempt 1", attempt, request.Check.Command, transfer.Request.IsRepeat, err)
+			}
 		}
 	}
 }

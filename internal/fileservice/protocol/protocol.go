@@ -133,6 +133,7 @@ type Conditions struct {
 	// JobID is set with Command. It identifies a job that is created again, with another Version, after a restore or an override has lost it.
 	JobID string `cbor:",omitempty"`
 	// IsRepeat says that an earlier attempt may have started Program or sent Command. An agent whose state is newer than Version then does neither.
+	// If Check fails there, it reports a failure instead of a rollback.
 	IsRepeat bool `cbor:",omitempty"`
 	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
 	IsConfined bool `cbor:",omitempty"`
