@@ -54,6 +54,9 @@ const (
 	maxWindowBlocks = 480_000
 	// silenceTimeout exceeds the longest round trip. A sender that hears nothing for this long sends no new block.
 	silenceTimeout = 1500 * time.Millisecond
+	// A narrow return link may lose fadeFrameCount frames in a row, within maxFadeTime.
+	fadeFrameCount = 12
+	maxFadeTime    = 15 * time.Second
 )
 
 // Counters are totals over any number of connections.
@@ -169,7 +172,16 @@ func (c *Connection) GetLastHeard() time.Duration { return c.lastHeardAt }
 
 // IsPeerSilent reports whether the other end should have been heard by now.
 func (c *Connection) IsPeerSilent(now time.Duration) bool {
-	return c.oneWay == nil && now-c.lastHeardAt > silenceTimeout+c.rates.ComputeFrameQueueing()
+	return c.oneWay == nil && now-c.lastHeardAt > silenceTimeout+ComputeSilenceAllowance(c.rates)
+}
+
+// ComputeSilenceAllowance returns what a timeout for the peer's next frame must add for these rates.
+// A fade of a few frames silences a far slower return link for seconds, while the other direction works.
+func ComputeSilenceAllowance(rates airtime.Rates) time.Duration {
+	if computeSpanBlocks(rates.Send, rates.Receive) == 0 {
+		return rates.ComputeFrameQueueing()
+	}
+	return rates.ComputeFrameQueueing() + min(rates.Receive.ComputeTime(fadeFrameCount*fleet.MaxFrameBytes), maxFadeTime)
 }
 
 func (c *Connection) selectSender(lane Lane) *sender {
@@ -309,7 +321,9 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 			}
 			c.isStandby = c.standbyFrameEnd == c.frameEnd
 			c.sealer.MarkAcknowledged(ack.frameEnd)
-			s.receiveAck(&ack, c.countRepairRows)
+			if s.receiveAck(&ack, c.countRepairRows); c.isReturnSlow() {
+				s.interleaveRepairs()
+			}
 			s.limit = min(s.limit, s.base+c.sendWindowBlocks+maxSpanBlocks) // False credit must not grow the sender.
 			c.counters.LostFrames, s.lostCount = c.counters.LostFrames+s.lostCount, 0
 		}

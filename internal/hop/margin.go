@@ -3,6 +3,8 @@ package hop
 import (
 	"math"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file decides how much parity a span gets. Exact repairs waste no airtime, but take several rounds of requests.
@@ -51,7 +53,9 @@ func (e *lossEstimator) countRows(deficit int, deviationCount float64) int {
 	expectedRows /= 1 - lossRate
 	// Fades make the variance higher than that of independent losses.
 	frameVariance := max(e.variance/groupBlocks, lossRate*(1-lossRate))
-	return int(math.Round(expectedRows + deviationCount*math.Sqrt((frameCount+expectedRows)*frameVariance)/(1-lossRate)))
+	// The first Cornish-Fisher term corrects for the skew, which dominates for a small deficit.
+	skewRows := max(deviationCount*deviationCount-1, 0) / 6 * (1 + lossRate) / (1 - lossRate)
+	return int(math.Round(expectedRows + skewRows + deviationCount*math.Sqrt((frameCount+expectedRows)*frameVariance)/(1-lossRate)))
 }
 
 // SetRemainingTime takes the time until the planned LOS, or airtime.Never.
@@ -71,14 +75,26 @@ func (c *Connection) isWithinLastRounds(roundCount float64) bool {
 	return c.remainingTime <= minTime || c.remainingTime.Seconds() <= roundCount*c.ackGap.Seconds()
 }
 
+// isEnding is isWithinLastRounds, unless the return link is slow. One fade of that can outlast any number of rounds,
+// so the end then begins when the rest of the pass only just suffices for the final parity of all that was sent.
+func (c *Connection) isEnding(s *sender, roundCount float64) bool {
+	if !c.isReturnSlow() || c.rates.Send >= minInterleavingRate {
+		return c.isWithinLastRounds(roundCount)
+	}
+	unreportedCount := int(s.getEnd() - min(s.reportedEnd, s.getEnd()))
+	rowCount := unreportedCount*s.loss.countRows(0, finalDeviationCount)/groupBlocks + s.marginRowCount
+	return c.remainingTime <= endingTime+c.rates.Send.ComputeTime(rowCount*fleet.MaxFrameBytes)
+}
+
 // countRepairRows answers a request for parity.
 func (c *Connection) countRepairRows(s *sender, requested request) int {
 	first := s.getBlock(requested.start)
 	if first.parityRows == 0 {
 		s.loss.addSample(requested.deficit)
 	}
+	first.deficit, first.requestedAtRows, first.isFinal = uint8(requested.deficit), first.parityRows, false
 	deviationCount := 0.0
-	if c.isWithinLastRounds(finalRoundCount) {
+	if c.isEnding(s, finalRoundCount) {
 		deviationCount = finalDeviationCount
 	} else if !c.isReturnSlow() {
 		return requested.deficit
@@ -86,7 +102,6 @@ func (c *Connection) countRepairRows(s *sender, requested request) int {
 		deviationCount = min(c.ackGap.Seconds()/gapPerDeviation.Seconds(), finalDeviationCount)
 	}
 	first.isFinal = deviationCount == finalDeviationCount
-	first.deficit = uint8(requested.deficit)
 	return max(min(s.loss.countRows(requested.deficit, deviationCount), maxParityRows-int(first.parityRows)), requested.deficit)
 }
 
@@ -97,7 +112,7 @@ func (c *Connection) protectNextSpan(now time.Duration, s *sender) {
 	if spanBlocks == 0 || s.loss.sampleCount == 0 || len(s.repairs) > 0 {
 		return
 	}
-	if isBlocked := c.isReturnSlow() && (s.getEnd() >= s.limit || c.IsPeerSilent(now)); !isBlocked && !c.isWithinLastRounds(1+lossRoundCount*s.loss.mean/groupBlocks) {
+	if isBlocked := c.isReturnSlow() && (s.getEnd() >= s.limit || c.IsPeerSilent(now)); !isBlocked && !c.isEnding(s, 1+lossRoundCount*s.loss.mean/groupBlocks) {
 		if c.rates.Send < minInterleavingRate {
 			s.protectedEnd = 0
 		}
@@ -112,7 +127,7 @@ func (c *Connection) protectNextSpan(now time.Duration, s *sender) {
 		if first.isFinal || s.isAnswered(next, c.acknowledgedFrameEnd) {
 			continue
 		}
-		rowCount := min(s.loss.countRows(int(first.deficit), finalDeviationCount), maxParityRows) - int(first.parityRows)
+		rowCount := min(int(first.requestedAtRows)+s.loss.countRows(int(first.deficit), finalDeviationCount), maxParityRows) - int(first.parityRows)
 		first.isFinal = rowCount > 0 && s.queueParity(next, rowCount)
 	}
 }

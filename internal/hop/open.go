@@ -24,9 +24,14 @@ const (
 	// A station repeats its hello at this interval until the spacecraft answers. With its silence, the interval grows up to maxHelloBackoff times.
 	helloInterval   = 20 * time.Millisecond
 	maxHelloBackoff = 10
+	// On a narrow uplink it repeats them after narrowHelloInterval, or narrowHelloSpacing times their airtime.
+	narrowHelloInterval = 400 * time.Millisecond
+	narrowHelloSpacing  = 4
+	// On such a link the spacecraft repeats its welcome after this many bytes, until the station acknowledges a frame.
+	welcomeSpacingBytes = 4 * fleet.MaxFrameBytes
 	// Hellos are the only keepalive of a one-way hop, which the spacecraft forgets after 10 s plus the airtime of three frames.
 	maxOneWayHelloInterval = 3 * time.Second
-	// Afterwards it is heard at least every keepaliveInterval, or keepaliveSpacingBytes of airtime.
+	// Once answered, a station is heard at least every keepaliveInterval, or keepaliveSpacingBytes of airtime.
 	keepaliveInterval     = 100 * time.Millisecond
 	keepaliveSpacingBytes = 1500
 	// It sends hellos again when it has heard nothing for this long, in case the spacecraft has forgotten it.
@@ -71,6 +76,18 @@ func (d *Dialer) getHelloDeadline() time.Duration {
 	return max(d.nextHelloAt, d.lastHeardAt+helloSilence+d.rates.ComputeFrameQueueing())
 }
 
+func (d *Dialer) computeHelloInterval() time.Duration {
+	interval, silence := max(helloInterval, d.rates.Send.ComputeTime(2*fleet.MaxFrameBytes)), d.transmittedAt-d.lastHeardAt
+	if d.isNarrow() {
+		interval, silence = min(interval, max(narrowHelloInterval, d.rates.Send.ComputeTime(narrowHelloSpacing*len(d.hello)))), silence-maxFadeTime
+	}
+	maxInterval := maxHelloBackoff * interval
+	if d.IsOneWay() {
+		maxInterval = max(min(maxInterval, maxOneWayHelloInterval), interval)
+	}
+	return min(max(silence/3, interval), maxInterval)
+}
+
 func (d *Dialer) getKeepaliveDeadline() time.Duration {
 	if d.oneWay != nil {
 		return airtime.Never
@@ -91,20 +108,29 @@ func (d *Dialer) GetDeadline() time.Duration {
 func (d *Dialer) AppendFrame(now time.Duration, buffer []byte) []byte {
 	switch d.transmittedAt = max(d.transmittedAt, now); {
 	case d.welcome == nil && d.transmittedAt >= d.nextHelloAt || now >= d.getHelloDeadline():
-		interval := max(helloInterval, d.rates.Send.ComputeTime(2*fleet.MaxFrameBytes))
-		maxInterval := maxHelloBackoff * interval
-		if d.IsOneWay() {
-			maxInterval = max(min(maxInterval, maxOneWayHelloInterval), interval)
-		}
-		d.nextHelloAt = d.transmittedAt + min(max((d.transmittedAt-d.lastHeardAt)/3, interval), maxInterval)
-		buffer, _ = d.sealFrame(buffer, d.hello, nil)
+		d.nextHelloAt = d.transmittedAt + d.computeHelloInterval()
+		buffer, _ = d.sealFrame(buffer, d.hello, d.encodeFirstBlock())
 	case now >= d.getKeepaliveDeadline() && d.selectLane(now) == LaneCount:
 		d.lastPollAt = now
 		buffer, _ = d.sealFrame(buffer, nil, append(appendHead(nil, kindPoll, LaneControl), 0))
+	case d.welcome == nil && d.isNarrow(): // A frame ends when the next hello is due, because it is useless if the last one was lost.
+		frameBytes := d.frameBytes
+		d.LimitFrames(min(frameBytes, d.rates.Send.CountBytes(d.nextHelloAt-d.transmittedAt)))
+		buffer, d.frameBytes = d.Connection.AppendFrame(now, buffer), frameBytes
 	default:
 		buffer = d.Connection.AppendFrame(now, buffer)
 	}
 	return buffer
+}
+
+// encodeFirstBlock returns the content of a repeated hello on a narrow uplink. The spacecraft sends nothing
+// until it has the control lane's first block, whose copies were lost if the hello before them was.
+func (d *Dialer) encodeFirstBlock() []byte {
+	first := d.senders[LaneControl].getBlock(0)
+	if first == nil || len(first.data) > minBlockBytes || !d.isNarrow() {
+		return nil
+	}
+	return append(appendHead(nil, kindBlock, LaneControl), first.data...)
 }
 
 // ReceiveWelcome processes a frame of session.KindWelcome, which may answer another station.
@@ -149,8 +175,8 @@ type Acceptor struct {
 	*Connection
 	hello, welcome []byte
 	isWelcomeDue   bool
-	// welcomedAckAt is lastAckAt at the last welcome.
-	welcomedAckAt time.Duration
+	// welcomedAckAt and welcomedAt are lastAckAt and transmittedAt at the last welcome.
+	welcomedAckAt, welcomedAt time.Duration
 	// The station sent hellos, and acknowledged nothing, from firstHelloAt to lastHelloAt.
 	firstHelloAt, lastHelloAt time.Duration
 }
@@ -189,13 +215,15 @@ func (a *Acceptor) IsPeerUnresponsive() bool {
 
 // AppendFrame is as for a Connection.
 func (a *Acceptor) AppendFrame(now time.Duration, buffer []byte) []byte {
-	// Until the station acknowledges a frame, it may lack the welcome, without which it can read no acknowledgement.
+	// Until the station acknowledges a frame, it may lack the welcome, without which it can read nothing.
 	// A far slower uplink would take seconds to ask again.
-	isUnconfirmed := !a.IsConfirmed() && a.welcomedAckAt != a.lastAckAt && now >= a.getAckDeadline() && computeSpanBlocks(a.rates.Send, a.rates.Receive) > 0
+	isUnconfirmed := !a.IsConfirmed() && computeSpanBlocks(a.rates.Send, a.rates.Receive) > 0 &&
+		(a.welcomedAckAt != a.lastAckAt && now >= a.getAckDeadline() || !a.isIdle() && a.transmittedAt >= a.welcomedAt+a.rates.Send.ComputeTime(welcomeSpacingBytes))
 	if !a.isWelcomeDue && !isUnconfirmed {
 		return a.Connection.AppendFrame(now, buffer)
 	}
-	a.isWelcomeDue, a.welcomedAckAt = false, a.lastAckAt
+	a.transmittedAt = max(a.transmittedAt, now)
 	buffer, _ = a.sealFrame(buffer, a.welcome, nil)
+	a.isWelcomeDue, a.welcomedAckAt, a.welcomedAt = false, a.lastAckAt, a.transmittedAt
 	return buffer
 }

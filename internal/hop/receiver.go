@@ -160,7 +160,8 @@ func (r *receiver) buildAck(spanBlocks int, windowBlocks uint64) acknowledgement
 	number := r.contiguousEnd
 	for ; number < ack.end && len(ack.requests) < maxAckRequests; number++ {
 		// Repairs arrive in the order of their requests, so one that no later repair has overtaken is probably on its way.
-		isPending := len(ack.requests) >= oldestRequestCount && number >= r.repairedEnd && number < r.requestedEnds[0]
+		// On a slow return link it would have arrived by now, so its requests were lost.
+		isPending := !r.isReturnSlow && len(ack.requests) >= oldestRequestCount && number >= r.repairedEnd && number < r.requestedEnds[0]
 		if isPending || r.blocks[number-r.base] != nil {
 			continue
 		}

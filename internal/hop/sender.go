@@ -22,13 +22,22 @@ type sentBlock struct {
 	frame uint64
 	// parityRows counts the rows that were sent for the span that the block starts.
 	parityRows uint8
-	// deficit is that of the span's last request, and isFinal says that its parity since then has the full margin.
-	deficit uint8
-	isFinal bool
+	// deficit and requestedAtRows are the deficit and parityRows at the span's last request. isFinal says that its parity since then has the full margin.
+	deficit, requestedAtRows uint8
+	isFinal                  bool
 }
 
 // repair is a block, or with data a parity shard, that waits to be sent.
-type repair = parityShard
+type repair struct {
+	parityShard
+	// index is the shard's position among those that were queued with it for its span. isLast marks the highest.
+	index  int
+	isLast bool
+}
+
+func newBlockRepair(number uint64) repair {
+	return repair{parityShard: parityShard{span: span{start: number}}}
+}
 
 type repeat struct {
 	number uint64
@@ -51,11 +60,14 @@ type sender struct {
 	base, limit uint64
 	// receivedEnd is the receiver's last reported end, if nothing below it was missing.
 	receivedEnd uint64
-	repairs     []repair
-	repeats     []repeat
-	lastSentAt  time.Duration
-	lostCount   uint64
-	loss        lossEstimator
+	// reportedEnd is the last acknowledgement's end. Its requests would take marginRowCount more rows if they were final.
+	reportedEnd    uint64
+	marginRowCount int
+	repairs        []repair
+	repeats        []repeat
+	lastSentAt     time.Duration
+	lostCount      uint64
+	loss           lossEstimator
 	// protectNextSpan has examined the spans below protectedEnd.
 	protectedEnd uint64
 }
@@ -124,7 +136,7 @@ func (s *sender) repeatLastBlocks(maxBytes int) {
 func (s *sender) updateRepairs(now time.Duration) {
 	s.repeats = slices.DeleteFunc(s.repeats, func(pending repeat) bool {
 		if pending.dueAt <= now && pending.number >= s.receivedEnd {
-			s.repairs = append(s.repairs, repair{span: span{start: pending.number}})
+			s.repairs = append(s.repairs, newBlockRepair(pending.number))
 		}
 		return pending.dueAt <= now
 	})
@@ -146,7 +158,11 @@ func (s *sender) receiveAck(ack *acknowledgement, countRepairRows func(*sender, 
 	if s.limit = ack.limit; len(ack.requests) == 0 {
 		s.receivedEnd = ack.end
 	}
+	s.reportedEnd, s.marginRowCount = ack.end, 0
 	for _, requested := range ack.requests {
+		if requested.deficit > 0 {
+			s.marginRowCount += s.loss.countRows(requested.deficit, finalDeviationCount) - requested.deficit
+		}
 		if missing := (span{requested.start, requested.count}); requested.deficit == 0 {
 			s.resendBlocks(missing.start, missing.getEnd(), ack.frameEnd)
 		} else if s.isAnswered(missing, ack.frameEnd) && !s.queueParity(missing, countRepairRows(s, requested)) {
@@ -159,10 +175,15 @@ func (s *sender) receiveAck(ack *acknowledgement, countRepairRows func(*sender, 
 	}
 }
 
+// interleaveRepairs has the spans take turns, so that one fade does not take all rows of a small repair.
+func (s *sender) interleaveRepairs() {
+	slices.SortStableFunc(s.repairs, func(a, b repair) int { return a.index - b.index })
+}
+
 func (s *sender) resendBlocks(start, end, frameEnd uint64) {
 	for number := max(start, s.base); number < min(end, s.getEnd()); number++ {
 		if block := s.getBlock(number); block.frame < frameEnd {
-			block.frame, s.repairs = queuedFrame, append(s.repairs, repair{span: span{start: number}})
+			block.frame, s.repairs = queuedFrame, append(s.repairs, newBlockRepair(number))
 			s.lostCount++
 		}
 	}
@@ -190,7 +211,8 @@ func (s *sender) queueParity(covered span, rowCount int) bool {
 	}
 	for row := sentRows; row < sentRows+rowCount; row++ {
 		for group, blocks := range groups {
-			s.repairs = append(s.repairs, repair{covered, group, row, computeParity(blocks, row)})
+			index := (row-sentRows)*len(groups) + group
+			s.repairs = append(s.repairs, repair{parityShard{covered, group, row, computeParity(blocks, row)}, index, index == rowCount*len(groups)-1})
 		}
 	}
 	first.frame, first.parityRows, s.lostCount = queuedFrame, uint8(sentRows+rowCount), s.lostCount+uint64(rowCount*len(groups))

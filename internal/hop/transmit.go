@@ -26,6 +26,11 @@ func (c *Connection) getAckDeadline() time.Duration {
 	return airtime.Never
 }
 
+// isNarrow reports whether this direction is slow, and far slower than the other, whose airtime its delays then waste.
+func (c *Connection) isNarrow() bool {
+	return computeSpanBlocks(c.rates.Receive, c.rates.Send) > 0 && c.rates.Send.ComputeTime(fleet.MaxFrameBytes) > minAckInterval
+}
+
 // isIdle reports whether no lane has anything to send.
 func (c *Connection) isIdle() bool {
 	return c.CountQueuedBytes() == 0 && !slices.ContainsFunc(c.senders[:], func(s sender) bool { return len(s.repairs) > 0 })
@@ -60,7 +65,7 @@ func (c *Connection) AppendFrame(now time.Duration, buffer []byte) []byte {
 	c.transmittedAt = max(c.transmittedAt, now)
 	plaintext, limitBytes := c.appendAcks(now, c.plaintext[:0]), c.frameBytes-len(c.prefix)-c.sealer.GetOverheadBytes()
 	// On a slow link, the rest of a full frame would delay an acknowledgement by more than its own frame costs.
-	isAckAlone := len(plaintext) > 0 && computeSpanBlocks(c.rates.Receive, c.rates.Send) > 0 && c.rates.Send.ComputeTime(fleet.MaxFrameBytes) > minAckInterval
+	isAckAlone := len(plaintext) > 0 && c.isNarrow()
 	lane := c.selectLane(now)
 	if isAckAlone || lane < LaneCount && len(plaintext) > 0 && len(c.senders[lane].repairs) > 0 {
 		lane = LaneCount
@@ -202,7 +207,7 @@ func (c *Connection) appendRepair(plaintext []byte, lane Lane) ([]byte, *sentBlo
 	if c.oneWay != nil {
 		kind = kindOneWayParity
 	}
-	if plaintext = wire.AppendBytes(appendHead(plaintext, kind, lane), next.encode()); len(s.repairs) > 0 && s.repairs[0].span == next.span {
+	if plaintext = wire.AppendBytes(appendHead(plaintext, kind, lane), next.encode()); !next.isLast {
 		return plaintext, nil
 	}
 	return plaintext, s.getBlock(next.start)

@@ -269,7 +269,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	s.selectStation(now)
 	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.Flush(now), s.advancePostponedTime(now))
 	for _, listener := range s.stations {
-		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected, listener == s.transmitter), listener.GetLastHeard()+stationRetention+rates.ComputeFrameQueueing())
+		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected, listener == s.transmitter), listener.GetLastHeard()+stationRetention+hop.ComputeSilenceAllowance(rates))
 	}
 	if s.channel == nil {
 		return deadline
@@ -297,7 +297,7 @@ func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline ti
 		s.answeredAt = now
 	}
 	if s.rates.Send > 0 && s.answeredAt < s.carrierAt {
-		return now-s.carrierAt > unansweredTimeout+s.rates.ComputeFrameQueueing(), now + stationTimeout
+		return now-s.carrierAt > unansweredTimeout+hop.ComputeSilenceAllowance(s.rates), now + stationTimeout
 	}
 	if s.selected != nil {
 		s.nextListener = s.selected.state.NextListener

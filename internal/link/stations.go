@@ -181,7 +181,7 @@ func (s *Space) findBestStation(now time.Duration, best, exempt *station) *stati
 // selectStation keeps the current station among equals.
 func (s *Space) selectStation(now time.Duration) {
 	s.stations = slices.DeleteFunc(s.stations, func(old *station) bool {
-		return now-old.GetLastHeard() >= stationRetention+s.rates.ComputeFrameQueueing()
+		return now-old.GetLastHeard() >= stationRetention+hop.ComputeSilenceAllowance(s.rates)
 	})
 	best, heardSince := s.selected, now-stationTimeout-s.rates.ComputeFrameQueueing()
 	if !slices.Contains(s.stations, best) {
