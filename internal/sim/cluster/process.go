@@ -48,7 +48,7 @@ func (c *Cluster) selectEnvironment(name string, role fleet.Role) []string {
 	switch {
 	case len(c.options.NodeCPUs[name]) > 0:
 		return nil
-	case role != fleet.RoleGateway && len(c.registry.Spacecraft) >= largeFleetSize:
+	case role != fleet.RoleGateway && c.hasManyLocalSpacecraft():
 		return []string{"GOMAXPROCS=1"}
 	case len(c.registry.Spacecraft) == 1 && !c.hasManyLocalStations():
 		return nil
@@ -62,12 +62,17 @@ func (c *Cluster) selectEnvironment(name string, role fleet.Role) []string {
 	}
 }
 
+// hasManyLocalSpacecraft counts only this machine's slice of a fleet.
+func (c *Cluster) hasManyLocalSpacecraft() bool {
+	return len(c.state.Fleet.Spacecraft) >= largeFleetSize
+}
+
 func (c *Cluster) hasManyLocalStations() bool {
 	return len(c.state.Fleet.Stations) >= largeStationCount
 }
 
 func (c *Cluster) isLowPriority(role fleet.Role) bool {
-	return role == fleet.RoleSpacecraft && len(c.registry.Spacecraft) >= largeFleetSize || role.IsAtSite() && c.hasManyLocalStations()
+	return role == fleet.RoleSpacecraft && c.hasManyLocalSpacecraft() || role.IsAtSite() && c.hasManyLocalStations()
 }
 
 func (c *Cluster) startProcesses() error {
