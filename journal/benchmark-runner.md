@@ -81,3 +81,41 @@ The cost falls with the rate, because wake-ups are shared. These runs are valid,
 | 3 Gbit/s of downloads with a ground network | 3 of two cores | 2.7 cores |
 
 Stations, spacecraft and radios are still real processes. Stubs for them would save about 3 cores for each fleet, but would have to follow every change of the protocols.
+
+## The relay beside each gateway
+
+**Problem.** With ten fleets on 16 machines, a gateway's part took 1.03 cores and its machine's own tunnel 1.2, for 118 MB/s each way in 9,000 packets a second.
+On loopback, 28 % of the part's profile was the scheduler: a thread woke for each frame, each batch and each timer.
+
+One fleet on three gateways and four slices, on 16 cores, seconds 16 to 26. The first and last rows alternated. Figures are sums over the machines.
+
+| Relay | Gateway parts, cores | Trunk packets sent, 1000/s | Runners, cores | Gateways' input, MB/s | Gateways, cores |
+|---|---|---|---|---|---|
+| A goroutine for each device, trunk and queue | 2.30, 2.31, 2.26 | 9.1, 11.2, 9.0 | 5.5, 5.5, 5.2 | 480, 537, 481 | 6.2, 6.1, 5.9 |
+| One poll every 0.5 ms, with raw system calls and keys inside the heap (not measured apart) | 1.55, 1.42 | 7.4, 8.0 | 5.4, 5.0 | 414, 538 | 5.9, 5.5 |
+| And batches as long as the shortest delay, here 15 ms (e40d858b) | 1.41, 1.33, 1.29 | 6.0, 6.2, 6.1 | 5.0, 5.0, 4.6 | 382, 388, 400 | 5.4, 5.4, 5.2 |
+
+**The gateways' gain is not the product's: the old trunks reordered a quarter of all packets.** That was found only because the gateways' traffic fell.
+The likely cause is that a batch's time came from the wall clock but was compared by the monotonic one, so its packets were sorted by nanoseconds of noise.
+Every earlier run on separate machines with `network.csv` had this. 9,000 UDP echoes through the loaded network, one run each:
+
+| Path; its round trip and loss | Relay | Reordered | Lost | Round trip in ms: least, median, p99 |
+|---|---|---|---|---|
+| Engineer; 40 ms, 0.2 % | Old | 2,350 | 0.31 % | 41.5, 47.4, 59.5 |
+| | New | 0 | 0.18 % | 41.0, 43.6, 52.1 |
+| Gateways; 30 ms, 0.02 % | Old | 2,432 | 0.01 % | 31.4, 38.3, 51.3 |
+| | New | 0 | 0.02 % | 31.0, 33.8, 43.8 |
+
+- Longer batches reach a slice out of order across its trunks, which would add up to one batch interval to a queue behind a rate. Such packets are sorted first.
+- **What remains is the kernel.** System calls are 70 % of the profile: 28 % write to the device, which includes the receive path that a network card's interrupt would run.
+  Two copies in user space could go, for 10 %. They would need reference counts and partial vectored writes, and were left.
+- Polling costs 0.1 to 0.15 cores for each part under light load, a quarter of it in wake-ups.
+- Not built: joining frames as receive offload does, which would spare the gateway system calls; and real sockets in place of trunks, on which a virtual network would pay for each 1,500 bytes.
+- The runner's profile is flat: the scheduler 22 %, the relay 21 %, receiving in tunnels 16 %, and sending 11 %.
+
+**Starting ten fleets.** Each part decoded all 26 slices, and does so twice with `network.csv`. Decoding one slice of a file without indentation (70 MB for 118) takes 1.5 s of CPU and 200 MB
+in place of 3.1 s and 590 MB. The heap is now touched on four threads while the cluster starts, and readiness is polled less often; neither was measured on new machines.
+The 15 GB of spacecraft data were not reduced.
+
+**The drain of ten fleets** takes 190 s, for about 7.5 GB in each slice at up to 60 MB/s. Max-min shares should have freed the rounds from small queues sooner. In a model of the planner they
+did, after 21 s in place of 57, but the whole drain grew from 135 to 149 s, so they were dropped.
