@@ -211,3 +211,4 @@ These decisions shape everything else.
 | [Promise audit](promise-audit.md) | New workloads, kernel TCP at both ends, and a second checker | 222 of 222 streams arrived once across an upgrade |
 | [Library review](library-review.md) | Read each use of a library against its source | Three reviews |
 | [Design review](design-review.md) | Review the staged link, the transports and every changed test | Four tests of short passes had lower limits |
+| [Package boundaries](package-boundaries.md) | Separate records from rules, and a leader's parts from its replica | The largest package: 8,331 to 4,855 lines |

@@ -25,7 +25,7 @@ type claim struct {
 	// adopted is the listed owner of a device that is taken over. nextAdoption is from a later list, which found the device here already.
 	adopted, nextAdoption *custody.DeviceOwner
 	// Traffic before staleBefore does not count for an adoption. sentAt is the time of the latest call. suspendedAt
-	// is that of the transmitGate before the first. All are transmitGate times.
+	// is that of the transmitgate.Gate before the first. All are transmitgate.Gate times.
 	staleBefore, sentAt, suspendedAt int64
 	// endpoint and isFloating are committed.
 	endpoint   netip.AddrPort

@@ -66,7 +66,7 @@ type Gateway struct {
 	network *netInterface
 	devices map[netip.Addr]*ownedDevice
 	gate    transmitgate.Gate
-	// deviceGates has the *deviceGate of each of devices, for mayTransmit.
+	// deviceGates has the *transmitgate.DeviceState of each of devices, for mayTransmit.
 	deviceGates sync.Map
 	// withheld has the devices with withheld output.
 	withheld      []*ownedDevice

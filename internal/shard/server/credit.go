@@ -211,7 +211,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 	}
 }
 
-// mustPostponeRead applies the rule of onboardSide.mustDelayOffer to the bytes of an established connection.
+// mustPostponeRead applies the rule of onboardSide.MustDelayOffer to the bytes of an established connection.
 // With a clock, it postpones overdue bytes until their cut is committed, which follows their arrival or an election only after minExpiryInterval.
 func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) bool {
 	in := &stream.In

@@ -18,7 +18,7 @@ func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
 	}{{150, 200, true}, {200, 200, false}, {1500, 1 << 20, true}, {custody.OpeningBytes, 1 << 20, false}} {
 		stream := custody.Stream{In: custody.Inbound{Buffer: custody.Buffer{Saved: test.onBoardBytes}, PeerSaved: test.savedBytes}}
 		if isDelayed := side.MustDelayOffer(&stream); isDelayed != test.isDelayExpected {
-			t.Errorf("%+v gave mustDelayOffer %t", test, isDelayed)
+			t.Errorf("%+v gave MustDelayOffer %t", test, isDelayed)
 		}
 	}
 }
