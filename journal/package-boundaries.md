@@ -10,7 +10,7 @@ the private state of several others: each part of a queue's leader reached the w
 | Package | Option | Result |
 |---|---|---|
 | `custody` | Separate ground and on-board rules | Not built. Both sides store the same `Stream`, and 66 lines test `isOnBoard`, so it needs a new stored format or two copies of the shared rules |
-| `custody` | Move the types out | Not built. They have about 2,000 uses outside the package, and the machine has about 50 |
+| `custody` | Move the types out | Not built. They have over 2,000 uses outside the package, and the machine has about 50 |
 | `custody` | **Move the rules out** | 1,993 lines of records, commands and encoding, and 4,579 in `statemachine`. 57 private methods became functions there, and 23 names are newly exported |
 | `shard/server` | Move admission and credit out | Not built. The handlers of opens, appends and watches use dozens of their members |
 | `shard/server` | **Move the other parts out, behind `leader.Context`** | 4,855 lines remain. A part sees two interfaces of 7 and 5 methods, and declares what it needs of its side |
@@ -20,7 +20,7 @@ the private state of several others: each part of a queue's leader reached the w
 ## Costs
 
 An operation no longer has its rule as a method, so a new one also needs a case in `statemachine/apply.go`. A test fails without it.
-Most tests of the leader's parts drive a whole host, so they stay in `shard/server`, and the parts export some constants and five accessors for them.
+Most tests of the leader's parts drive a whole host, so they stay in `shard/server`, and the parts export some constants and six accessors for them.
 
 ## Check
 
