@@ -143,7 +143,7 @@ func (c *customer) getNextRequest() *Request {
 // hasRoom applies a dynamic threshold (Choudhury and Hahne, 1998): a customer may have as much in flight as the window has free.
 // All backlogged customers therefore get the same share, and the others all that they offer.
 func (l *Limiter) hasRoom(c *customer) bool {
-	windowCost := int(l.window.cost)
+	windowCost := l.window.getCost()
 	if c.recentCost < max(l.maxRecentCost/2, alwaysLightCost) {
 		windowCost = lightWindowFactor * max(windowCost, minWindowCost)
 	}
@@ -186,7 +186,7 @@ func (l *Limiter) isQueueFull(c *customer, now time.Duration) bool {
 	if oldest := c.queues[deferredQueue].Front(); oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait() {
 		return true
 	}
-	return c.queuedCost >= queueWindowFactor*int(l.window.cost) || l.window.inputDelay >= targetDelay
+	return c.queuedCost >= queueWindowFactor*l.window.getCost() || l.window.inputDelay >= targetDelay
 }
 
 // isThrottled reports whether the next bytes of c are likely to be refused.
@@ -264,7 +264,7 @@ func (l *Limiter) GetStatus() Status {
 	defer l.mutex.Unlock()
 	status := Status{
 		Counters: l.counters, IsSaturated: l.window.isSaturated(now), CommitDelay: l.window.commitDelay,
-		WindowCost: int(l.window.cost), InFlightCost: l.inFlightCost, QueuedCost: l.countQueuedCost(),
+		WindowCost: l.window.getCost(), InFlightCost: l.inFlightCost, QueuedCost: l.countQueuedCost(),
 	}
 	for _, c := range l.customers {
 		if c.isReported(now) {

@@ -238,6 +238,9 @@ func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
 	if closed, reopened := runTicks(1, maxInputDelay), runTicks(30, 0); closed.WindowCost > 0 || reopened.WindowCost < restingWindowCost*9/10 {
 		t.Errorf("the window is %d while the reader is behind and %d afterwards, expected 0 and the resting one", closed.WindowCost, reopened.WindowCost)
 	}
+	if runTicks(10, maxInputDelay); runTicks(1, 0).WindowCost < restingWindowCost*9/10 {
+		t.Errorf("status is %+v once the reader has caught up, expected the earlier window", m.GetStatus())
+	}
 }
 
 func TestThrottledCustomerWaitsWithClosedWindows(t *testing.T) {

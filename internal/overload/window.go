@@ -32,6 +32,17 @@ type window struct {
 
 func (w *window) isSaturated(now time.Duration) bool { return now < w.saturatedUntil }
 
+// isClosed is true while the reader is far behind, because only closed TCP windows make fewer packets arrive.
+func (w *window) isClosed() bool { return w.inputDelay >= maxInputDelay }
+
+// getCost returns the cost that may be in flight now.
+func (w *window) getCost() int {
+	if w.isClosed() {
+		return 0
+	}
+	return int(w.cost)
+}
+
 // computeMaxWait deducts the delays before and after the queue, which the client sees too.
 func (w *window) computeMaxWait() time.Duration {
 	return max(MaxWait-w.commitDelay, MaxWait/2) - w.peakInputDelay
@@ -55,11 +66,7 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	}
 	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
-	case w.inputDelay >= maxInputDelay: // Only closed windows make fewer arrive.
-		w.cost = 0
-		return
-	case w.cost < minWindowCost:
-		w.cost = min(w.cost+windowGain*minWindowCost, minWindowCost)
+	case w.isClosed():
 		return
 	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
 		return

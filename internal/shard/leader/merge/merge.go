@@ -22,6 +22,8 @@ const (
 	minMergeBytes       = 2 << 10
 	// mergeSliceLength is small, because a merge reads many extents.
 	mergeSliceLength = loop.SliceLength / 16
+	// Slices follow each other at once only as far as new extents require. Any other backlog, such as a new leader's, gets one in each sliceInterval.
+	sliceInterval = 20 * time.Millisecond
 	// A node with this many extents merges coarsely, which rewrites the uploads of fast clients too.
 	LargeIndexExtentCount = 1 << 17
 	coarseMergeDelay      = Delay / 4
@@ -65,6 +67,8 @@ type Index struct {
 	tasks       []*mergeTask
 	activeBytes int
 	timer       loop.Timer
+	// newExtentCount counts the extents that no slice has been started for.
+	newExtentCount int
 }
 
 // NewIndex reads the size of the node's index from totals.
@@ -104,6 +108,7 @@ func (q *Queue) AddExtent(stream *custody.Stream, isInbound bool, start uint64) 
 	if task == nil {
 		task = x.addTask(mergeKey{q, stream.ID.Number, isInbound}, start)
 	}
+	x.newExtentCount = min(x.newExtentCount+1, (len(x.tasks)+mergeSliceLength)*BatchLength)
 	if task.newCount++; task.newCount >= BatchLength {
 		x.endCollection(task)
 	}
@@ -184,12 +189,22 @@ func (x *Index) startDueMerges() {
 			return
 		}
 		if count == mergeSliceLength {
-			x.timer.Reset(0)
+			x.scheduleSlice()
 			return
 		}
 		x.tasks[0], x.tasks, task.newCount = nil, x.tasks[1:], 0
 		task.mergeNextRun()
 	}
+}
+
+func (x *Index) scheduleSlice() {
+	const sliceExtentCount = mergeSliceLength * BatchLength
+	if x.newExtentCount < sliceExtentCount {
+		x.timer.Reset(sliceInterval)
+		return
+	}
+	x.newExtentCount -= sliceExtentCount
+	x.timer.Reset(0)
 }
 
 func (t *mergeTask) mergeNextRun() {
