@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,9 @@ const (
 	// Waking a goroutine costs as much as a short turn. So the goroutine that ran PostFrom runs the target
 	// loop next, if it expects to be done with both within maxChainTime. See journal/data-loops.md.
 	maxChainTime = 500 * time.Microsecond
+	// The runtime preempts a goroutine only after 10 to 20 ms. A commit passes through ten, and on a saturated processor each would wait that
+	// long for every loop. So a loop yields after timeSlice, which also gives the readers of sockets priority. See journal/overload.md.
+	timeSlice = 2 * time.Millisecond
 	// runTimeWeight is the inverse of a run's weight in Real.meanRunTime.
 	runTimeWeight = 4
 )
@@ -46,6 +50,7 @@ type Real struct {
 	// successors lists the idle loops that callbacks have posted to. They are woken at chainDeadline.
 	successors    []*Real
 	chainDeadline time.Duration
+	yieldAt       time.Duration
 }
 
 // NewReal returns a loop that does nothing until Run is called.
@@ -101,10 +106,16 @@ func runChain(loops []*Real, deadline time.Duration) {
 	}
 }
 
-func (r *Real) wakeOverdueSuccessors() {
-	if len(r.successors) > 0 && r.Now() > r.chainDeadline {
+// shareProcessor precedes each callback.
+func (r *Real) shareProcessor() {
+	now := r.Now()
+	if len(r.successors) > 0 && now > r.chainDeadline {
 		runChain(r.successors, 0)
 		r.successors = r.successors[:0]
+	}
+	if now > r.yieldAt {
+		runtime.Gosched()
+		r.yieldAt = r.Now() + timeSlice
 	}
 }
 
@@ -207,8 +218,8 @@ func (r *Real) runTurns(chainDeadline time.Duration) (successors []*Real) {
 	r.turnMutex.Lock()
 	defer r.turnMutex.Unlock()
 	startedAt, isIdle := r.Now(), false
-	r.chainDeadline = chainDeadline
-	for count := 0; count < maxTurnCount && !isIdle; count++ {
+	r.chainDeadline, r.yieldAt = chainDeadline, startedAt+timeSlice
+	for count := 0; count < maxTurnCount && !isIdle && r.yieldAt == startedAt+timeSlice; count++ {
 		r.runTurn()
 		isIdle = r.armSleepTimer() && r.enterIdleState()
 	}
@@ -229,14 +240,14 @@ func (r *Real) runTurn() {
 		if r.ctx.Err() != nil {
 			return
 		}
-		r.wakeOverdueSuccessors()
+		r.shareProcessor()
 		callback()
 		r.callbackCount.Add(1)
 		r.batch[index] = nil
 	}
 	now := r.Now()
 	for timer := r.timers.popDue(now); timer != nil && r.ctx.Err() == nil; timer = r.timers.popDue(now) {
-		r.wakeOverdueSuccessors()
+		r.shareProcessor()
 		timer.callback()
 		r.callbackCount.Add(1)
 	}
