@@ -67,7 +67,6 @@ type Limiter struct {
 	// customers has the values of customersByID, in the order of their next turn.
 	customers     []*customer
 	customersByID map[fleet.CustomerID]*customer
-	inFlightCost  int
 	// maxRecentCost and backloggedCount, the number of customers with a queue, are those of the last tick.
 	maxRecentCost   float64
 	backloggedCount int
@@ -147,7 +146,7 @@ func (l *Limiter) hasRoom(c *customer) bool {
 	if c.recentCost < max(l.maxRecentCost/2, alwaysLightCost) {
 		windowCost = lightWindowFactor * max(windowCost, minWindowCost)
 	}
-	return c.getInFlightCost() < max(windowCost-l.inFlightCost, minCustomerCost)
+	return c.getInFlightCost() < max(windowCost-l.window.inFlightCost, minCustomerCost)
 }
 
 // admitQueued admits up to maxCount requests of c that have room.
@@ -264,7 +263,7 @@ func (l *Limiter) GetStatus() Status {
 	defer l.mutex.Unlock()
 	status := Status{
 		Counters: l.counters, IsSaturated: l.window.isSaturated(now), CommitDelay: l.window.commitDelay,
-		WindowCost: l.window.getCost(), InFlightCost: l.inFlightCost, QueuedCost: l.countQueuedCost(),
+		WindowCost: l.window.getCost(), InFlightCost: l.window.inFlightCost, QueuedCost: l.countQueuedCost(),
 	}
 	for _, c := range l.customers {
 		if c.isReported(now) {

@@ -56,10 +56,9 @@ type Request struct {
 
 // charge is the part of the window that an admitted request holds.
 type charge struct {
-	owner      *customer
-	cost       int
-	epoch      int64
-	admittedAt time.Duration
+	owner *customer
+	cost  int
+	epoch int64
 }
 
 // Submit submits an idle request, and returns its verdict. For a request that is in a queue, it updates the cost, which is at least 1.
@@ -163,27 +162,26 @@ func (l *Limiter) refuseRequest(request *Request, now time.Duration) {
 func (l *Limiter) admitRequest(request *Request, now time.Duration) {
 	request.leaveQueue()
 	l.expireCharges(now)
-	request.verdict, request.charge.epoch, request.charge.admittedAt = Admitted, l.epoch, now
-	l.addInFlightCost(&request.charge, request.charge.cost)
+	request.verdict, request.charge.epoch = Admitted, l.epoch
+	l.addInFlightCost(&request.charge, request.charge.cost, now)
 	request.charge.owner.recentCost += float64(request.charge.cost)
 	l.counters.AdmittedRequests++
 }
 
-func (l *Limiter) addInFlightCost(held *charge, cost int) {
+func (l *Limiter) addInFlightCost(held *charge, cost int, now time.Duration) {
 	held.owner.inFlightCosts[held.epoch%2] += cost
-	l.inFlightCost += cost
+	l.window.addInFlightCost(now, cost)
 }
 
 // releaseCharge admits the customer's next requests, so that commits clock the admissions.
 func (l *Limiter) releaseCharge(held charge, now time.Duration) {
-	l.window.addSample(min(now-held.admittedAt, MaxWait))
-	l.removeCharge(held)
+	l.removeCharge(held, now)
 	l.admitQueued(held.owner, now, maxBatchLength)
 }
 
-func (l *Limiter) removeCharge(held charge) {
+func (l *Limiter) removeCharge(held charge, now time.Duration) {
 	if held.epoch >= l.epoch-1 {
-		l.addInFlightCost(&held, -held.cost)
+		l.addInFlightCost(&held, -held.cost, now)
 	}
 }
 
@@ -193,7 +191,7 @@ func (l *Limiter) expireCharges(now time.Duration) {
 	for l.epoch = max(l.epoch, current-2); l.epoch < current; {
 		l.epoch++
 		for _, c := range l.customers {
-			l.inFlightCost -= c.inFlightCosts[l.epoch%2]
+			l.window.addInFlightCost(now, -c.inFlightCosts[l.epoch%2])
 			c.inFlightCosts[l.epoch%2] = 0
 		}
 	}

@@ -23,9 +23,12 @@ const (
 type window struct {
 	cost           float64
 	saturatedUntil time.Duration
-	// delaySum and sampleCount cover the commits since the last update. commitDelay is the mean that this found.
-	delaySum, commitDelay time.Duration
-	sampleCount           int
+	inFlightCost   int
+	// costTime integrates inFlightCost from the last update until integratedAt, and finishedCost has left the window since that update.
+	costTime, integratedAt time.Duration
+	finishedCost           int
+	// commitDelay is their quotient at the last update (Little's law). The mean of the finished commits would miss a slow shard.
+	commitDelay time.Duration
 	// inputDelay is that of the last update. peakInputDelay falls from its maximum no faster than the requests that it has delayed age.
 	inputDelay, peakInputDelay time.Duration
 }
@@ -48,8 +51,10 @@ func (w *window) computeMaxWait() time.Duration {
 	return max(MaxWait-w.commitDelay, MaxWait/2) - w.peakInputDelay
 }
 
-func (w *window) addSample(delay time.Duration) {
-	w.delaySum, w.sampleCount = w.delaySum+delay, w.sampleCount+1
+// addInFlightCost takes a negative cost for work that has finished or expired.
+func (w *window) addInFlightCost(now time.Duration, cost int) {
+	w.costTime += time.Duration(w.inFlightCost) * max(now-w.integratedAt, 0)
+	w.integratedAt, w.inFlightCost, w.finishedCost = max(w.integratedAt, now), w.inFlightCost+cost, w.finishedCost+max(-cost, 0)
 }
 
 // update shrinks the window only while CPU time is scarce. With a slow disk or a distant replica, a smaller one would only lose throughput.
@@ -60,9 +65,10 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	}
 	w.inputDelay = min(load.InputDelay, MaxWait)
 	w.peakInputDelay = max(w.inputDelay, w.peakInputDelay-TickInterval)
-	hasSamples := w.sampleCount > 0
+	w.addInFlightCost(now, 0)
+	hasSamples := w.finishedCost > 0
 	if hasSamples {
-		w.commitDelay, w.delaySum, w.sampleCount = w.delaySum/time.Duration(w.sampleCount), 0, 0
+		w.commitDelay, w.costTime, w.finishedCost = min(w.costTime/time.Duration(w.finishedCost), MaxWait), 0, 0
 	}
 	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {

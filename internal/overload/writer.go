@@ -36,7 +36,9 @@ func (w *Writer) AdmitBytes(end uint64) Verdict {
 	defer l.mutex.Unlock()
 	if w.isClosed && w.reopening.verdict == Admitted { // The bytes take over its charge.
 		w.isClosed, w.reopening.verdict = false, Idle
-		if l.removeCharge(w.reopening.charge); w.Request.verdict == Idle {
+		finishedCost := l.window.finishedCost
+		if l.removeCharge(w.reopening.charge, now); w.Request.verdict == Idle {
+			l.window.finishedCost = finishedCost
 			w.Request.charge = charge{owner: l.getCustomer(w.Request.Customer), cost: ComputeWriteCost(end - w.admittedEnd)}
 			l.admitRequest(&w.Request, now)
 		}
@@ -108,8 +110,7 @@ func (w *Writer) ReleaseWindow() {
 	wasAdmitted := w.reopening.verdict == Admitted
 	w.reopening.leaveQueue()
 	if w.isClosed, w.reopening.verdict = false, Idle; wasAdmitted {
-		l.removeCharge(w.reopening.charge)
-		l.admitQueued(w.reopening.charge.owner, now, maxBatchLength)
+		l.releaseCharge(w.reopening.charge, now)
 	}
 }
 
