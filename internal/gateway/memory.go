@@ -14,11 +14,9 @@ import (
 const (
 	// The collector may use this part of the machine's or the cgroup's memory. The rest is for the kernel, and for peaks.
 	memoryLimitRatio = 0.5
-	// The heap grows between collections by a percentage of the live data, which keeps the collector at collectorShare of the CPU time.
-	// Payload buffers need the maximum. Beyond the need, the first touch of each page costs more than the collections. See journal/overload.md.
-	minGarbagePercent, maxGarbagePercent = 100, 400
-	collectorShare                       = 0.05
-	memoryPollInterval                   = 200 * time.Millisecond
+	// Most garbage is payload buffers, so the heap may grow to five times the live data before a collection.
+	garbagePercent     = 400
+	memoryPollInterval = 200 * time.Millisecond
 	// A cluster can hold twice its stream limit, and a stream takes up to half of this on a gateway.
 	memoryBytesPerStream = 32 << 10
 )
@@ -42,7 +40,7 @@ func computeStreamLimit(memoryLimitBytes int64) int {
 // adjustMemoryLimit keeps the runtime's soft limit at limitBytes, or higher if live data needs it, until ctx ends.
 // Under a limit near the live heap the collector runs continuously, and its assists stall the loop.
 func adjustMemoryLimit(ctx context.Context, limitBytes int64) {
-	pacer := collectorPacer{percent: maxGarbagePercent}
+	debug.SetGCPercent(garbagePercent)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		// The limit also counts these, which no collection frees.
@@ -56,36 +54,5 @@ func adjustMemoryLimit(ctx context.Context, limitBytes int64) {
 			neededBytes += sample.Value.Uint64()
 		}
 		debug.SetMemoryLimit(max(limitBytes, int64(neededBytes)))
-		if pacer.updatePercent(readCollectorTime(), readCPUTime()) {
-			debug.SetGCPercent(pacer.percent)
-		}
 	}
-}
-
-// readCollectorTime returns the CPU time of the completed collections.
-func readCollectorTime() time.Duration {
-	samples := []metrics.Sample{{Name: "/cpu/classes/gc/mark/assist:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/idle:cpu-seconds"}}
-	metrics.Read(samples)
-	var seconds float64
-	for _, sample := range samples {
-		seconds += sample.Value.Float64()
-	}
-	return time.Duration(seconds * float64(time.Second))
-}
-
-// collectorPacer chooses the argument of debug.SetGCPercent. Its times are the totals at the end of the last collection.
-type collectorPacer struct {
-	percent                    int
-	collectorTime, processTime time.Duration
-}
-
-// updatePercent reports whether a collection has ended since the last call.
-func (p *collectorPacer) updatePercent(collectorTime, processTime time.Duration) (hasCollected bool) {
-	if collectorTime == p.collectorTime {
-		return false
-	}
-	share := float64(collectorTime-p.collectorTime) / float64(max(processTime-p.processTime, 1))
-	p.percent = int(min(max(float64(p.percent)*share/collectorShare, minGarbagePercent), maxGarbagePercent))
-	p.collectorTime, p.processTime = collectorTime, processTime
-	return true
 }
