@@ -19,7 +19,7 @@ const (
 	// typicalStreamBytes and typicalExtentBytes size a snapshot's buffer.
 	typicalStreamBytes, typicalExtentBytes = 640, 29
 	// Encoding yields its processor after yieldStreamCount streams. Otherwise each step of a commit could wait for a whole time slice of 20 ms.
-	yieldStreamCount = 256
+	yieldStreamCount = 64
 	// snapshotVersion is the first byte of a snapshot. Package migrate reads the earlier versions.
 	snapshotVersion = 7
 )

@@ -23,7 +23,7 @@ const (
 	// mergeSliceLength is small, because a merge reads many extents.
 	mergeSliceLength = loop.SliceLength / 16
 	// Slices follow each other at once only as far as new extents require. Any other backlog, such as a new leader's, gets one in each sliceInterval.
-	sliceInterval = 20 * time.Millisecond
+	sliceInterval = 100 * time.Millisecond
 	// A node with this many extents merges coarsely, which rewrites the uploads of fast clients too.
 	LargeIndexExtentCount = 1 << 17
 	coarseMergeDelay      = Delay / 4
