@@ -51,7 +51,7 @@ func (p payloadProcess) start(t *testing.T) *child {
 	encoded, err := json.Marshal(p)
 	requireSuccess(t, err)
 	command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), payloadVariable+"="+string(encoded))
+	command.Env = append(os.Environ(), payloadVariable+"="+string(encoded), "TMPDIR="+t.TempDir()) // It is killed before its TestMain cleans up.
 	return startChild(t, command)
 }
 

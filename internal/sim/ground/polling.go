@@ -14,18 +14,7 @@ const maxReadsPerTick = 512
 // startPolling serves a part's devices and trunks once in each timerResolution, because a wake-up for each packet would cost
 // more than the packet. The two directions share a thread until they need two. See journal/benchmark-runner.md.
 func (n *Network) startPolling() {
-	relay := &partRelay{
-		hosts: slices.Collect(maps.Values(n.hostByName)), trunks: slices.Collect(maps.Values(n.trunks)),
-		outbound: n.newRouter(), inbound: n.newRouter(), buffer: make([]byte, maxFrameBytes), unordered: newPolledQueue(),
-	}
-	for _, host := range relay.hosts {
-		device := descriptor(host.device.Fd())
-		relay.devices = append(relay.devices, device)
-		relay.deviceSet.addDescriptor(device)
-	}
-	for _, trunk := range relay.trunks {
-		relay.trunkSet.addDescriptor(trunk.connection.(descriptor))
-	}
+	relay := n.newPartRelay()
 	for _, runTick := range []func(){relay.sendPackets, relay.receivePackets} {
 		var task *rawio.Task
 		task = n.poller.AddTask(func() {
@@ -52,6 +41,22 @@ type partRelay struct {
 	inbound   router
 	trunkSet  pollSet
 	unordered *delayQueue
+}
+
+func (n *Network) newPartRelay() *partRelay {
+	relay := &partRelay{
+		hosts: slices.Collect(maps.Values(n.hostByName)), trunks: slices.Collect(maps.Values(n.trunks)),
+		outbound: n.newRouter(), inbound: n.newRouter(), buffer: make([]byte, maxFrameBytes), unordered: newPolledQueue(),
+	}
+	for _, host := range relay.hosts {
+		device := descriptor(host.device.Fd())
+		relay.devices = append(relay.devices, device)
+		relay.deviceSet.addDescriptor(device)
+	}
+	for _, trunk := range relay.trunks {
+		relay.trunkSet.addDescriptor(trunk.connection.(descriptor))
+	}
+	return relay
 }
 
 func (p *partRelay) sendPackets() {
