@@ -157,7 +157,10 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		if result == ResultAccepted {
 			s.recentBytes += float64(len(sealed))
 		}
-		s.applyResult(now, delivery.RequestCount, label.Range, result)
+		// Each request of a client's gateway lists all of its streams, so their progress needs no further one.
+		if result != ResultAccepted || f.config.ListStreams == nil {
+			s.applyResult(now, delivery.RequestCount, label.Range, result)
+		}
 	}
 }
 
