@@ -28,8 +28,8 @@ const (
 	utilizationWeight = 0.5
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
-	// Downloads treat a gateway as saturated for saturationMemory longer, in which their backlog drains.
-	saturationMemory = 5 * time.Second
+	// Downloads treat a gateway as saturated once it has been so for half of about saturationWindow, and for saturationMemory longer, in which their backlog drains.
+	saturationWindow, saturationMemory = time.Second, 5 * time.Second
 
 	// A tick that is minLateness or more late on a saturated gateway allows every peer latenessFactor times that much silence, for latenessMemory.
 	minLateness, latenessMemory, maxSilenceAllowance = 50 * time.Millisecond, 10 * time.Second, 2 * time.Second
@@ -44,6 +44,7 @@ type loadMonitor struct {
 	decideTimer loop.Timer
 	// utilization is that of the busiest resource.
 	utilization           float64
+	saturatedShare        float64
 	remoteSaturationUntil time.Duration
 	allowance             silenceAllowance
 	// getInputDelay is nil until the edge runs. inputDelay is its latest result.
@@ -134,13 +135,11 @@ func (m *loadMonitor) runTick() {
 		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
 		m.utilization = max(m.utilization, load.utilization)
 	}
+	m.recordSaturation(now)
 	if m.sampledAt = now; m.getInputDelay != nil {
 		m.inputDelay = m.getInputDelay()
 	}
 	isSaturated := m.utilization >= saturatedUtilization
-	if isSaturated {
-		c.saturatedUntil.Store(int64(now + saturationMemory))
-	}
 	for _, name := range c.Router.ListLiveGateways() {
 		if isSaturated && name != c.config.Name {
 			saturationNotification.Send(c.Router, name, lateness)
@@ -148,6 +147,16 @@ func (m *loadMonitor) runTick() {
 	}
 	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay})
 	m.decideRequests()
+}
+
+func (m *loadMonitor) recordSaturation(now time.Duration) {
+	var sample float64
+	if m.utilization >= saturatedUtilization {
+		sample = 1
+	}
+	if m.saturatedShare += min(float64(now-m.sampledAt)/float64(saturationWindow), 1) * (sample - m.saturatedShare); m.saturatedShare >= 0.5 {
+		m.core.saturatedUntil.Store(int64(now + saturationMemory))
+	}
 }
 
 func (m *loadMonitor) decideRequests() {

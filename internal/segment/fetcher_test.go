@@ -84,6 +84,20 @@ func TestCreditFollowsTheRateAndStopsWithABacklog(t *testing.T) {
 	}
 }
 
+func TestClientSendsProgressOnlyWithItsRenewals(t *testing.T) {
+	r := newFetchRun()
+	r.config.ListStreams = func() []uint64 { return []uint64{3} }
+	r.deliverSegment(3, 1, 10)
+	r.requests = r.requests[len(r.requests)-1:]
+	for range 20 {
+		r.now += progressInterval
+		r.deliverSegment(3, 1, 10)
+	}
+	if count, expected := len(r.requests)-1, int(20*progressInterval/RenewalInterval); count != expected || len(r.getLastRequest().Positions) != 1 {
+		t.Errorf("sent %d requests, the last with %v, expected %d with the stream's position", count, r.getLastRequest().Positions, expected)
+	}
+}
+
 func TestLostDeliveryStartsANewSubscription(t *testing.T) {
 	r := newFetchRun()
 	epoch := r.getLastRequest().Epoch

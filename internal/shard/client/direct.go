@@ -42,6 +42,8 @@ type directReceiver struct {
 	heldBytes int
 	// saturatedAt is the last time at which checkSaturation returned true.
 	saturatedAt time.Duration
+	// lateUntil follows the last time at which a segment had waited for protocol.BufferTimeout.
+	lateUntil time.Duration
 
 	buffers map[uint64]*directBuffer
 	// streams has the buffers that fetch, oldest first. extended has those to which the current delivery has added.
@@ -187,8 +189,10 @@ func (r *directReceiver) CountBacklogBytes() int {
 		return 0
 	case r.heldBytes > 0 && r.memory.CountFreeBytes() <= 0:
 		return math.MaxInt
-	default:
+	case r.host.config.Loop.Now() < r.lateUntil:
 		return r.heldBytes
+	default: // A new connection's slow start must not cost airtime.
+		return 0
 	}
 }
 

@@ -206,7 +206,11 @@ func (b *directBuffer) checkTimeout() {
 	if b.releaseAckedSegments(); len(b.segments) == 0 {
 		return
 	}
-	if delay := b.computeDeadline(b.segments[0].receivedAt) - b.handle.host.config.Loop.Now(); delay > 0 {
+	now, receivedAt := b.handle.host.config.Loop.Now(), b.segments[0].receivedAt
+	if now-receivedAt >= protocol.BufferTimeout {
+		b.receiver.lateUntil = now + 2*protocol.BufferTimeout
+	}
+	if delay := b.computeDeadline(receivedAt) - now; delay > 0 {
 		b.timer.Reset(min(delay, protocol.BufferTimeout))
 	} else {
 		b.fallBackToLeader()
