@@ -209,6 +209,7 @@ These decisions shape everything else.
 | [Promise checker](promise-checker.md) | Judge only what clients, payloads and the radio saw | 5 million records in 15 s |
 | [Limits](limits.md) | Fix the known wrong results, and give a reason for each remaining limit | Commands failed by 6 crashes of 8 s: 12 to 0 |
 | [Promise audit](promise-audit.md) | New workloads, kernel TCP at both ends, and a second checker | 222 of 222 streams arrived once across an upgrade |
+| [Newcomer audit](newcomer-audit.md) | Cross a real gap, upgrade a loaded 0.3, and follow the manual literally | 41 of 41 checks across a gap of 21 minutes |
 | [Library review](library-review.md) | Read each use of a library against its source | Three reviews |
 | [Design review](design-review.md) | Review the staged link, the transports and every changed test | Four tests of short passes had lower limits |
 | [Package boundaries](package-boundaries.md) | Separate records from rules, and a leader's parts from its replica | The largest package: 8,331 to 4,855 lines |
