@@ -48,6 +48,32 @@ So the job is within 3 % of its airtime, typical requests are within 2.2 times t
 
 **Question.** Do six gateways, one of them down, carry the whole imaging fleet's 5.6 Gbit/s into buckets? A tenth of that fleet fills one machine. The run takes six gateways and ten load machines.
 
+| Build | Into buckets in seconds 30 to 100, Gbit/s | Backhaul utilization | Radio yield of the ten load machines | A running gateway's cores over 170 s |
+|---|---|---|---|---|
+| 2b1db5a7 | 3.9 | 0.65 to 0.96 | 0.54 to 0.74 | 1.1 to 1.4 |
+| 921624b3, with the machines' memory touched beforehand | 5.3 | 0.99 | 0.72 to 0.92 | 0.8 to 1.2 |
+
+Both kept every promise, with gateway-6 dead from second 40 to 140. The backhauls carry about 5.5 Gbit/s of payload, so five gateways suffice, and are idle for two thirds of the time.
+The first guess was a budget on the gateways, and it was wrong. Only the passes of 1.6 Gbit/s lost airtime, on the load machines. In the first run a slice gave each process one thread, because it counted the whole fleet's spacecraft.
+
 ## After backfill
 
 **Question.** Does [backfill](follower-lag.md) end the stalls of the first table? The run repeats its workload and machines.
+
+It does: 92e8d2b7 had **no violation**. One load machine's radio was late four times at second 517, so 25 of 26 are valid. The emulation had changed too: it is cheaper, and [no longer reorders packets](benchmark-runner.md).
+
+| | Limit | Half, or typical | 90 % | Slowest 1 % | Last |
+|---|---|---|---|---|---|
+| A pass's time up, as a multiple of the limit | 1 | 1.004 | 1.006 | 1.008 | 1.010 |
+| The same down | 1 | 1.004 | 1.06 | 1.08 | 1.09 |
+| Drain, s | About 55 | 170 | 211 | | 225 |
+| Connection accepted, s | 0.10 | 0.18 | 0.49 | 1.0 | 4.0 |
+| Command saved, s | 0.10 | 0.14 | 0.22 | 0.57 | 3.9 |
+| Longest stall at a gateway fault, s | 0.5 | 2.9 | 3.2 | | 3.2 |
+
+A gateway's machine computed with 2.9 cores for the product, 0.6 for the emulation and 1.1 for the rest, waited for its disk with 0.15, lost 0.2 to other guests, and had 3.0 idle.
+The slowest requests are now nearly all in the first 40 s, when 100,000 streams open.
+
+## Ten gateways
+
+**Question.** Ten gateways need about 7 of their 8 cores for this load. What breaks first there, and are the answers still true? The seed is new.
