@@ -145,7 +145,7 @@ func (m *loadMonitor) runTick() {
 			saturationNotification.Send(c.Router, name, lateness)
 		}
 	}
-	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay})
+	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay, RoundTrip: c.Router.GetLongestRoundTrip()})
 	m.decideRequests()
 }
 

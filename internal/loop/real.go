@@ -41,8 +41,9 @@ type Real struct {
 	// busyTime is the total time without isIdle, up to busySince.
 	busyTime, busySince time.Duration
 
-	// turnMutex guards the following fields, and is held during callbacks.
+	// turnMutex is held during turns. callbackMutex is too, except while they yield, and guards the following fields.
 	turnMutex     sync.Mutex
+	callbackMutex sync.Mutex
 	ctx           context.Context
 	timers        timerQueue
 	batch         []func()
@@ -106,15 +107,18 @@ func runChain(loops []*Real, deadline time.Duration) {
 	}
 }
 
-// shareProcessor precedes each callback.
-func (r *Real) shareProcessor() {
+// finishCallback lets other loops and goroutines run if they have waited too long.
+func (r *Real) finishCallback() {
+	r.callbackCount.Add(1)
 	now := r.Now()
 	if len(r.successors) > 0 && now > r.chainDeadline {
 		runChain(r.successors, 0)
 		r.successors = r.successors[:0]
 	}
 	if now > r.yieldAt {
+		r.callbackMutex.Unlock()
 		runtime.Gosched()
+		r.callbackMutex.Lock()
 		r.yieldAt = r.Now() + timeSlice
 	}
 }
@@ -129,17 +133,22 @@ func (r *Real) PostAndRun(callback func()) {
 // RunOnCaller runs callback as a callback of the loop, unless that has ended, and then a turn of those that are due. Run must have started.
 // Unlike a posted callback it waits for no other goroutine to be scheduled, which on a saturated processor takes tens of milliseconds.
 func (r *Real) RunOnCaller(callback func()) {
+	if !r.turnMutex.TryLock() {
+		r.RunAlone(callback)
+		return
+	}
 	r.enqueueCallback(callback)
-	runChain(r.runTurns(0), 0)
+	runChain(r.runLockedTurns(0), 0)
 }
 
 // RunAlone is RunOnCaller that leaves all other callbacks to the loop's own goroutine, so that the caller keeps its share of a saturated processor.
+// It may run callback between two callbacks of a long turn.
 func (r *Real) RunAlone(callback func()) {
-	r.turnMutex.Lock()
+	r.callbackMutex.Lock()
 	if r.ctx.Err() == nil {
 		callback()
 	}
-	r.turnMutex.Unlock()
+	r.callbackMutex.Unlock()
 	r.Post(func() {}) // callback may have armed a timer.
 }
 
@@ -216,10 +225,17 @@ func (r *Real) serveWakeups() {
 // runTurns leaves the loop idle, or wakes Run to continue. The caller must pass its result to runChain.
 func (r *Real) runTurns(chainDeadline time.Duration) (successors []*Real) {
 	r.turnMutex.Lock()
+	return r.runLockedTurns(chainDeadline)
+}
+
+// runLockedTurns is runTurns for the holder of turnMutex, which it unlocks.
+func (r *Real) runLockedTurns(chainDeadline time.Duration) (successors []*Real) {
 	defer r.turnMutex.Unlock()
+	r.callbackMutex.Lock()
+	defer r.callbackMutex.Unlock()
 	startedAt, isIdle := r.Now(), false
 	r.chainDeadline, r.yieldAt = chainDeadline, startedAt+timeSlice
-	for count := 0; count < maxTurnCount && !isIdle && r.yieldAt == startedAt+timeSlice; count++ {
+	for count := 0; count < maxTurnCount && !isIdle; count++ {
 		r.runTurn()
 		isIdle = r.armSleepTimer() && r.enterIdleState()
 	}
@@ -240,16 +256,14 @@ func (r *Real) runTurn() {
 		if r.ctx.Err() != nil {
 			return
 		}
-		r.shareProcessor()
 		callback()
-		r.callbackCount.Add(1)
 		r.batch[index] = nil
+		r.finishCallback()
 	}
 	now := r.Now()
 	for timer := r.timers.popDue(now); timer != nil && r.ctx.Err() == nil; timer = r.timers.popDue(now) {
-		r.shareProcessor()
 		timer.callback()
-		r.callbackCount.Add(1)
+		r.finishCallback()
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 	lightWindowFactor = 3
 	alwaysLightCost   = 2 * minWindowCost
 	// A customer's queue takes no refusable request beyond queueWindowFactor windows, which outlast MaxWait at the target delay.
-	queueWindowFactor = 3
+	queueWindowFactor = 6
 	// A backlog is small up to maxSmallBacklogCost, if it also fits an equal part of smallBacklogsCost. Rebuilds do not count.
 	maxSmallBacklogCost, smallBacklogsCost = 640, 2 * restingWindowCost
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
@@ -185,7 +185,7 @@ func (l *Limiter) isQueueFull(c *customer, now time.Duration) bool {
 	if oldest := c.queues[deferredQueue].Front(); oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait() {
 		return true
 	}
-	return c.queuedCost >= queueWindowFactor*l.window.getCost() || l.window.inputDelay >= targetDelay
+	return c.queuedCost >= queueWindowFactor*l.window.getCost() || l.window.inputDelay >= saturatedInputDelay
 }
 
 // isThrottled reports whether the next bytes of c are likely to be refused.
@@ -206,6 +206,8 @@ type Load struct {
 	IsSaturated bool
 	// InputDelay is how long packets have waited to be read. It counts as commit delay, so that commits leave the reader enough CPU time.
 	InputDelay time.Duration
+	// RoundTrip is the minimum one to the farthest gateway.
+	RoundTrip time.Duration
 }
 
 // Tick adapts the window. DecideRequests must follow.

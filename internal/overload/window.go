@@ -5,16 +5,18 @@ import "time"
 // The window follows the update rule of FAST TCP (Wei et al., 2006). On saturated gateways it settles where the
 // commit delay is just above targetDelay. Gateways that share a bottleneck see the same delay, and so get the same window.
 const (
-	// targetDelay keeps the batches of a commit large, and the turns of a loop far below the liveness timeout.
-	targetDelay = 200 * time.Millisecond
+	// targetDelay keeps the batches of a commit large. A garbage collection on a saturated gateway multiplies it by five.
+	targetDelay = 100 * time.Millisecond
+	// Between distant gateways, the target is longer by the commitRoundTrips that any commit may take.
+	commitRoundTrips = 4
 	// windowGain is below 1, because a change shows in the delay only some ticks later.
 	windowGain = 0.25
 	// maxWindowGrowth is the factor of one tick.
 	maxWindowGrowth = 1.25
 	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
-	// The window closes once the reader has been behind for maxInputDelay.
-	maxInputDelay = MaxWait / 2
+	// A gateway is saturated once its reader has been behind for saturatedInputDelay, and its window closes at maxInputDelay.
+	saturatedInputDelay, maxInputDelay = MaxWait / 5, MaxWait / 2
 	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
 	saturationMemory = time.Second
 )
@@ -59,7 +61,7 @@ func (w *window) addInFlightCost(now time.Duration, cost int) {
 
 // update shrinks the window only while CPU time is scarce. With a slow disk or a distant replica, a smaller one would only lose throughput.
 func (w *window) update(now time.Duration, load Load, hasQueue bool) {
-	isSaturated := load.IsSaturated || load.InputDelay >= targetDelay
+	isSaturated := load.IsSaturated || load.InputDelay >= saturatedInputDelay
 	if isSaturated {
 		w.saturatedUntil = now + saturationMemory
 	}
@@ -70,7 +72,7 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	if hasSamples {
 		w.commitDelay, w.costTime, w.finishedCost = min(w.costTime/time.Duration(w.finishedCost), MaxWait), 0, 0
 	}
-	goal := w.cost*float64(targetDelay)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
+	goal := w.cost*float64(targetDelay+commitRoundTrips*load.RoundTrip)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
 	case w.isClosed():
 		return
