@@ -32,8 +32,6 @@ const (
 	// Its requests then pass while a failover holds up the commits of the heavy ones.
 	lightWindowFactor = 3
 	alwaysLightCost   = 2 * minWindowCost
-	// A customer's queue takes no refusable request beyond queueWindowFactor windows, which outlast MaxWait at the target delay.
-	queueWindowFactor = 6
 	// A backlog is small up to maxSmallBacklogCost, if it also fits an equal part of smallBacklogsCost. Rebuilds do not count.
 	maxSmallBacklogCost, smallBacklogsCost = 640, 2 * restingWindowCost
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
@@ -142,11 +140,14 @@ func (c *customer) getNextRequest() *Request {
 // hasRoom applies a dynamic threshold (Choudhury and Hahne, 1998): a customer may have as much in flight as the window has free.
 // All backlogged customers therefore get the same share, and the others all that they offer.
 func (l *Limiter) hasRoom(c *customer) bool {
-	windowCost := l.window.getCost()
+	return c.getInFlightCost() < max(l.getWindowCost(c)-l.window.inFlightCost, minCustomerCost)
+}
+
+func (l *Limiter) getWindowCost(c *customer) int {
 	if c.recentCost < max(l.maxRecentCost/2, alwaysLightCost) {
-		windowCost = lightWindowFactor * max(windowCost, minWindowCost)
+		return lightWindowFactor * max(l.window.getCost(), minWindowCost)
 	}
-	return c.getInFlightCost() < max(windowCost-l.window.inFlightCost, minCustomerCost)
+	return l.window.getCost()
 }
 
 // admitQueued admits up to maxCount requests of c that have room.
@@ -180,17 +181,22 @@ func (l *Limiter) decideOverdue(c *customer, queue *list.List, now time.Duration
 }
 
 // isQueueFull is true while packets wait in the socket too, because even queueing a request costs the reader time.
-// It is true behind an overdue deferrable request, which a new one would overtake.
+// It is true behind an overdue deferrable request, which a new one would overtake. A queue of one window takes
+// well under MaxWait, so new work is refused before the writes of all established connections are paused.
 func (l *Limiter) isQueueFull(c *customer, now time.Duration) bool {
-	if oldest := c.queues[deferredQueue].Front(); oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait() {
-		return true
-	}
-	return c.queuedCost >= queueWindowFactor*l.window.getCost() || l.window.inputDelay >= saturatedInputDelay
+	return l.hasOverdueDeferral(c, now) || c.queuedCost >= l.getWindowCost(c) || l.window.inputDelay >= saturatedInputDelay
 }
 
-// isThrottled reports whether the next bytes of c are likely to be refused.
+// hasOverdueDeferral reports whether a deferrable request of c has waited too long.
+func (l *Limiter) hasOverdueDeferral(c *customer, now time.Duration) bool {
+	oldest := c.queues[deferredQueue].Front()
+	return oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait()
+}
+
+// isThrottled reports whether the next bytes of c are likely to be refused. A closed window adds half to
+// the cost of a write, so closing them for shorter waits would keep the gateways saturated.
 func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
-	return c.queuedCost > 0 && now < c.throttledUntil && l.isAboveShare(c, now)
+	return now < c.throttledUntil && (c.queues[pausedQueue].Len() > 0 || l.hasOverdueDeferral(c, now)) && l.isAboveShare(c, now)
 }
 
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.

@@ -215,7 +215,7 @@ func TestWaitEndsWithItsContextOrARefusal(t *testing.T) {
 	if _, err := m.Wait(ctx, 0, KindRefusable, 1); !errors.Is(err, context.Canceled) || m.GetStatus().QueuedCost != 0 {
 		t.Errorf("Wait returned %v with status %+v, expected context.Canceled and an empty queue", err, m.GetStatus())
 	}
-	m.Submit(&Request{}, queueWindowFactor*restingWindowCost)
+	m.Submit(&Request{}, lightWindowFactor*restingWindowCost)
 	m.Tick(Load{IsSaturated: true})
 	if _, err := m.Wait(t.Context(), 0, KindRefusable, 1); !errors.Is(err, ErrRefused) {
 		t.Errorf("Wait returned %v behind a full queue, expected ErrRefused", err)

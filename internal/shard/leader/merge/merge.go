@@ -164,8 +164,10 @@ func (q *Queue) RestoreMerges(stream *custody.Stream) {
 		if buffer := stream.GetBuffer(isInbound); len(buffer.Extents) >= custody.MinRunExtentCount &&
 			uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes && x.scheduled[mergeKey{q, stream.ID.Number, isInbound}] == nil {
 			task := x.addTask(mergeKey{q, stream.ID.Number, isInbound}, buffer.Start)
-			task.newCount = len(buffer.Extents)
-			x.endCollection(task)
+			// The earlier leader would still have collected a shorter run, and reading it now would prolong the failover.
+			if task.newCount = 1; len(buffer.Extents) >= 2*BatchLength {
+				x.endCollection(task)
+			}
 		}
 	}
 }
