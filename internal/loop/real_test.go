@@ -40,3 +40,23 @@ func TestTimerThatRunAloneArmsFires(t *testing.T) {
 	target.RunAlone(func() { timer.Reset(time.Millisecond) })
 	<-fired
 }
+
+func TestRunOnCallerRunsBetweenTheCallbacksOfALongTurn(t *testing.T) {
+	const callbackCount = 5000
+	target, started, finishedCount, hasCallerRun := NewReal(), make(chan struct{}), 0, false
+	target.Post(func() { close(started) })
+	for range callbackCount {
+		target.Post(func() {
+			if finishedCount++; !hasCallerRun {
+				time.Sleep(timeSlice)
+			}
+		})
+	}
+	go target.Run(t.Context())
+	<-started
+	target.RunOnCaller(func() {
+		if hasCallerRun = true; finishedCount == callbackCount {
+			t.Errorf("the caller has waited for all %d callbacks of the turn", callbackCount)
+		}
+	})
+}

@@ -278,3 +278,52 @@ func TestThrottledCustomerWaitsWithClosedWindows(t *testing.T) {
 		t.Errorf("status is %+v, expected no charge but that of the paused write", status)
 	}
 }
+
+func TestWindowsStayOpenOnceTheirReopeningIsNoLongerOverdue(t *testing.T) {
+	m := newModel(0)
+	fillWindow(m.Limiter, 0)
+	writers := make([]Writer, 3)
+	for index := range writers {
+		writers[index] = Writer{Limiter: m.Limiter, Request: Request{Kind: KindPausable, Notify: func(Verdict) {}}}
+	}
+	writers[0].AdmitBytes(100)
+	m.now = MaxWait
+	m.Tick(Load{IsSaturated: true})
+	if m.DecideRequests(); !writers[1].CloseWindow() {
+		t.Fatal("no window closed behind a paused write")
+	}
+	if writers[0].Close(); writers[2].CloseWindow() {
+		t.Error("a window closed although no request is overdue")
+	}
+}
+
+func TestUnfinishedCommitsKeepTheWindowFromGrowing(t *testing.T) {
+	m := newModel(0)
+	m.Submit(&Request{Customer: 1}, restingWindowCost/2) // Its shard is slow.
+	for range 10 {
+		for range 100 {
+			request := &Request{Customer: 2}
+			m.Submit(request, 1)
+			m.now += TickInterval / 100
+			m.Finish(request)
+		}
+		m.Submit(&Request{Customer: 1, Kind: KindRebuild, Notify: func(Verdict) {}}, restingWindowCost)
+		m.Tick(Load{IsSaturated: true})
+	}
+	if status := m.GetStatus(); status.WindowCost >= restingWindowCost/2 {
+		t.Errorf("status is %+v, expected a window below %d", status, restingWindowCost/2)
+	}
+}
+
+func TestDistanceBetweenGatewaysDoesNotShrinkTheWindow(t *testing.T) {
+	m := newModel(0)
+	for range 50 {
+		request := fillWindow(m.Limiter, 0)
+		m.now += 4 * targetDelay
+		m.Finish(request)
+		m.Tick(Load{IsSaturated: true, RoundTrip: targetDelay})
+	}
+	if status := m.GetStatus(); status.WindowCost < restingWindowCost {
+		t.Errorf("status is %+v, expected a window of %d", status, restingWindowCost)
+	}
+}

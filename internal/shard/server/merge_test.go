@@ -207,3 +207,35 @@ func TestMergesOfSlowWritersKeepEveryByteAndReadFewExtents(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderSpreadsTheMergesThatItInherits(t *testing.T) {
+	const streamCount, extentCount = 400, 2 * merge.BatchLength
+	scheduler, q, streams := startIndexFixture(t)
+	open := custody.Open{Spec: streams[0].Spec}
+	for streams = nil; len(streams) < streamCount; scheduler.RunFor(10 * time.Millisecond) {
+		q.ProposeCommand(0, custody.Command{Operation: new(open)}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+	}
+	for offset := range uint64(extentCount) {
+		for _, stream := range streams {
+			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: offset}}, []byte{1}, nil)
+		}
+	}
+	q.stop()
+	delete(q.shard.queues, 1)
+	scheduler.RunFor(merge.Delay)
+	q.shard.queues[1] = startQueueLeader(q.shard, q.Spacecraft)
+	countMerged := func() (count int) {
+		for _, stream := range streams {
+			if len(stream.Out.Extents) < extentCount {
+				count++
+			}
+		}
+		return count
+	}
+	if scheduler.RunFor(merge.Delay + time.Second); countMerged() > streamCount/2 {
+		t.Errorf("%d of %d streams were merged in the first second, expected at most half", countMerged(), streamCount)
+	}
+	if scheduler.RunFor(3 * merge.Delay); countMerged() < len(streams) {
+		t.Errorf("%d streams were merged, expected %d", countMerged(), len(streams))
+	}
+}
