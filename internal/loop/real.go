@@ -269,10 +269,11 @@ func (r *Real) runTurn() {
 
 // armSleepTimer returns false if a timer is already due. Resetting a runtime timer can wake a thread, so it skips an unchanged deadline.
 func (r *Real) armSleepTimer() bool {
-	if r.timers.Len() == 0 {
+	first := r.timers.peekFirst()
+	if first == nil {
 		return true
 	}
-	deadline := r.timers.timers[0].deadline
+	deadline := first.deadline
 	delay := deadline - r.Now()
 	if delay > 0 && (r.hasSleepExpired.Swap(false) || deadline != r.sleepDeadline) {
 		r.sleepDeadline = deadline
