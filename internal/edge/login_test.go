@@ -13,7 +13,7 @@ import (
 
 func TestRestartTellsStalledLoginsFromIdleSessions(t *testing.T) {
 	const earlierCount, laterCount = 7, 8
-	for name, test := range map[string]struct{ exchangeCount, expectedCount int }{"stalled": {1, 2}, "idle": {6, laterCount}} {
+	for name, test := range map[string]struct{ exchangeCount, expectedCount int }{"stalled": {1, 2}, "password prompt": {6, 2}, "idle": {10, laterCount}} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, shardtest.NewRecords())
 			filter := f.startFilteredPayload(func(header.TCP) bool { return false })

@@ -6,23 +6,54 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
-// startLogins connects sessions until the pacer allows no more, and lets each have exchangeCount exchanges.
+// OpenSSH drops new connections while maxStartups are unauthenticated.
+const maxStartups = 10
+
+// startLogin connects a session that has exchangeCount exchanges, unless the pacer allows none.
+func startLogin(pacer *Pacer, exchangeCount uint64) (isStarted bool) {
+	ticket := pacer.NewTicket(sshPort, func() {})
+	if ticket.RecordSYN(); !ticket.AcquireSlot() || !ticket.StartCompletion() {
+		ticket.Close()
+		return false
+	}
+	ticket.FreeSlot()
+	for index := range exchangeCount {
+		ticket.RecordReply(index + 1)
+	}
+	return true
+}
+
+// startLogins repeats startLogin until the pacer allows no more.
 func startLogins(pacer *Pacer, exchangeCount uint64) (count int) {
-	for ; ; count++ {
-		ticket := pacer.NewTicket(sshPort, func() {})
-		if ticket.RecordSYN(); !ticket.AcquireSlot() || !ticket.StartCompletion() {
-			ticket.Close()
-			return count
+	for startLogin(pacer, exchangeCount) {
+		count++
+	}
+	return count
+}
+
+func TestPasswordPromptsLockOutNoLaterLogin(t *testing.T) {
+	for promptCount := range maxStartups {
+		scheduler := loop.NewScheduler(1)
+		pacer := Pacer{Loop: scheduler.NewLoop()}
+		for range promptCount {
+			startLogin(&pacer, minLoginExchangeCount)
+			scheduler.RunFor(2 * loginTimeout)
 		}
-		ticket.FreeSlot()
-		for index := range exchangeCount {
-			ticket.RecordReply(index + 1)
+		if !startLogin(&pacer, loginExchangeCount) {
+			t.Errorf("no login started beside %d password prompts", promptCount)
+		}
+		count := promptCount
+		for range 5 {
+			count += startLogins(&pacer, 1)
+			scheduler.RunFor(2 * loginTimeout)
+		}
+		if count > maxStartups {
+			t.Errorf("with %d password prompts, %d logins are open, expected at most %d", promptCount, count, maxStartups)
 		}
 	}
 }
 
 func TestStalledLoginsStayBelowMaxStartups(t *testing.T) {
-	const maxStartups = 10
 	for _, exchangeCount := range []uint64{1, 5} {
 		scheduler := loop.NewScheduler(1)
 		pacer := Pacer{Loop: scheduler.NewLoop()}
@@ -40,17 +71,22 @@ func TestStalledLoginsStayBelowMaxStartups(t *testing.T) {
 func TestIdleSessionsDoNotBlockNewLogins(t *testing.T) {
 	scheduler := loop.NewScheduler(1)
 	pacer := Pacer{Loop: scheduler.NewLoop()}
-	for range 5 {
-		if count := startLogins(&pacer, 5); count != maxLoginCount {
-			t.Fatalf("%d logins started, expected %d", count, maxLoginCount)
+	for _, expectedCount := range []int{maxLoginCount, 1, 1, 1, 1} {
+		if count := startLogins(&pacer, 5); count != expectedCount {
+			t.Fatalf("%d logins started, expected %d", count, expectedCount)
 		}
 		scheduler.RunFor(2 * loginTimeout)
+		for index := range 100 {
+			if !startLogin(&pacer, loginExchangeCount) {
+				t.Fatalf("login %d did not start, although the one before it had finished", index)
+			}
+		}
 	}
 }
 
 func TestLoginsOfAnEarlierProcessAreCounted(t *testing.T) {
 	for _, test := range []struct{ adoptedCount, byteCount, exchangeCount, expectedCount int }{
-		{5, 1000, 1, 4}, {30, 1000, 1, 1}, {5, 40, 5, 4}, {30, 1000, 5, maxLoginCount}, {30, 1 << 20, 1, maxLoginCount},
+		{5, 1000, 1, 4}, {30, 1000, 1, 1}, {5, 40, 5, 4}, {30, 1000, 5, 1}, {30, 1 << 20, 1, maxLoginCount},
 	} {
 		scheduler := loop.NewScheduler(1)
 		pacer := Pacer{Loop: scheduler.NewLoop()}
@@ -79,7 +115,7 @@ func TestResumedLoginsAreNotIdleSessions(t *testing.T) {
 		t.Errorf("%d logins started beside %d that are authenticating, expected 0", count, maxLoginCount)
 	}
 	scheduler.RunFor(2 * loginTimeout)
-	if count := startLogins(&pacer, 5); count != maxLoginCount {
-		t.Errorf("%d logins started beside idle sessions, expected %d", count, maxLoginCount)
+	if count := startLogins(&pacer, 5); count != 1 {
+		t.Errorf("%d logins started beside sessions that may be at a password prompt, expected 1", count)
 	}
 }

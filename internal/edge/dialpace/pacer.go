@@ -7,7 +7,8 @@
 //
 //   - A handshake completes only if every earlier connection was established before its SYN was sent, or if fewer
 //     connections may be in the accept queue than its assumed length, or than half of the most that the server has held without a reply.
-//   - An SSH server has at most maxLoginCount + 1 connections that may be unauthenticated.
+//   - An SSH server gets a connection only while at most maxLoginCount may be unauthenticated, or while all of those are overdue and have had
+//     minLoginExchangeCount replies. So only logins that wait for their users can reach the server's limit, as they would on any network.
 //
 // A Pacer and its tickets belong to one loop. See journal/connection-pacing.md.
 package dialpace
@@ -38,8 +39,8 @@ const (
 	// Authentication is encrypted, so a login counts as finished after loginExchangeCount replies. After loginTimeout without one it is overdue: idle or stalled.
 	loginExchangeCount = 8
 	loginTimeout       = 30 * time.Second
-	// The banner, the key exchange, the service request and one attempt take minLoginExchangeCount replies. A login that gets that
-	// far shows that clients can answer, so the overdue ones that got as far are idle. One login beyond maxLoginCount may test that.
+	// The banner, the key exchange, the service request and one attempt take minLoginExchangeCount replies.
+	// An overdue login that got that far is an idle session, or waits at a password prompt. Those two look alike.
 	minLoginExchangeCount = 4
 	// maxLoginBytes, in both directions together, covers a post-quantum key exchange and several RSA keys.
 	maxLoginBytes = 16 << 10
@@ -48,7 +49,7 @@ const (
 )
 
 // MaxSavedExchangeCount is the highest exchangeCount that AdoptCountedLogin distinguishes.
-const MaxSavedExchangeCount = minLoginExchangeCount
+const MaxSavedExchangeCount = loginExchangeCount
 
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
 var sshPrefix = []byte("SSH-")
@@ -80,7 +81,14 @@ type listener struct {
 }
 
 func (l *listener) hasFreeSlot() bool {
-	return len(l.slots) < l.window && (!l.isSSH || len(l.slots)+l.loginCount+max(len(l.overdue)-1, 0) < maxLoginCount)
+	return len(l.slots) < l.window && (!l.isSSH || l.mayStartLogin())
+}
+
+// mayStartLogin allows one login at a time beside any number of sessions that may be idle.
+func (l *listener) mayStartLogin() bool {
+	activeCount := len(l.slots) + l.loginCount
+	isStalled := func(login *Ticket) bool { return login.exchangeCount < minLoginExchangeCount }
+	return activeCount+max(len(l.overdue)-1, 0) < maxLoginCount || activeCount == 0 && !slices.ContainsFunc(l.overdue, isStalled)
 }
 
 func (l *listener) isQueueShort() bool {
@@ -122,7 +130,7 @@ func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
 }
 
 // AdoptLogin returns a ticket for a connection of an earlier process with these byte counts, or nil unless it may be an SSH login.
-// It counts as overdue. If it may have exchanged keys, it is idle once a later login shows that clients can answer.
+// It counts as overdue, and as past its key exchange if clientBytes exceeds a banner.
 func (p *Pacer) AdoptLogin(port uint16, clientBytes, serverBytes uint64) *Ticket {
 	switch {
 	case port != sshPort:
@@ -141,20 +149,12 @@ func (p *Pacer) IsSSHPort(port uint16) bool {
 
 // AdoptCountedLogin is AdoptLogin for an SSH connection whose result of CountExchanges was saved.
 func (p *Pacer) AdoptCountedLogin(port uint16, clientBytes, serverBytes uint64, exchangeCount int) *Ticket {
-	if clientBytes+serverBytes > maxLoginBytes {
+	if clientBytes+serverBytes > maxLoginBytes || exchangeCount >= loginExchangeCount {
 		return nil
 	}
 	adopted := p.NewTicket(port, func() {})
 	adopted.updateListener(func(l *listener) {
 		l.isSSH, l.overdue, adopted.exchangeCount, adopted.repliedOffset = true, append(l.overdue, adopted), exchangeCount, clientBytes
-		excessCount := len(l.overdue) - maxLoginCount // Idle sessions must leave room for the login that tests them.
-		l.overdue = slices.DeleteFunc(l.overdue, func(other *Ticket) bool {
-			if excessCount <= 0 || other.exchangeCount < minLoginExchangeCount {
-				return false
-			}
-			excessCount--
-			return true
-		})
 	})
 	return adopted
 }
@@ -302,9 +302,7 @@ func (t *Ticket) RecordReply(ackedBytes uint64) (isActive bool) {
 	t.updateListener(func(l *listener) {
 		if l.acceptedCount = max(l.acceptedCount, t.sequence); ackedBytes > t.repliedOffset {
 			t.exchangeCount, t.repliedOffset = t.exchangeCount+1, ackedBytes
-			if t.startLoginTimer(l); t.exchangeCount == minLoginExchangeCount {
-				l.overdue = slices.DeleteFunc(l.overdue, func(other *Ticket) bool { return other != t && other.exchangeCount >= minLoginExchangeCount })
-			}
+			t.startLoginTimer(l)
 		}
 		if isActive = l.isSSH && t.exchangeCount < loginExchangeCount; !isActive {
 			t.leaveListener(l)
