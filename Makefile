@@ -61,8 +61,7 @@ test-mutations:
 
 # The scripts of docs/known-issues.md. They need root, and mostly wait. BUG selects one ID.
 BUG ?= .*
-RUN_KNOWN_BUGS = KEEPALIVED_CONF=$(CURDIR)/deploy/keepalived.conf PASSVPN=$(CURDIR)/bin/passvpn PASSVPN_BENCH=$(CURDIR)/bin/passvpn-bench WIREGUARD_GO=$$(go tool -n wireguard) \
-	go test -C test/knownbugs -count 1 -timeout 0 -run 'TestKnownBugs/^$(BUG)(\#|$$)'
+RUN_KNOWN_BUGS = PASSVPN=$(CURDIR)/bin/passvpn go test -C test/knownbugs -count 1 -timeout 0 -run 'TestKnownBugs/^$(BUG)(\#|$$)'
 
 test-known-bugs: build
 	$(RUN_KNOWN_BUGS) -parallel $$((3 * $(PARALLELISM))) -set quick

@@ -456,3 +456,13 @@ The tester also ran 11 scenarios with real processes, and compared each outcome 
 cancellations, expiries, a restore, and a recovery in a gap. Nothing was repeated, each customer's outcome was true, and only the restore lost streams, as any restore does. Datagrams, a key rotation and a real format conversion were not tried.
 
 It found `rescue-1`. A handshake with the rescue process replaces the gateways' only downlink key, while the data directory keeps the earlier one, and the link still hides the customers' streams. A fix must store two boots, and fetch with both keys.
+
+## Logins at a password prompt
+
+[That fix](bugs/longgap-1.md#password-prompts) changed four tests, because they required what caused the bug: eight concurrent logins beside sessions that may be at a prompt.
+
+| Test | Change |
+|---|---|
+| `TestIdleSessionsDoNotBlockNewLogins` | Expects one such login at a time instead of eight, and now also 100 complete logins in a row |
+| `TestLoginsOfAnEarlierProcessAreCounted`, `TestResumedLoginsAreNotIdleSessions` | One expectation each falls from 8 to 1 |
+| `TestRestartTellsStalledLoginsFromIdleSessions` | Its sessions of six exchanges now count as prompts. Its idle ones have ten |

@@ -63,4 +63,4 @@ No acknowledged byte was lost or repeated, no datagram arrived twice or after it
 
 The last is Linux's timer. Its retransmissions into a window that has shrunk back off, and a window update sends none, probably because one is still in flight.
 In the captures, the ICMP errors of a rebuild did not end that backoff. After a closed window of 30 s, the client resumed in 20.3 s before the change, and in 0.1 s with it. After one of 55 s or more it resumed at once even before, for a reason that was not found.
-The stall remains if the gateway that kept the retransmission fails too (`backoff-1`).
+The stall remains if the gateway that kept the retransmission fails too, which is [a limit](bugs/backoff-1.md).

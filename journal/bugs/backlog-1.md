@@ -16,4 +16,13 @@ On real processes, 10 of 10 runs with the pause and 6 of 6 without it now receiv
 
 **Cost.** Up to three pings and one handshake for each event.
 
-**Still open** for an idle stock WireGuard client, which reads no events: wireguard-go received again after 130 s (`restore_misses_idle_stock_client.py`). Endpoints in the backup could shorten that, and were not attempted.
+**A limit** remains for an idle stock WireGuard client, which reads no events. A model that did not write this fix judged it, with wireguard-go:
+
+| Gateways were down for | First datagram after access resumed |
+|---|---|
+| Under 1 s | 130 s |
+| 210 s | 1.9 s |
+
+A client's session ends after 180 s, and its next keepalive, within 25 s, starts a handshake. So only a restore that ends within 3.5 minutes of the loss of every disk waits at all, and each datagram meanwhile gets `datagram_expired`.
+Two remedies were rejected on paper. Endpoints in the backup miss every client that has restarted or moved since, so the limit would stay. A handshake in answer to a keepalive that cannot be authenticated
+would need one initiation for each device, sent to an address that anyone can name.

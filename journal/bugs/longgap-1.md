@@ -1,6 +1,6 @@
 # sshd dropped queued sessions
 
-Status: open for logins that stall for 30 s in their authentication, as at a password prompt. Those exchanges are encrypted, so they look like idle sessions, and counting both would stop all logins after nine idle sessions. With a real sshd, seven such logins and twelve later ones, 7 of 19 failed.
+Status: fixed, in three steps. The last replaces the first one's rule for idle sessions.
 
 A model tester of long gaps found it: 4 to 9 of 32 sessions failed.
 
@@ -30,3 +30,18 @@ Each exchange starts a login's 30 s again.
 Eight idle `ssh -N` sessions blocked no login after a crash.
 
 **Cost.** Up to five more commits on board for each login, which no byte waits for.
+
+## Password prompts
+
+**Symptom.** With a real sshd, seven logins at a password prompt and twelve later ones, 7 of 19 failed. Authentication is encrypted, so a prompt looks like an idle session.
+
+**Invariant.** The pacer never sends a connection that sshd would have accepted on a direct network, but drops here. It broke that by guessing: one later login made it forget every overdue login with four exchanges.
+
+**Fix.** The guess is gone, with the trimming of adopted logins that served it. Such logins stay counted, and while only they are counted, one more may start.
+So the server holds at most nine unauthenticated connections, or the prompts and one more. The saved count now goes up to eight, so a finished login is not counted after a restart.
+
+**Test.** `TestPasswordPromptsLockOutNoLaterLogin`, which had 11 to 18 open logins before, and the case "password prompt" of `TestRestartTellsStalledLoginsFromIdleSessions`. On real processes, the server's unfinished logins fell from 15 to 9.
+
+**Cost.** Each session that stays below eight exchanges, such as an unused `ssh -N`, keeps one of the eight slots. Beside eight of them, logins run one at a time, each further such session takes 30 s,
+and a login that stalls in its key exchange delays the next until it continues or ends. A login causes up to four more commits on board.
+With OpenSSH on a loaded machine, one run each, 24 simultaneous commands all started in 10.0 s before and 9.5 s after. Beside eight `ssh -N` sessions they took 5.3 s before and 11.7 s after.

@@ -6,6 +6,9 @@ Status: open.
 
 **Symptom.** With two Dire Wolf processes and noiseless audio, a pull of 2 KiB took 58 to 60 s in full duplex. In half duplex at the same rates it took 60 to 114 s, and once over 3 minutes.
 
-**Cause.** Presumably collisions: the two ends take no turns, and one lost modem frame loses a link frame of up to six. A turn-taking protocol was not attempted.
+**Cause.** Collisions. A trace of the audio showed one in a pull of 2 KiB: at 21 s, both modems started within 20 ms. The lost modem frame cost its whole link frame, whose repair took from 67 to 92 s.
+The station sends a short frame about every 1.4 s, and each can collide with the start of a downlink frame.
+
+Turn-taking needs a setting that says that the channel is half duplex. Parity for fragments, or smaller link frames, would cost airtime on every slow link. None was attempted.
 
 **Test.** The expected failure `modem-2`.

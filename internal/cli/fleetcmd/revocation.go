@@ -16,10 +16,7 @@ import (
 )
 
 func newRevokeDeviceCommand() *cobra.Command {
-	command := session.NewReportCommand("revoke ID", "Revoke a lost or stolen device and its tokens, and cancel its pending streams", func(s *session.Session) error { return removeDevice(s, false) })
-	command.Flags().Bool("cancel-streams", true, "")
-	_ = command.Flags().MarkDeprecated("cancel-streams", "revoke always cancels; retire does not") // The flag exists.
-	return command
+	return session.NewReportCommand("revoke ID", "Revoke a lost or stolen device and its tokens, and cancel its pending streams", func(s *session.Session) error { return removeDevice(s, false) })
 }
 
 func newRetireDeviceCommand() *cobra.Command {
@@ -75,7 +72,8 @@ func removeDevice(s *session.Session, isRetirement bool) error {
 		return fmt.Errorf("device %d is revoked, but its streams cannot be listed: %w", id, err)
 	}
 	return s.PrintResult(result, func(output *session.Table) {
-		output.AddRow(fmt.Sprintf(session.SelectText(isRetirement, "retired device %d; its pending streams will be delivered", "revoked device %d; its pending streams are cancelled"), id))
+		revocation := "revoked device %d; its pending streams are cancelled" + session.SelectText(len(result.Streams) > 0, ", but these may still be delivered", "")
+		output.AddRow(fmt.Sprintf(session.SelectText(isRetirement, "retired device %d; its pending streams will be delivered", revocation), id))
 		if len(result.Streams) > 0 {
 			streamcmd.AddStreamRows(output, result.Streams)
 		}

@@ -48,9 +48,6 @@ class Cluster:
         for process in list(self.processes.values()) + self.clients:
             process.kill()
             process.wait()
-        for engineer in self.engineers:
-            with contextlib.suppress(FileNotFoundError):
-                os.remove(f"/var/run/wireguard/h{os.getpid()}{engineer}.sock")
         if os.environ.get("LOG_DIRECTORY"):
             shutil.copytree(self.directory + "/logs", os.environ["LOG_DIRECTORY"], dirs_exist_ok=True)
         shutil.rmtree(self.directory, ignore_errors=True)
@@ -115,21 +112,6 @@ class Cluster:
 
     def get_device_address(self, engineer):
         return self.profiles[engineer]["device_address"]
-
-    def start_tunnel(self, engineer, wireguard_go=None):
-        if wireguard_go:
-            interface = f"h{os.getpid()}{engineer}"
-            self.commands[engineer] = [wireguard_go, "-f", interface]
-            self.start_node(engineer)
-            wait_until(lambda: os.path.exists(f"/var/run/wireguard/{interface}.sock"), 10)
-            self.namespaces[engineer].run_shell(
-                f"grep -Ev '^(Address|DNS|MTU|Post|Pre[UD])' {self.profile_paths[engineer][:-5]}.conf | wg setconf {interface} /dev/stdin; "
-                f"ip address add {self.get_device_address(engineer)} dev {interface}; ip link set {interface} up mtu 1420; ip route add 10.128.0.0/12 dev {interface}")
-            return
-        self.commands[engineer] = [PASSVPN, "connect", "--tun", "--profile", self.profile_paths[engineer]]
-        self.start_node(engineer)
-        if not wait_until(lambda: "10.128" in self.namespaces[engineer].run_shell("ip route"), 15):
-            raise SetupError(f"the tunnel of {engineer} has no route after 15 s")
 
     def start_node(self, name):
         with open(f"{self.directory}/logs/{name}.log", "ab") as log:

@@ -47,13 +47,6 @@ def get_stream(cluster, stream_id, account="a1", gateway=None):
     return stream
 
 
-def run_json_command(cluster, *arguments, data=b"", account="a1", timeout_s=60):
-    code, output, errors = cluster.run_command(account, *arguments, "--json", data=data, timeout_s=timeout_s)
-    if not output:
-        raise SetupError(f"{arguments} exited with {code}: {errors}")
-    return json.loads(output)
-
-
 def queue_downlink(cluster, byte_count):
     connection = cluster.namespaces["sat-001"].create_socket()
     connection.connect((cluster.get_device_address("a1"), 9000))
@@ -64,19 +57,3 @@ def queue_downlink(cluster, byte_count):
 
 def count_downlink_bytes(cluster):
     return sum(queue["downlink_bytes"] for queue in cluster.call_api("operator", "GET", "queues")[1]["queues"])
-
-
-def read_packets(receiver):
-    packets = []
-    receiver.setblocking(False)
-    with contextlib.suppress(BlockingIOError):
-        for _ in range(100_000):
-            packets.append(receiver.recv(2000))
-    return packets
-
-
-def listen_udp(cluster, name, port):
-    receiver = cluster.namespaces[name].create_socket(socket.SOCK_DGRAM)
-    receiver.setsockopt(socket.SOL_SOCKET, 33, 128 << 20)  # SO_RCVBUFFORCE
-    receiver.bind(("0.0.0.0", port))
-    return receiver
