@@ -35,6 +35,19 @@ The row checksums [missed a stale page](bugs/ops-6.md), and their replacement pa
 | A program that only opens it has 24 MB and 30 further modules, one of them in C | 140 CPU-seconds more for a first `go run ./cmd/passvpn demo` |
 | From its source, not run: a failed write of its log or manifest is fatal, and opening a database writes | A gateway with a full disk would exit or list no history. Today it refuses traffic, and still answers |
 
+### bbolt's own checks
+
+Could bbolt's public API give the same protection? In a file of 110 rows from two transactions, each of 18 pages got the content of each other one in turn, as a stale or misdirected write would do.
+A child process with `debug.SetPanicOnFault` and bbolt 1.5.0 then looked up every key. Of the 306 cases:
+
+| Reader | Right answers | Error or recovered panic | Rows missing, without an error | Fatal error | No result in 3 s |
+|---|---|---|---|---|---|
+| Lookups alone | 170 | 30 | 100 | 6, each a stack overflow | 0 |
+| `Tx.Check` first | 153 | 133 | 6 | 6 | 8 |
+
+A child process would contain the last two columns, but a missing row repeats a command, and `Check` reads the whole file, so it cannot precede each lookup. Checksums of rows were the first design, and missed a stale page.
+Checksums of an opaque file would need all 6 GB read for each call, because only the format says which pages bbolt will read or has written. A rebuild is already the remedy, but something must first notice the damage.
+
 The parser stays until a library has checksums, and only reads on a full disk.
 
 ## Keeping `Apply` free of reads
