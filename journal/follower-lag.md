@@ -110,3 +110,26 @@ It gets no `refused` event, because its unacknowledged bytes may still be saved,
 In the same run, some shards' uploads had no ACK for 10 to 34 s, while a stream of small writes on one of those shards had one every second or two. So the log was committing.
 The ACKs before each gap came in pairs of about 2.7 kB. A client has at most two partial appends in flight. The turn of each second saved *copies* of them, but their calls were answered only once they got credit.
 So after two turns the leader had no bytes left to save, and the client sent none. A payload that a turn completes is now proposed itself. A test with a throttled shard and pieces of 2 KiB stopped for good before, and progresses every second now.
+
+## A test of backfill
+
+A model tester that wrote none of it tried to break backfill. `TestIncompleteReplicasLeaveTwoCopiesOfEachPayload` withholds backfill during moves, demotions, power losses and wipes,
+and counts each retained payload's copies every 20 ms of virtual time. With `hasAllCommits` reduced to Raft's match, 4 of 40 seeds fail.
+The simulator's new seeds from 7500000000 passed 80 of 80 with that mutation, because they notice only a loss.
+
+No sequence with one lost disk at a time lost a byte. Three other faults were found:
+
+| Fault | Cause and fix |
+|---|---|
+| `status` stopped showing `rebuilding` while a payload had one copy, in 3 of 300 seeds | The incomplete replica was the leader, and only followers had that state. `IsRebuilding` now covers both |
+| Reads filled the disk of a full replica, which then stalled | Each read stored the missing payload, without backfill's check of the space. It is now passed on without a copy |
+| After two lost disks, a shard that was moving stayed `rebuilding` for ever | A payload is lost only if every member says so, and a wiped member that is no longer placed has no replica to answer. Its host now does, if the asker knows the current placement |
+
+Giving up on a silent member by time, or when it is drained, was rejected on paper: it may return with the only copy, which P1 covers. Starting it on an empty disk is the operator's explicit consent.
+
+Real processes ran stored downloads and uploads with 16 Mbit/s to one gateway, once for each of five schedules. During its backfill, a holder was wiped, killed, corrupted or rolled back, or all gateways lost power.
+In the fifth, release 0.3 lost power while that gateway lagged, this build took over, and a holder was wiped. Every saved byte arrived. The machine was saturated, so no run's timing was valid.
+While that gateway was the only follower of 30 Mbit/s of downloads, ACKs paused for up to 7.6 s, and for 28.8 s in the fifth run, which also broke P3.
+
+Four scenarios had failed P5 under load. They passed twice on the builds before and after backfill, side by side, at load averages of 124 to 287. With all eight runs on two busy cores, both builds failed P5 and P3.
+So the cause is starvation. One result differed: the new build refused 116 rows with `no_quorum` although a quorum existed, and the old one 1, because a known leader now gets 8 s instead of 30. None of them was delivered.

@@ -43,7 +43,7 @@ func (c *Core) getReplicaHealth() replicaHealth {
 	health.LacksDescriptors = lacksDescriptors()
 	for _, replica := range c.Replication.GetStatus() {
 		health.DivergedGateways = append(health.DivergedGateways, replica.Diverged...)
-		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
+		if replica.IsRebuilding {
 			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -84,7 +85,7 @@ func TestReturnedFollowerBecomesCompleteUnderSustainedLoad(t *testing.T) {
 
 // startIncompleteFollower returns a cluster in which nodes[2] has every entry, but cannot receive the payloads until restorePath.
 func startIncompleteFollower(t *testing.T) (c *testCluster, restorePath func()) {
-	c = newCluster(t, 1, 4, 3, 1)
+	c = newCluster(t, 1, 5, 3, 1)
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	c.nodes[2].isIsolated = true
@@ -142,4 +143,94 @@ func TestOmittedPayloadIsNotLostWhileItsHolderIsDown(t *testing.T) {
 	restorePath()
 	c.nodes[0].isIsolated = false
 	c.requireConvergence()
+}
+
+func TestIncompleteLeaderIsReportedAsRebuilding(t *testing.T) {
+	c, restorePath := startIncompleteFollower(t)
+	incomplete := c.nodes[2]
+	c.crashNodes(c.nodes[0])
+	c.nodes[1].host.TransferLeadership()
+	c.waitUntil("the incomplete leader", convergenceTimeout, func() bool { return incomplete.isLeading(0) })
+	if c.RunFor(time.Second); !incomplete.getStatus(0).IsRebuilding {
+		c.failTest("%s lacks payloads, and is not reported as rebuilding", incomplete.name)
+	}
+	restorePath()
+	c.waitUntil("the end of the rebuild", convergenceTimeout, func() bool { return !incomplete.getStatus(0).IsRebuilding })
+}
+
+func TestReadsOfMissingPayloadsDoNotFillAFullDisk(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	full := c.nodes[2]
+	c.limitFreeSegments(fullSegmentCount-1, full)
+	c.RunFor(time.Second)
+	c.commitCommands(0, 40, bulkPayloadBytes, false)
+	c.RunFor(time.Second)
+	machine, correctCount := full.machines[0], 0
+	for _, index := range slices.Sorted(maps.Keys(machine.Payloads)) {
+		machine.group.ReadPayload(index, func(payload []byte, _ error) {
+			if stored := machine.Payloads[index]; bytes.Equal(payload, buildPayload(stored.ID, stored.ByteCount)) {
+				correctCount++
+			}
+		})
+		c.RunFor(200 * time.Millisecond)
+	}
+	if c.RunFor(5 * time.Second); correctCount != 40 {
+		c.failTest("%d reads returned their payload, expected 40", correctCount)
+	}
+	c.requireFreeSegments(fullSegmentCount-2, full)
+	full.disk.SetCapacity(1 << 30)
+	c.requireConvergence()
+}
+
+func (c *testCluster) countLostPayloads(node *testNode) (lostCount int) {
+	for _, index := range slices.Sorted(maps.Keys(node.machines[0].Payloads)) {
+		node.machines[0].group.ReadPayload(index, func(_ []byte, err error) {
+			if errors.Is(err, ErrPayloadLost) {
+				lostCount++
+			}
+		})
+	}
+	c.RunFor(5 * time.Second)
+	return lostCount
+}
+
+// Both holders lose their disks, which no promise covers. The group must still become usable.
+func TestRebuildEndsOnceTheLastHolderReturnsOnAnEmptyDisk(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		c, restorePath := startIncompleteFollower(t)
+		c.crashNodes(c.nodes[:2]...)
+		c.nodes[0].disk, c.nodes[1].disk = vfs.NewMemory(), vfs.NewMemory()
+		restorePath()
+		c.startNodes(c.nodes[1])
+		c.RunFor(5 * time.Second)
+		c.nodes[1].host.OverrideRecovery(0)
+		if isMoved {
+			c.setReplicas(0, 1, 2, 3)
+		}
+		if c.RunFor(time.Minute); c.findLeader() == nil || c.countLostPayloads(c.nodes[2]) > 0 {
+			c.failTest("isMoved %t: expected a leader, and no lost payload while %s may return with it", isMoved, c.nodes[0].name)
+		}
+		c.startNodes(c.nodes[0])
+		c.waitUntil("the end of the rebuild", time.Minute, c.isSettled)
+		if lostCount := c.countLostPayloads(c.findLeader()); lostCount != 10 {
+			c.failTest("isMoved %t: %d payloads are reported lost, expected 10", isMoved, lostCount)
+		}
+	}
+}
+
+func TestPayloadIsNotLostForAReplicaThatMissedTheMoveOfItsHolders(t *testing.T) {
+	for _, knowsPlacement := range []bool{false, true} {
+		c, restorePath := startIncompleteFollower(t)
+		incomplete, previous := c.nodes[2], slices.Clone(c.placements)
+		incomplete.isIsolated = true
+		restorePath()
+		if c.setReplicas(0, 2, 3, 4); !knowsPlacement {
+			incomplete.host.SetPlacements(previous, true)
+		}
+		c.waitUntil("the move", convergenceTimeout, func() bool { return c.nodes[0].host.groups[0] == nil && c.nodes[1].host.groups[0] == nil })
+		incomplete.isIsolated, c.nodes[3].isIsolated, c.nodes[4].isIsolated = false, true, true
+		if lostCount := c.countLostPayloads(incomplete); lostCount > 0 {
+			c.failTest("knowsPlacement %t: %d payloads are reported lost", knowsPlacement, lostCount)
+		}
+	}
 }

@@ -278,6 +278,8 @@ type GroupStatus struct {
 	HasOnlyLog bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
+	// IsRebuilding says that the replica lacks entries or payloads, and waits for no silent voter. A leader can lack payloads too.
+	IsRebuilding bool
 	// IsEmpty says that the replica has no log.
 	IsEmpty bool
 	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
@@ -307,6 +309,8 @@ func (h *Host) GetStatus() []GroupStatus {
 		case !g.mayCampaign() || !g.isComplete():
 			status.State = StateRebuilding
 		}
+		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && len(status.Awaited) == 0 ||
+			status.State == StateLeader && !g.isComplete()
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -393,6 +393,8 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 		} else if g := h.groups[next.Group]; g != nil {
 			g.hasInput = true
 			g.receiveMessage(remote.id, next)
+		} else if next.Repair != nil {
+			h.answerRepairWithoutReplica(remote, next)
 		}
 	}
 	h.scheduleFlush()

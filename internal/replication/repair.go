@@ -30,6 +30,8 @@ var ErrPayloadLost = fmt.Errorf("%w: it is damaged on every replica", ErrPayload
 type repair struct {
 	Index    uint64
 	IsAnswer bool
+	// PlacementEpoch is the asker's.
+	PlacementEpoch uint64 `cbor:",omitempty"`
 }
 
 type repairKey struct{ peer, index uint64 }
@@ -115,8 +117,21 @@ func (g *group) repairPayload(index uint64, cause error, done func([]byte, error
 }
 
 func (g *group) requestRepair(index uint64) {
-	for _, id := range g.storage.Members.ListAll() {
-		g.sendMessage(id, &message{Repair: &repair{Index: index}})
+	for _, id := range g.listPossibleHolders() {
+		g.sendMessage(id, &message{Repair: &repair{Index: index, PlacementEpoch: g.host.placements[g.id].Epoch}})
+	}
+}
+
+// listPossibleHolders includes the placement, because this replica may not have applied a move.
+func (g *group) listPossibleHolders() []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.storage.Members.ListAll(), g.listPlacedIDs()))))
+}
+
+// answerRepairWithoutReplica reports no copy, as a member does that lost its disk while the group was moving away from it.
+// It ignores an asker with an earlier placement, which does not know where the copy has gone.
+func (h *Host) answerRepairWithoutReplica(from *peer, request *message) {
+	if epoch := h.placements[request.Group].Epoch; !request.Repair.IsAnswer && epoch > 0 && request.Repair.PlacementEpoch >= epoch {
+		from.urgent = append(from.urgent, &message{Group: request.Group, Repair: &repair{Index: request.Repair.Index, IsAnswer: true}})
 	}
 }
 
@@ -176,7 +191,7 @@ func (g *group) tickRepairs() {
 }
 
 func (g *group) isDamagedOnAllMembers(damaged *damagedPayload) bool {
-	return damaged.isCorrupt && !slices.ContainsFunc(g.storage.Members.ListAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
+	return damaged.isCorrupt && !slices.ContainsFunc(g.listPossibleHolders(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
 }
 
 // sendRepairCopy ignores a repeated request while the answer is on its way, because more copies would delay it.
@@ -206,16 +221,25 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 	case request.IsAnswer && damaged != nil && len(payloads) == 0:
 		damaged.damagedPeers = append(damaged.damagedPeers, from)
 	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(payloads) == 1 && damaged.location.Matches(payloads[0]):
-		source := damaged.location
-		damaged.isWriting = true
-		g.writeRecord(record{Repaired: index}, payloads[0], func(target wal.Location) {
-			if damaged.isWriting = false; g.storage.Payloads.GetLocation(index) == source {
-				g.storage.Payloads.SetLocation(index, target)
-				if g.damaged[index] == damaged {
-					delete(g.damaged, index)
-				}
-				damaged.finishReads(payloads[0], nil)
+		g.storeRepairCopy(index, damaged, payloads[0])
+	}
+}
+
+// storeRepairCopy leaves a missing payload to backfill.go while the disk is full, because reads could otherwise copy the whole backlog.
+func (g *group) storeRepairCopy(index uint64, damaged *damagedPayload, payload []byte) {
+	source := damaged.location
+	setLocation := func(target wal.Location) {
+		if damaged.isWriting = false; g.storage.Payloads.GetLocation(index) == source {
+			g.storage.Payloads.SetLocation(index, target)
+			if g.damaged[index] == damaged {
+				delete(g.damaged, index)
 			}
-		})
+			damaged.finishReads(payload, nil)
+		}
+	}
+	if damaged.isWriting = true; payloadstore.IsMissing(source) && !g.host.mayStorePayloads(false) {
+		setLocation(source)
+	} else {
+		g.writeRecord(record{Repaired: index}, payload, setLocation)
 	}
 }

@@ -82,6 +82,9 @@ func (s *simulation) scheduleFaults() {
 	if s.roamsDevices {
 		kinds = roamingFaultKinds
 	}
+	if s.delaysBackfill {
+		kinds = backfillFaultKinds
+	}
 	if len(s.recorders) > 0 {
 		kinds = slices.Concat(kinds, recorderFaultKinds, recorderFaultKinds)
 	}

@@ -68,6 +68,8 @@ type scenario struct {
 	targetsSpacecraft bool
 	// roamsDevices selects roamingFaultKinds, and has payloads open most streams.
 	roamsDevices bool
+	// delaysBackfill selects backfillFaultKinds.
+	delaysBackfill bool
 	// hasLargeDownloads makes every download long enough for its client's gateway to fetch it.
 	hasLargeDownloads bool
 	// recorderLimitBytes is the setting of every recorder.

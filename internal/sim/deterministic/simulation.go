@@ -65,6 +65,9 @@ type Options struct {
 	LosesCounters bool
 }
 
+// FirstBackfillSeed starts the seeds, up to FirstOrderSeed, in which gateways fail while another lacks payloads.
+const FirstBackfillSeed = 7_500_000_000
+
 // FirstOrderSeed starts the seeds, up to FirstRoamingSeed, that have many small streams, some with dependencies, and uplink-only passes.
 const FirstOrderSeed = 15_000_000_000
 
@@ -156,6 +159,9 @@ func Run(options Options) (result Result) {
 	} else if options.Seed >= FirstRoamingSeed && options.Seed < FirstUplinkOnlySeed {
 		s.roamsDevices, s.faultCount, s.streamCount, s.maxUplinkBytes, s.maxDownlinkBytes, s.accessLoss = true, 120, 3*s.streamCount, 32<<10, 32<<10, 0.05
 		s.segmentBytes = max(s.segmentBytes, 256<<10) // The history of so many streams would fill a smaller one.
+	} else if options.Seed >= FirstBackfillSeed && options.Seed < FirstOrderSeed {
+		s.delaysBackfill, s.faultCount, s.streamCount = true, 6+s.faultCount/4, 20+s.streamCount
+		s.segmentBytes = max(s.segmentBytes, 256<<10)
 	}
 	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)

@@ -100,6 +100,13 @@ func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
 	}
 }
 
+func TestDiskLossDuringABackfillLosesNoByte(t *testing.T) {
+	const name = "fault while a gateway is rebuilding: empty disk"
+	if counts := runSeeds(t, []uint64{FirstBackfillSeed, FirstBackfillSeed + 1}); counts[name] == 0 {
+		t.Errorf("the count of %s is 0", name)
+	}
+}
+
 func TestOverrideFromAnOldDiskRunsNoCancelledStream(t *testing.T) {
 	counts := runSeeds(t, []uint64{FirstOverrideSeed + 5, FirstOverrideSeed + 42, FirstOverrideSeed + 191, FirstOverrideSeed + 262, FirstOverrideSeed + 426})
 	for _, name := range []string{"cancellation before the loss", "stream failed across an override"} {
