@@ -466,3 +466,24 @@ It found `rescue-1`. A handshake with the rescue process replaces the gateways' 
 | `TestIdleSessionsDoNotBlockNewLogins` | Expects one such login at a time instead of eight, and now also 100 complete logins in a row |
 | `TestLoginsOfAnEarlierProcessAreCounted`, `TestResumedLoginsAreNotIdleSessions` | One expectation each falls from 8 to 1 |
 | `TestRestartTellsStalledLoginsFromIdleSessions` | Its sessions of six exchanges now count as prompts. Its idle ones have ten |
+
+## Second reading of backfill and the 8 s answer (5717c1ef to e5b377e6)
+
+By a model tester that wrote none of it. [Its tests](follower-lag.md#a-test-of-backfill) found three faults.
+
+| Test | Verdict |
+|---|---|
+| `TestLogIsBoundedDuringALongRebuild` | As strict. Payloads no longer prolong a rebuild, so it blocks the image. The limit is the same, and only the commands of the rebuild now count towards it |
+| `TestRebuildOfManyGroupsWastesLittleOfASlowPath` | As strict. Applied entries no longer imply payloads, so it waits for both, within the same time and bytes |
+| `TestReturningFollowerCatchesUpUnderSaturation` | Accepted. Omission alone could now meet its bound on the lag, so it also needs a complete follower. That has 30 s more |
+| `TestVerySlowFollowerStopsThrottling` | Stricter: 1.1 s instead of 1.6 |
+| `TestLargeClusterWaitsForItsShareOfAFollower` | The same: the deleted constant was 3 s |
+| `TestNewLeaderDoesNotWaitForTheSnapshotsPayloads` | The same body under a new name. The earlier code met its limit too, so `TestGroupCommitsSoonAfterASecondFaultWhileAFollowerIsBehind` is what checks that name's claim |
+| `TestEnvelopeKeepsEveryRaftField` | Stricter: it has an omitted payload too |
+| `TestNewLeaderIsListedAsElectedWhileItsFollowerCatchesUp`, `TestElectedLeaderIsKnownUntilItStepsDownOrDies` | Deleted rightly: nothing lists or announces an elected leader any more |
+| `TestQuorumTimerWaitsForAnElectedLeader`, replaced | As strict: both exact timeouts are still checked, and 8 s is now a literal |
+
+| Limit | Verdict |
+|---|---|
+| A client that changes gateway without a quorum gets no answer on its open connections | Accepted as a fair trade, by reading. The new gateway must commit its ownership before it speaks for a connection. Silence acknowledges nothing, and the client repeats its bytes, or fails with its own timeout. It was too narrow: it lasts until the shard commits, also if that has a quorum and is only slow. The guarantee now says that |
+| `no_quorum` after 8 s with a known leader | Accepted, and added to the guarantee. The name is inexact if the shard is only slow, but the refusal is true: none of 116 such rows on starved gateways was delivered |

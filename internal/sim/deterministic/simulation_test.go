@@ -102,7 +102,7 @@ func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
 
 func TestDiskLossDuringABackfillLosesNoByte(t *testing.T) {
 	const name = "fault while a gateway is rebuilding: empty disk"
-	if counts := runSeeds(t, []uint64{FirstBackfillSeed, FirstBackfillSeed + 1}); counts[name] == 0 {
+	if counts := runSeeds(t, []uint64{FirstBackfillSeed + 1, FirstBackfillSeed + 7}); counts[name] == 0 {
 		t.Errorf("the count of %s is 0", name)
 	}
 }
