@@ -18,6 +18,13 @@ the queue on board, the inbox's share on the ground, and the collector's rounds.
 
 The agent's 512 parts had a second effect: they kept half of the queue on board free for replies. Without them the outbox fills any queue, which is why normal files leave room too.
 
+### The room must not depend on the pause
+
+**Invariant.** Bulk files never take the part of the ground's share that is kept for higher priorities. Only the pause kept it, and that is computed every 250 ms from committed bytes.
+At 100 Mbit/s and a share of 32 MiB, bulk files passed their 26 MiB by 0.8 to 7.7 MiB. On busy cores an expedited file of 2 MiB then waited for ever, in 8 of 20 runs of
+`TestFilesOvertakeBulkFilesThatFillBothQueues`. The link now checks each segment against the priority's limit, counting the bytes on their way to the log, as it already did for the whole share.
+The excess was then at most 0.4 MiB, and 30 of 30 runs passed. Bytes that wait in memory for a bucket are not counted, so a failing store can still pass the limit by those.
+
 ## Order and lifetime
 
 The agent hands a file to the spacecraft at once, in a gap. A rule that only the agent applies therefore changes nothing until the queue is full. Options, none built but the last:

@@ -57,6 +57,32 @@ func TestEachPriorityOfInboxStreamsLeavesRoomForTheHigherOnes(t *testing.T) {
 	}
 }
 
+func TestBulkBurstBetweenPressureUpdatesLeavesRoomForExpeditedFiles(t *testing.T) {
+	f := startStreamLimitFixture(t, "")
+	q := f.hosts["leader"].replicas[1].queues[1]
+	const chunkBytes, bulkNumber, expeditedNumber = 64 << 10, 1, 3
+	q.Spacecraft.DownlinkLimitBytes = 3 * 16 * chunkBytes
+	for number, priority := range map[uint64]fleet.Priority{bulkNumber: fleet.PriorityBulk, expeditedNumber: fleet.PriorityExpedited} {
+		spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: priority, Lifetime: time.Hour}
+		q.store.SaveReports([]custody.Report{{Number: number, Spec: spec, Saved: 32 * chunkBytes}})
+	}
+	f.RunFor(time.Second)
+	q.receiver.Pressure.UpdatePressure()
+	receiveBurst := func(number uint64) (chunkCount uint64) {
+		for ; q.store.GetStorageClass(1, number, true) != admission.StorageNone && q.store.HasSpace(1, 0, false); chunkCount++ {
+			q.receiver.SaveData(number, chunkCount*chunkBytes, make([]byte, chunkBytes))
+		}
+		f.RunFor(time.Second)
+		return chunkCount
+	}
+	if chunkCount := receiveBurst(bulkNumber); chunkCount != 13 || !q.receiver.Pressure.IsPaused(q.Queue.GetStream(bulkNumber)) {
+		t.Errorf("the bulk stream took %d of 16 chunks, expected 13 and a pause", chunkCount)
+	}
+	if chunkCount := receiveBurst(expeditedNumber); chunkCount != 3 {
+		t.Errorf("the expedited stream took %d chunks, expected the other 3", chunkCount)
+	}
+}
+
 func TestLongestInboxStreamFinishesWhenIncompleteOnesFillTheShare(t *testing.T) {
 	f := startStreamLimitFixture(t, "")
 	q := f.hosts["leader"].replicas[1].queues[1]

@@ -63,6 +63,14 @@ func (c customerPressure) pausesInbox(priority fleet.Priority) bool {
 	return c.storage == admission.PressureFull || priority-fleet.PriorityBulk < c.pausedInboxCount
 }
 
+// countFullPriorities returns how many priorities, from the lowest, have reached their part of limitBytes.
+func countFullPriorities(limitBytes, heldBytes int64) (count fleet.Priority) {
+	for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited && heldBytes >= admission.LimitInboxUsage(limitBytes, priority); priority++ {
+		count++
+	}
+	return count
+}
+
 func newBackpressure(receiver *Receiver) *Backpressure {
 	p := &Backpressure{Context: receiver.Context, receiver: receiver, byCustomer: map[fleet.CustomerID]customerPressure{}, readOffsets: map[uint64]uint64{}}
 	p.trickleBytes = map[fleet.CustomerID]int64{}
@@ -121,9 +129,12 @@ func (p *Backpressure) observeStream(number uint64, stream *custody.Stream) {
 	}
 }
 
-// GetStorageClass implements link.Store.
+// GetStorageClass implements link.Store. It does not wait for an inbox's pause, before which bulk files could take the room of the higher priorities.
 func (p *Backpressure) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass {
 	pressure := p.byCustomer[customer]
+	if p.shareBytes > 0 {
+		pressure.pausedInboxCount = max(pressure.pausedInboxCount, countFullPriorities(p.shareBytes, p.countHeldBytes(customer)))
+	}
 	if !pressure.pausesInbox(fleet.PriorityBulk) && pressure.storage == admission.PressureNone {
 		return admission.StorageDefault
 	}
@@ -145,13 +156,18 @@ func (p *Backpressure) GetStorageClass(customer fleet.CustomerID, number uint64,
 // HasSpace implements link.Store. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
 // The pressure lags by up to PressurePollInterval, in which one stream could also fill the reserve.
 func (p *Backpressure) HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
-	freeBytes := p.shareBytes - p.Queue.GetCustomerUsage(customer).InboundBytes - p.receiver.customerPendingBytes[customer]
+	freeBytes := p.shareBytes - p.countHeldBytes(customer)
 	fitsShare := p.shareBytes == 0 || precedingBytes < uint64(max(freeBytes, 0))
 	if fitsShare && p.Shard.GetFreeBytes() > 0 && p.byCustomer[customer].storage != admission.PressureFull {
 		return true
 	}
 	p.scheduleUpdate()
 	return isSmall && p.hasReserve(customer, p.receiver.pendingBytes)
+}
+
+// countHeldBytes includes the received bytes that are on their way to the log.
+func (p *Backpressure) countHeldBytes(customer fleet.CustomerID) int64 {
+	return p.Queue.GetCustomerUsage(customer).InboundBytes + p.receiver.customerPendingBytes[customer]
 }
 
 func (p *Backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
@@ -242,9 +258,7 @@ func (p *Backpressure) UpdatePressure() {
 		usage := p.Queue.GetCustomerUsage(customer)
 		limitBytes := min(p.shareBytes, usage.InboundBytes+p.countReceivableDiskBytes(customer))
 		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
-		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited && usage.InboundBytes >= admission.LimitInboxUsage(limitBytes, priority); priority++ {
-			pressure.pausedInboxCount++
-		}
+		pressure.pausedInboxCount = countFullPriorities(limitBytes, usage.InboundBytes)
 		if p.Totals.IsExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
 		} else if pressure.pausedInboxCount > 0 && p.receiver.side.PassesThrough() {
