@@ -487,3 +487,22 @@ By a model tester that wrote none of it. [Its tests](follower-lag.md#a-test-of-b
 |---|---|
 | A client that changes gateway without a quorum gets no answer on its open connections | Accepted as a fair trade, by reading. The new gateway must commit its ownership before it speaks for a connection. Silence acknowledges nothing, and the client repeats its bytes, or fails with its own timeout. It was too narrow: it lasts until the shard commits, also if that has a quorum and is only slow. The guarantee now says that |
 | `no_quorum` after 8 s with a known leader | Accepted, and added to the guarantee. The name is inexact if the shard is only slow, but the refusal is true: none of 116 such rows on starved gateways was delivered |
+
+## Second reading of the polled relay, the package splits and three limits
+
+By a model tester that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| Trunks in order, and batches of up to 20 ms (e40d858b) | As hard as the workload says. `network.csv` has no reordering or jitter, so those were artefacts. Each packet is impaired once, by the slice or the sending gateway, and batches and polling can only add delay. A packet from a gateway takes the row that is active when its batch arrives, so a change of rows acts up to 20 ms early |
+| sim/ground/trunk_test.go, shaper_test.go, frame_test.go | As strict, but with a gap. Of 14 planted bugs they found 9. Three others omitted the delay, applied it twice, or lost every shaped packet: `TestPartsImpairEachDirectionOnce` now finds those. The last two only make batches or drops earlier |
+| `cpu_load` by UDP (806b7d83) | Accepted. A lost or late report can only turn a refusal into a violation or move its sample by a batch, and the checker is unchanged |
+| The start of a part (0e94a055) | Accepted. The run file is written by `prepare`, and page faults that overlap the run can only slow its clients |
+| Splits of edge, shard/server and custody (4e6dfa92, 0a37d8a0, 98efc5d7) | Equivalent, by a comparison of the lines that did not merely move, in edge and shard/server and in custody's dispatch. A leader may capture its machine, because only a snapshot or the migration barrier replaces that, and both precede serving |
+| Their tests | As strict. `TestEveryOperationHasOneRule` fails for no rule and for two. The accessors read the same fields, and `IsIdle` checks more |
+
+| Limit | Verdict |
+|---|---|
+| A lost disk loses up to 10 s of overload's events | Accepted. Each sender has its answer, and nothing was saved. A commit for each refusal would add to the overload |
+| On a full disk, a restarted agent repeats the streams beyond about 128 | Accepted. It costs airtime, and no file is lost. Holding the streams back instead would keep the disk full |
+| An expiry across a restart of the agent is `unconfirmed`, even if the file never left | Accepted. The event is true, since it says *may*, and the file stays on board. A denial needs a record that a full disk or a restore can lose |
