@@ -154,24 +154,18 @@ func (b *writeBatcher) sendSharedCall() {
 	protocol.MethodAppend.Call(b.host.router, b.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		b.callCount, b.appendCount = b.callCount-1, b.appendCount-len(handles)
 		b.scheduleCalls()
+		var reply protocol.AppendReply
 		rest := options.Payload
 		for index, handle := range handles {
 			request := &batch.Appends[index]
-			if reply := getAppendReply(replies, index); err == nil && reply.Failure == protocol.FailureMustWait {
+			if reply = replies.DecodeReply(index); err == nil && reply.Failure == protocol.FailureMustWait {
 				handle.sendAppend(*request, rest[:request.ByteCount])
 			} else {
-				handle.finishAppend(reply, err)
+				handle.finishAppend(&reply, err)
 			}
 			rest = rest[request.ByteCount:]
 		}
 	})
-}
-
-func getAppendReply(replies protocol.AppendReplies, index int) *protocol.AppendReply {
-	if index >= len(replies) {
-		return &protocol.AppendReply{Failure: protocol.ReplyNotFound.Failure}
-	}
-	return &replies[index]
 }
 
 // sendSeparately gives each of the handle's appends its own call.
@@ -192,6 +186,6 @@ func (h *Handle) sendAppend(request protocol.AppendRequest, payload []byte) {
 	options.Payload, options.Cost, options.IsUplink = payload, 1, true
 	h.Calls[callID] = protocol.MethodAppend.Call(h.host.router, h.writes.customer.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		delete(h.Calls, callID)
-		h.finishAppend(getAppendReply(replies, 0), err)
+		h.finishAppend(new(replies.DecodeReply(0)), err)
 	})
 }

@@ -156,8 +156,8 @@ type AppendBatch struct {
 	IsOnTick bool
 }
 
-// AppendReplies has an element for each one of an AppendBatch.
-type AppendReplies []AppendReply
+// AppendReplies has an encoded AppendReply for each element of an AppendBatch. A decoded one is ten times as large, and would be most of a write's garbage.
+type AppendReplies [][]byte
 
 // AppendReply has no Status if Version is zero.
 type AppendReply struct {

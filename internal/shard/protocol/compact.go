@@ -49,9 +49,8 @@ func (b *AppendBatch) ReadFields(reader *wire.Reader) {
 
 func (r *AppendReplies) AppendFields(buffer []byte) []byte {
 	buffer = wire.AppendVarints(buffer, uint64(len(*r)))
-	for index := range *r {
-		reply := &(*r)[index]
-		buffer = appendStatus(reply.Version.appendFields(wire.AppendVarints(buffer, uint64(reply.Failure))), &reply.Status)
+	for _, reply := range *r {
+		buffer = wire.AppendBytes(buffer, reply)
 	}
 	return buffer
 }
@@ -59,8 +58,27 @@ func (r *AppendReplies) AppendFields(buffer []byte) []byte {
 func (r *AppendReplies) ReadFields(reader *wire.Reader) {
 	*r = make(AppendReplies, reader.ReadVarint(MaxBatchLength))
 	for index := range *r {
-		(*r)[index] = AppendReply{wire.ReadUnsigned[Failure](reader), readStatusVersion(reader), readStatus(reader)}
+		(*r)[index] = reader.ReadBytes()
 	}
+}
+
+// DecodeReply returns the failure of ReplyNotFound if the element at index is missing or malformed.
+func (r AppendReplies) DecodeReply(index int) (reply AppendReply) {
+	if index < len(r) {
+		reader := wire.NewUnversionedReader(r[index])
+		if reply.ReadFields(&reader); !reader.HasFailed() {
+			return reply
+		}
+	}
+	return AppendReply{Failure: ReplyNotFound.Failure}
+}
+
+func (r *AppendReply) AppendFields(buffer []byte) []byte {
+	return appendStatus(r.Version.appendFields(wire.AppendVarints(buffer, uint64(r.Failure))), &r.Status)
+}
+
+func (r *AppendReply) ReadFields(reader *wire.Reader) {
+	*r = AppendReply{wire.ReadUnsigned[Failure](reader), readStatusVersion(reader), readStatus(reader)}
 }
 
 func (r *WatchRequest) AppendFields(buffer []byte) []byte {

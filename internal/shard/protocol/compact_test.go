@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-var compactTypes = []reflect.Type{reflect.TypeFor[AppendBatch](), reflect.TypeFor[AppendReplies](), reflect.TypeFor[WatchRequest](), reflect.TypeFor[StreamReply]()}
+var compactTypes = []reflect.Type{reflect.TypeFor[AppendBatch](), reflect.TypeFor[AppendReplies](), reflect.TypeFor[AppendReply](), reflect.TypeFor[WatchRequest](), reflect.TypeFor[StreamReply]()}
 
 // fillValue sets every transmitted field, so that a new one fails the test until it is encoded.
 func fillValue(value reflect.Value, random *rand.Rand) {

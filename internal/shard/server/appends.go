@@ -20,10 +20,14 @@ func (t *writerTable) buildStatusReply(w *writer) protocol.StreamReply {
 	return protocol.StreamReply{Status: new(w.status), Version: protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}}
 }
 
+const typicalReplyBytes = 32
+
 // appendCall is answered once each of its appends has a reply.
 type appendCall struct {
 	*rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]
+	// replies has parts of buffer.
 	replies      protocol.AppendReplies
+	buffer       []byte
 	pendingCount int
 }
 
@@ -32,27 +36,28 @@ type pendingAppend struct {
 	protocol.AppendRequest
 	payload []byte
 	call    *appendCall
-	reply   *protocol.AppendReply
+	index   int
 	// table and writer are set once the stream is found.
 	table  *writerTable
 	writer *writer
 }
 
-// finishReply follows the assignment of p.reply.
-func (p *pendingAppend) finishReply() {
-	if p.call.pendingCount--; p.call.pendingCount == 0 {
-		p.call.Reply(p.call.replies, nil)
+func (p *pendingAppend) sendReply(reply *protocol.AppendReply) {
+	call, start := p.call, len(p.call.buffer)
+	call.buffer = reply.AppendFields(call.buffer)
+	call.replies[p.index] = call.buffer[start:]
+	if call.pendingCount--; call.pendingCount == 0 {
+		call.Reply(call.replies, nil)
 	}
 }
 
 func (p *pendingAppend) sendFailure(failure protocol.Failure) {
-	p.reply.Failure = failure
-	p.finishReply()
+	p.sendReply(&protocol.AppendReply{Failure: failure})
 }
 
 func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]) {
 	count, payload := len(incoming.Request.Appends), incoming.Payload
-	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), count}, make([]pendingAppend, count)
+	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), make([]byte, 0, count*typicalReplyBytes), count}, make([]pendingAppend, count)
 	call.OnCancel(func() {
 		for index := range appends {
 			if w := appends[index].writer; w != nil {
@@ -62,7 +67,7 @@ func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, pro
 	})
 	for index := range appends {
 		next := &appends[index]
-		next.AppendRequest, next.call, next.reply = incoming.Request.Appends[index], call, &call.replies[index]
+		next.AppendRequest, next.call, next.index = incoming.Request.Appends[index], call, index
 		length := min(uint64(next.ByteCount), uint64(len(payload)))
 		next.payload, payload = payload[:length], payload[length:]
 		r.handleAppend(next)
@@ -157,13 +162,14 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 		t.shard.handleAppend(p)
 		return
 	}
+	var reply protocol.AppendReply
 	if !w.isRefusalPending() {
-		p.reply.Status, p.reply.Version = w.status, protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}
+		reply.Status, reply.Version = w.status, protocol.StatusVersion{Fence: t.shard.fence, Counter: w.version}
 		// The caller ignores the reply to a repeated call if it has received an earlier one.
 		if result.HasAppended && p.call.IsPending() {
 			w.repliedID, w.repliedVersion = p.Attachment.HandleID, w.version
 		}
 	}
-	p.finishReply()
+	p.sendReply(&reply)
 	t.proposeParkedAppends(stream, w)
 }

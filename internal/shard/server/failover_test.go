@@ -29,7 +29,7 @@ func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
 		key := protocol.AttachmentKey{Stream: id}
 		client.CallForStream(l.Host.Host, id, protocol.MethodWatch, protocol.WatchRequest{Attachment: key}, rpc.Options{}, countDenial)
 		protocol.MethodAppend.Call(l.router, 1, protocol.AppendBatch{Appends: []protocol.AppendRequest{{Attachment: key}}}, rpc.Options{}, func(replies protocol.AppendReplies, _ []byte, _ error) {
-			countDenial(protocol.StreamReply{}, protocol.FailureErrors[replies[0].Failure])
+			countDenial(protocol.StreamReply{}, protocol.FailureErrors[replies.DecodeReply(0).Failure])
 		})
 		client.CallForStream(l.Host.Host, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id}, rpc.Options{}, countDenial)
 		l.StartRead(id, 0, func(_ []byte, err error) { countDenial(protocol.StreamReply{}, err) })
