@@ -516,3 +516,72 @@ Real power loss, separate machines and the 150-minute gap were not part of this 
 
 At 5e3f4a6, before the data loops and the event-driven edge, four ssh sessions, scp and three curl transfers through stock WireGuard all survived a real-time gap of 150 minutes.
 Each gateway, the next pass's station and the spacecraft were killed once in it. The last transfer ended 42 s after AOS.
+
+# The sixth audit
+
+It followed recorders, overload control, the blob store, rollouts, `run`, the registry, grants and updates. Earlier audits had tested streams, and each of those features had been tested alone.
+This one drives all of them in one deployment, while every role fails. A model that wrote none of the code wrote its endpoints and its checker, which are not in this repository.
+
+## Method
+
+- **Deployment.** Three gateways, each pinned to one core; three stations, two of them with recorders; four spacecraft with eight agents; a mock S3 store and a webhook. Each node has a network namespace.
+- **Plan.** Passes of 20 to 30 s with a handover. Six in ten are lossy, one-way, cut short or failed. Queues hold 48 MiB, and over half of the traffic goes to one spacecraft.
+- **Load.** For 300 s, three customers use kernel TCP and UDP in both directions, through `connect --tun`, wireguard-go and SOCKS, and also the API and the commands. One customer floods the gateways twice for 45 s.
+- **Faults.** About 170 in a run, one sequence for each role: SIGKILL, SIGTERM, pauses, partitions, empty disks and old disks. Two or all gateways also fail together. Only one spacecraft loses its disk, so the others may fail nothing.
+- **Checker.** It reads only what sockets, API answers, files and the radio's record show. After each run it plants 23 errors in the record, one at a time, and must report each.
+
+| Promise | Evidence |
+|---|---|
+| P1, the order of connections | Both sockets, with acknowledged bytes from `TCP_INFO` |
+| P2 | The radio's record of the uplink |
+| P3, also under overload | Refused traffic never arrives; refused SYNs have events; no writer is unanswered for 35 s beyond a fault; queues keep their limit |
+| P4 | Each datagram's ID, and the IDs that ICMP errors quote |
+| P5, one true outcome | Outcomes against received bytes; deadlines; cancellations; delivery in a pass that has 6 s without a fault |
+| Jobs, `run`, checks and stages | Each command appends its start to a file outside the agent. That, and the files on board, are compared with each target's state |
+| Recorders, outbox, bucket, pulls | The SHA-256 of every file; one `stored` event for each |
+| Registry | A tag is read through any gateway after each write; every image is read back |
+| Grants, revocation, isolation | Connections and requests that must be denied |
+| Updates | The digest of the running executable; a truncated one must be rolled back |
+| Events | A cursor and a webhook against the final listing |
+
+It does not cover power loss, full or corrupt disks, clock steps, restores, changes of membership, sign-in, rescue mode, P2 for the downlink, or long gaps.
+
+## Faults found
+
+No run showed a wrong byte, a duplicate, a late frame, a lost file or a command that ran twice. Both faults were false outcomes of a job, and both need the agent to lose its `.passvpn` directory while its files stay.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A push ended `cancelled`, but was installed (seed 2) | The receipt was lost with the spacecraft's disk. The agent, without its record, asked for the body, and the gateways took that as proof that nothing was installed | Only an outcome from the agent ends the doubt. The target ends `failed`, with `is_in_doubt` |
+| A push ended `rolled_back`, but the version that failed its check stayed | Found by following the first. The snapshot was lost during the check, so the repeat saved the new file as the previous one | A repeat in a state that is newer than its job ends `failed`, and says that the files may be in place |
+
+The invariant is that a missing record on board proves nothing. It already held for `run` and `--then`. Each fault was reproduced with real processes, and vanished when the directory was kept.
+An agent could instead compare the path's digest, but that cannot tell whether a check has passed. The price of the first fix is that a push with a lost receipt, which is then cancelled or expires, is in doubt even if the agent never had its body.
+An older copy of the directory cannot be detected without a counter on another device, so that remains a limit.
+
+## Reports that were the checker's own
+
+| Report | Cause, and change |
+|---|---|
+| `connect` exited | It was started while all gateways were down, and said so. The harness starts it again |
+| A refused `send` reached the payload | Only its rest was refused, and it had said that 16,512 bytes were saved. The harness repeats it with its key |
+| 8 delivered bytes never arrived | They were half of the header that identifies a stream |
+| Two empty connections | API streams whose first upload was refused, and which were then aborted. They ended with a RST |
+| Seven commands missed a pass | The checker allowed 6 s, and a build with the race detector took up to 11 s. It now allows the rest of the pass, up to 30 s |
+| A stream was accepted after later ones | Its `send` was killed, so it became `bulk` and was staged before the repeat. That is a documented limit of the order |
+
+## Runs
+
+All shared 32 cores with other work, at a load of 70 to 300. A full run accepted 32,000 to 52,000 connections, and had about 1,000,000 datagrams and 600 job targets.
+
+| Seeds | Variation | Faults of the product |
+|---|---|---|
+| 1 | 150 s, without bucket and webhook | None |
+| 2 | Without bucket and webhook | The first above |
+| 3 | | None |
+| 4 | Half the time between faults; with the first fix | None |
+| 5 | Five gateways; with both fixes | None |
+| 6 | 180 s, with the race detector in all but the spacecraft | None, and no race |
+| 7, 8 | | None |
+
+Only the flooding customer was refused as `overloaded`. Outside gateway faults, its writers went up to 8.5 s without an ACK or a zero window, on cores that other programs were using too.
