@@ -62,7 +62,9 @@ Each row includes those above it. `imaging` is seed 8102 on 16 cores, until the 
 With a bucket, a file counts only when it is whole, which costs a further 0.01, and more for a spacecraft with few files.
 The target of 0.95 at 5 Gbit/s is missed: the radio idled for 0.07 of that pass, mostly in gaps below 20 ms, while the spacecraft used 2.7 cores and 924 MiB. That was not profiled again.
 
-With every recorder fault, seed 9201 is valid at 0.905. A disk that is damaged after a spacecraft's last pass loses bytes that no later pass of the scenario can repeat. That is presumably why one has 0.26; it was not confirmed.
+With every recorder fault, seed 9201 is valid at 0.905. A disk that is damaged after a spacecraft's last pass loses bytes that no later pass of the scenario can repeat before the drain.
+That is why one spacecraft has 0.26: its recorder is wiped 24 s after AOS, and a backhaul of 3 Mbit/s has by then carried at most 0.30 of that pass. With that site alone, on a busy machine, it had 0.19 with the wipe and 0.91 with only the other faults.
+The new seeds 9401 to 9403 are valid too. Their yields of 0.92, 0.71 and 0.57 are from an overloaded machine.
 One loss was avoidable: a restart of a recorder that held repeats from another site counted as its second failure, and the spacecraft bypassed it for 30 s.
 
 ## Gateways

@@ -162,3 +162,18 @@ One machine of 32 cores, a new seed for each, all valid. [docs/performance.md](.
 
 In the runs that started together, most slow saves were in the first 30 s, when both saved their backlogs to the one disk.
 The commands that took 0.410 s were at the end of a station's 65 s pause.
+
+## The worst pass and the slowest commands
+
+The standard workload, seed 8202, has a worst uplink yield of 0.73 and a command delay of 52 s. The field workload, seed 9321, has a command delay of 0.46 s.
+Their last 15 passes ran alone, from 300 s to 470 s and without downloads, with their faults. Each row is one valid run.
+
+| Workload | Worst uplink yields | Command delay p99, s | The slowest commands |
+|---|---|---|---|
+| Standard | 0.52, 0.975 | 52.0 | Three of sat-018, whose first pass begins 51.7 s before its station's partition ends. The next took 0.30 s |
+| Standard, with `has_earlier_contact` | 0.971, 0.979 | 0.28 | Those that were saved during that partition |
+| Field | 0.978, 0.979 | 0.47 | All nine slowest are of sat-022, whose station resumes from a pause of 65 s: 0.45 to 0.47 s if saved during the pause, and 0.33 s if staged before it |
+
+So the first handshake explains both standard figures: over the whole pass of 202 s, the same 51.7 s give 0.73. A permit is sealed with a secret of the spacecraft's process, which the ground learns in that handshake. Without it, a recorded pass could be replayed.
+
+The target of 0.15 s is out of reach for a command that is saved while its station is unreachable: the reconnection's three round trips, the staging and the radio follow one another. Such commands are over 1 % of those that wait, so they are the 99th percentile.
