@@ -47,7 +47,7 @@ type checkpointState struct {
 func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
 	state := &h.checkpoints
 	state.writtenBytes += int64(metadataWeight*metadataBytes + payloadBytes)
-	if state.writtenBytes > max(checkpointSegmentCount*int64(h.config.SegmentBytes), checkpointSizeFactor*state.sizeBytes) && !state.isRunning {
+	if state.writtenBytes > h.computeCheckpointInterval() && !state.isRunning && !h.mayPostponeCheckpoint() {
 		state.timer.Reset(0)
 	} else if !state.timer.IsArmed() {
 		state.timer.Reset(checkpointDelay)
@@ -62,6 +62,16 @@ func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
 		}
 		state.nextReclaimAt = now + reclaimInterval
 	}
+}
+
+// computeCheckpointInterval returns the writtenBytes that make a checkpoint due.
+func (h *Host) computeCheckpointInterval() int64 {
+	return max(checkpointSegmentCount*int64(h.config.SegmentBytes), checkpointSizeFactor*h.checkpoints.sizeBytes)
+}
+
+// mayPostponeCheckpoint lets a burst of load pass first, since it is such bursts that make a checkpoint due.
+func (h *Host) mayPostponeCheckpoint() bool {
+	return h.config.IsSaturated != nil && h.config.IsSaturated() && h.checkpoints.writtenBytes <= 2*h.computeCheckpointInterval() && !h.isSpaceLow()
 }
 
 // isSpaceLow reports whether traffic is about to wait for disk space, so that freed space must return without a delay.
@@ -104,7 +114,7 @@ func (h *Host) reclaimSpace() {
 
 func (h *Host) startCheckpoint() {
 	state := &h.checkpoints
-	if state.isRunning || h.isHalted.Load() {
+	if state.isRunning || h.isHalted.Load() || h.mayPostponeCheckpoint() {
 		state.timer.Reset(checkpointDelay)
 		return
 	}

@@ -40,3 +40,33 @@ func TestTinyPayloadsAreCopiedOnlyOnce(t *testing.T) {
 	}
 	c.requireConvergence()
 }
+
+func TestSaturatedNodePostponesACheckpointForAtMostOneInterval(t *testing.T) {
+	const payloadBytes = 8000
+	c := startStandalone(t, 1)
+	host, isSaturated := c.nodes[0].host, true
+	host.config.IsSaturated = func() bool { return isSaturated }
+	interval := host.computeCheckpointInterval()
+	writeUntil := func(writtenBytes int64) (hasCheckpointed bool) {
+		for state := &host.checkpoints; state.writtenBytes < writtenBytes && !hasCheckpointed; {
+			previousBytes := state.writtenBytes
+			c.commitCommands(0, 1, payloadBytes, false)
+			hasCheckpointed = state.writtenBytes < previousBytes
+		}
+		return hasCheckpointed
+	}
+	if writeUntil(3 * interval / 2) {
+		t.Fatal("a checkpoint was not postponed")
+	}
+	if c.RunFor(2 * checkpointDelay); host.checkpoints.writtenBytes < interval {
+		t.Fatal("the timer has started a checkpoint")
+	}
+	if !writeUntil(3 * interval) {
+		t.Fatal("a checkpoint was postponed for more than one interval")
+	}
+	writeUntil(interval / 2)
+	isSaturated = false
+	if c.RunFor(checkpointDelay); host.checkpoints.writtenBytes >= interval/2 {
+		t.Error("no checkpoint has followed the saturation")
+	}
+}

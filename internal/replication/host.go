@@ -52,6 +52,8 @@ type Config struct {
 	IsMachineStalled func(fleet.GroupID) bool
 	// GetSilenceAllowance, if not nil, returns how much longer than usual a live peer may be silent.
 	GetSilenceAllowance func() time.Duration
+	// IsSaturated, if not nil, reports whether the node lacks CPU time.
+	IsSaturated func() bool
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool
