@@ -63,7 +63,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
 		for _, usage := range queue.usage {
-			sizeBytes += int(usage.OutboundExtentCount+usage.InboundExtentCount) * typicalExtentBytes
+			sizeBytes += (usage.OutboundExtentCount + usage.InboundExtentCount) * typicalExtentBytes
 		}
 		streams := slices.AppendSeq(make([]*custody.Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, QueueSnapshot{
