@@ -77,3 +77,15 @@ The slowest requests are now nearly all in the first 40 s, when 100,000 streams 
 ## Ten gateways
 
 **Question.** Ten gateways need about 7 of their 8 cores for this load. What breaks first there, and are the answers still true? The seed is new.
+
+63330a24 lost no byte on the 25 load machines that finished, and **broke P3 1,023 times** and P5 once. The last one's drain was still progressing at second 860, when the run was stopped.
+
+| Figure | Result |
+|---|---|
+| Yield up; down (a tenth of the passes were below) | 0.982 (0.980); 0.849 (0.565) |
+| Connection accepted; command saved, s (slowest 1 %) | 0.34 (1.8); 0.22 (1.5) |
+| A gateway's cores: product; emulation; the rest; disk; stolen; idle | 3.6; 0.7; 1.2; 0.2; 0.4; 2.0 |
+
+- **What broke first was again a fault beside a slow gateway.** The kill at second 325 stalled about 28 spacecraft for 30 s. Most violations are their zero windows, which had no event.
+- 44 refusals were wrongful. The answer that a shard gives after 8 s without a commit was `no_quorum`, even with a quorum.
+- Downloads were throttled and writes refused while a quarter of each machine was idle.
