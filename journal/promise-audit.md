@@ -527,7 +527,7 @@ This one drives all of them in one deployment, while every role fails. A model t
 - **Deployment.** Three gateways, each pinned to one core; three stations, two of them with recorders; four spacecraft with eight agents; a mock S3 store and a webhook. Each node has a network namespace.
 - **Plan.** Passes of 20 to 30 s with a handover. Six in ten are lossy, one-way, cut short or failed. Queues hold 48 MiB, and over half of the traffic goes to one spacecraft.
 - **Load.** For 300 s, three customers use kernel TCP and UDP in both directions, through `connect --tun`, wireguard-go and SOCKS, and also the API and the commands. One customer floods the gateways twice for 45 s.
-- **Faults.** About 170 in a run, one sequence for each role: SIGKILL, SIGTERM, pauses, partitions, empty disks and old disks. Two or all gateways also fail together. Only one spacecraft loses its disk, so the others may fail nothing.
+- **Faults.** About 160 in a run, one sequence for each role: SIGKILL, SIGTERM, pauses, partitions, empty disks and old disks. Two or all gateways also fail together. Only one spacecraft loses its disk, so the others may fail nothing.
 - **Checker.** It reads only what sockets, API answers, files and the radio's record show. After each run it plants 23 errors in the record, one at a time, and must report each.
 
 | Promise | Evidence |
@@ -582,6 +582,6 @@ All shared 32 cores with other work, at a load of 70 to 300. A full run accepted
 | 4 | Half the time between faults; with the first fix | None |
 | 5 | Five gateways; with both fixes | None |
 | 6 | 180 s, with the race detector in all but the spacecraft | None, and no race |
-| 7, 8 | | None |
+| 7, 8, 9 | | None |
 
 Only the flooding customer was refused as `overloaded`. Outside gateway faults, its writers went up to 8.5 s without an ACK or a zero window, on cores that other programs were using too.
