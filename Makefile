@@ -8,6 +8,8 @@ build:
 
 PACKAGES = $(filter-out $(MODULE)/test,$(shell go list -e ./...))
 PARALLELISM ?= $(shell echo $$((4 + $$(getconf _NPROCESSORS_ONLN) / 4)))
+# The seed of the property tests. With 0, each run takes another.
+export RAPID_SEED ?= 1
 
 # The acceptance tests run clusters in real time, so they get the machine to themselves.
 test:

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 )
@@ -15,10 +17,21 @@ import (
 func TestGatewayChangesUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 5)
+	// The steps together wait for two thirds of testTimeout even on an idle machine, so each has a timeout of its own.
+	const stepTimeout = time.Minute
+	var cancel context.CancelFunc
+	d.ctx, cancel = context.WithCancel(t.Context())
+	stepTimer := time.AfterFunc(stepTimeout, cancel)
+	defer stepTimer.Stop()
 	queued := generateContent(2 << 20)
 	d.sendStream("sat-002:9000", queued)
 	loads := []*echoLoad{d.startEchoLoad(0), d.startEchoLoad(1), d.startEchoLoad(2)}
-	d.requireProgress("start", loads)
+	finishStep := func(step string) {
+		t.Helper()
+		d.requireProgress(step, loads)
+		stepTimer.Reset(stepTimeout)
+	}
+	finishStep("start")
 
 	names := []string{"gateway-1", "gateway-2", "gateway-3"}
 	for index, name := range names {
@@ -27,19 +40,19 @@ func TestGatewayChangesUnderLoad(t *testing.T) {
 		d.runAsOperator(1, "cluster", "safe-to-stop", names[(index+1)%len(names)])
 		d.startNodes("gateway", name)
 	}
-	d.requireProgress("rolling restart", loads)
+	finishStep("rolling restart")
 
 	d.runAsOperator(1, "cluster", "remove-gateway", "gateway-1")
 	d.runAsOperator(0, "cluster", "drain", "gateway-1")
-	d.requireProgress("drain", loads)
+	finishStep("drain")
 	d.runAsOperator(0, "cluster", "undrain", "gateway-1")
 	d.runAsOperator(0, "cluster", "add-gateway", "gateway-4", d.hostPrefix+"4")
 	d.startNodes("gateway", "gateway-4")
 	d.waitForReplicas("gateway-4")
-	d.requireProgress("add-gateway", loads)
+	finishStep("add-gateway")
 
 	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1", "--keep-wireguard-key")
-	d.requireProgress("remove-gateway", loads)
+	finishStep("remove-gateway")
 	waitUntil(d.ctx, t, "the spacecraft revokes the link key of gateway-1", func() bool {
 		return strings.Contains(d.nodes["sat-001"].stderr.String(), "revoked the ground's earlier link keys")
 	})
@@ -53,22 +66,22 @@ func TestGatewayChangesUnderLoad(t *testing.T) {
 	replacement.requireExitCode(t, 0)
 	requireText(t, d.runAsOperator(0, "cluster", "show").stdout.String(), "gateway-5  west")
 	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
-	d.requireProgress("replace-gateway", loads)
+	finishStep("replace-gateway")
 
 	d.runAsOperator(1, "cluster", "add-gateway", "gateway-1", d.hostPrefix+"6")
 	d.runAsOperator(0, "cluster", "add-gateway", "gateway-6", d.hostPrefix+"6")
 	d.runAsOperator(0, "cluster", "safe-to-stop", "gateway-3", "--wait")
 	d.stopNodes(syscall.SIGKILL, "gateway-3")
-	d.requireProgress("a crash while a registered gateway has not started", loads)
+	finishStep("a crash while a registered gateway has not started")
 	d.startNodes("gateway", "gateway-6")
 	d.waitForReplicas("gateway-6", "gateway-3")
-	d.requireProgress("automatic rebuild", loads)
+	finishStep("automatic rebuild")
 	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-3", "--keep-wireguard-key")
 
 	// None of the gateways that saved the queued stream is left.
 	d.addContact("gs-01", "sat-002")
 	d.waitForSinkContent(queued)
-	d.requireProgress("delivery", loads)
+	finishStep("delivery")
 }
 
 func (d *deployment) waitForSinkContent(expected []byte) {
