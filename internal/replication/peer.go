@@ -180,10 +180,10 @@ func (s *writeStreak) addEntry(tick int, index uint64, payloadBytes int) {
 
 // omitCommit reports whether an append without entries only has a new commit index, which the next append or heartbeat
 // of a busy shard will carry. Such appends and their responses are half of a shard's messages. A follower needs the
-// index at once only to serve large payloads. If sent is also a probe, Raft repeats it, and it is then not omitted.
+// index at once only to serve large payloads. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
 func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 	previous, streak := g.reportedIndexes[to], &g.streak
-	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index &&
+	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index && sent.Index >= sent.Commit &&
 		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
 	if isOmitted {
 		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Commit}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +35,32 @@ func TestBusyShardSendsItsCommitIndexWithItsNextEntry(t *testing.T) {
 			t.Errorf("%d entries of %d bytes caused %d appends without entries", entryCount, payloadBytes, emptyCount)
 		}
 		c.waitUntil("the last commit index", 2*heartbeatTicks*tickInterval, func() bool { return c.hasAppliedAll(c.histories) })
+	}
+}
+
+func TestBusyShardProbesAFollowerThatHasLostAllAppendsInFlight(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	c := newCluster(t, 1, 3, 3, 2)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	follower := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.host.groups[1].leadingTerm == 0 })]
+	route, isCutOff := c.network.Route, false
+	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
+		delay, isDelivered := route(from, to, protocol, data)
+		return delay, isDelivered && (!isCutOff || to.Name != follower.name && from.Name != follower.name)
+	}
+	writeEntries := func(count int) {
+		for range count {
+			c.proposeCommand(1, 100, false)
+			c.RunFor(interval)
+		}
+	}
+	writeEntries(100)
+	isCutOff = true
+	writeEntries(maxInflightCount + 10)
+	isCutOff = false
+	initialIndex := follower.host.groups[1].storage.GetLast().Index
+	if writeEntries(100); follower.host.groups[1].storage.GetLast().Index < initialIndex+maxInflightCount {
+		t.Errorf("the follower's log has grown from index %d to %d in 2 s, expected it to catch up", initialIndex, follower.host.groups[1].storage.GetLast().Index)
 	}
 }
