@@ -115,7 +115,7 @@ func TestScenariosDetectPlantedBugs(t *testing.T) {
 	// No scenario has a station that replays staged segments, so a test of package link must detect this one.
 	t.Run("P1 the spacecraft keeps no tombstones", func(t *testing.T) {
 		t.Parallel()
-		overlay := writeOverlay(t, mutation{packagePath: "link", function: "(t *tombstones) recordCloses", statements: "return"})
+		overlay := writeOverlay(t, mutation{packagePath: "link/inbound", function: "(t *Tombstones) RecordCloses", statements: "return"})
 		output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "../internal/link", "-run", "^TestP1").CombinedOutput()
 		if !strings.Contains(string(output), "--- FAIL: TestP1ReplayedOpeningCreatesNothing") {
 			t.Errorf("go test ended with %v, expected a replayed opening to be detected:\n%s", err, output)
