@@ -60,8 +60,6 @@ type flight struct {
 	reorderWindow                        time.Duration
 	isConfirmed, isProbing, hasRoundTrip bool
 	loss                                 lossMeter
-	// losslessCount packets were delivered since the last loss, up to maxLosslessCount.
-	losslessCount int
 }
 
 func newFlight(now, roundTrip time.Duration) flight {

@@ -58,7 +58,6 @@ func (s *Session) markDelivered(now time.Duration, packet *sentPacket) {
 	case stateInFlight:
 		flight.byteCount -= packet.byteCount
 		flight.loss.totalCount++
-		flight.losslessCount = min(flight.losslessCount+1, maxLosslessCount)
 		s.controller.RecordDelivery(now, packet.Packet, packet.byteCount)
 	case stateLost:
 		flight.loss.lostCount--
@@ -107,7 +106,7 @@ func (s *Session) detectLoss(now time.Duration) {
 }
 
 func (s *Session) markLost(now time.Duration, packet *sentPacket) {
-	packet.state, s.flight.losslessCount = stateLost, 0
+	packet.state = stateLost
 	s.flight.byteCount -= packet.byteCount
 	s.flight.loss.lostCount++
 	s.flight.loss.totalCount++

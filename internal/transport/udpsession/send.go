@@ -14,8 +14,6 @@ const (
 	repeatDelay          = 4 * time.Millisecond
 	maxUrgentRepeatBytes = 2400
 	maxLostRepeatBytes   = 64 << 10
-	// Nothing is sent twice after maxLosslessCount packets without a loss. At any rate of random loss, at most 1 in e × maxLosslessCount packets then waits for its retransmission.
-	maxLosslessCount = 1000
 	// Stream 2 precedes stream 1 in one of this many packets. It carries replication, which uploads must not stop.
 	lastStreamInterval = 3
 	// maxUnrequestedBytes bounds the interval of acknowledgements at high rates.
@@ -54,7 +52,7 @@ func (s *Session) AppendPacket(now time.Duration, buffer []byte) []byte {
 }
 
 func (s *Session) scheduleRepeat(now time.Duration, content streamSpan) {
-	if s.controller.GetMinRoundTrip() > 2*repeatDelay && s.flight.losslessCount < maxLosslessCount {
+	if s.controller.GetMinRoundTrip() > 2*repeatDelay {
 		s.outbound[content.stream].repeats.addSpan(content.span)
 		s.repeatAt = min(s.repeatAt, (now+repeatDelay).Truncate(wakeupInterval)+wakeupInterval)
 	}

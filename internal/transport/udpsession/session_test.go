@@ -115,22 +115,6 @@ func TestUrgentMessagesWaitForNeitherBulkNorRetransmission(t *testing.T) {
 	})
 }
 
-func TestUrgentMessagesAreSentTwiceOnlyOnAPathWithRecentLoss(t *testing.T) {
-	const interval, duration = 50 * ms, 10 * time.Second
-	pair := startPair(t, 1, conditions{rate: 100 * megabit, roundTrip: 60 * ms})
-	pair.sender.startWriting(0, 200/interval.Seconds(), interval)
-	requirePacketsPerMessage := func(description string, minimum, maximum float64) {
-		t.Helper()
-		pair.RunFor(3 * duration)
-		firstNumber := pair.sender.nextNumber
-		pair.RunFor(duration)
-		requireRange(t, description, float64(pair.sender.nextNumber-firstNumber)/float64(duration/interval), minimum, maximum)
-	}
-	requirePacketsPerMessage("packets for a message without loss", 1, 1.1)
-	pair.loss = 0.02
-	requirePacketsPerMessage("packets for a message with loss", 2, 2.5)
-}
-
 func TestSaturatedUplinkStreamLeavesBulkAThird(t *testing.T) {
 	pair := startPair(t, 1, conditions{rate: 30 * megabit, roundTrip: 30 * ms})
 	pair.sender.writeBytes(bulk-1, int(10*pair.rate))
