@@ -54,7 +54,7 @@ With eight cores they wake about 6,500 times a second, and no cause has a quarte
 | A client's gateway reports progress only with its renewals (926ef69d) | Requests to holders: 530 to 355 a second |
 | Timers under 200 ms have a heap of their own (69060905) | A timer without delay beside 5,000 others: 350 to 480 ns, then 65 to 125. The heap was 1 % of a gateway of ten fleets |
 | An upload no longer ends the pacing of WireGuard reads, and a read resets only the headers that it used (daf24db6) | Not measured. That input took 31 % of a gateway while an emulator delivered packets singly, and 3 % in the next run, whose emulator sent batches |
-| Urgent messages are sent twice only after a loss in the last 1,000 packets (REPEAT1, removed by REPEAT2) | None, side by side without data: 0.37, 0.40, 0.41 cores against 0.36, 0.41, 0.40 |
+| Urgent messages are sent twice only after a loss in the last 1,000 packets (eee6c985, removed by 671a949d) | None, side by side without data: 0.37, 0.40, 0.41 cores against 0.36, 0.41, 0.40 |
 | The transport's poller sleeps until a multiple of 4 or 8 ms (not committed) | On one gateway of three, 8 ms saved a fifth with downloads alone, and nothing with a fleet's small writes |
 
 Reusing the buffers of deliveries would save about 5 % of a download's cost. It was not built: one early release would send a customer another's bytes.
