@@ -93,9 +93,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	c := &Core{config: config, Store: segments, expectedUntil: map[fleet.SpacecraftID]time.Duration{}}
 	c.Holder = holder.New(holder.Config{
 		Loop: config.Loop, Network: config.Network, Store: segments, ListGateways: config.Control.ListGateways, CompleteOffer: c.completeOffer, HasSiteWindow: true,
-		MayServeClient: func(_ fleet.SpacecraftID, gateway string, _ bool) bool {
-			return config.Network.GetPath(gateway).Relay == ""
-		},
+		MayServeClient: func(_ fleet.SpacecraftID, gateway string) bool { return config.Network.GetPath(gateway).Relay == "" },
 	})
 	config.Network.SetHandler(transport.ProtocolRecording, func(from transport.Peer, message []byte) {
 		if !c.isOwnStation(from) || !c.handleMessage(from.Name, message) {

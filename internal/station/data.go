@@ -100,7 +100,7 @@ func (c *Core) needsOffer(gateway string) bool {
 }
 
 // mayServeClient lets the downlink be split only between gateways that have a connection of their own.
-func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string, isSaturated bool) bool {
+func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string) bool {
 	now := c.config.Loop.Now()
 	return slices.ContainsFunc(c.passes, func(current *pass) bool {
 		leader := current.findServingGateway(now)
@@ -108,7 +108,7 @@ func (c *Core) mayServeClient(id fleet.SpacecraftID, gateway string, isSaturated
 			return current.spacecraft == id
 		}
 		current.checkBackhaul(now, leader)
-		return (current.data.maySplit || isSaturated) && c.config.Network.GetPath(gateway).Relay == ""
+		return current.data.maySplit && c.config.Network.GetPath(gateway).Relay == ""
 	})
 }
 

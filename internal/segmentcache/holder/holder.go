@@ -30,8 +30,8 @@ type Config struct {
 	NeedsOffer func(gateway string) bool
 	// GetDeadline, unless nil, returns the cluster time until which a spacecraft's segments may be sent, or 0 if they may not.
 	GetDeadline func(fleet.SpacecraftID) fleet.Time
-	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe. isSaturated says that it or the leader lacks CPU time.
-	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string, isSaturated bool) bool
+	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe.
+	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string) bool
 	// HasSiteWindow bounds what is in flight to all gateways together. A station leaves it off, because its slower start would cost airtime.
 	HasSiteWindow bool
 	// CompleteOffer, unless nil, adds to each offer. Such a holder also sends empty offers.

@@ -65,8 +65,7 @@ func (s *stream) getPosition() uint64 {
 func (h *Holder) applyRequest(gateway string, request *segment.Request) {
 	now, target := h.config.Loop.Now(), h.ensureSpacecraft(request.Spacecraft)
 	isReplaced := func(old *subscription) bool { return old.gateway == gateway && old.isLeader == request.IsLeader }
-	isSaturated := request.IsSaturated || target.leader != nil && target.leader.isSaturated
-	if !request.IsLeader && h.config.MayServeClient != nil && !h.config.MayServeClient(target.id, gateway, isSaturated) {
+	if !request.IsLeader && h.config.MayServeClient != nil && !h.config.MayServeClient(target.id, gateway) {
 		h.removeSubscriptions(target, isReplaced)
 		return
 	}

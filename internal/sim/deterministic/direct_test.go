@@ -113,16 +113,23 @@ func (r *downloadRun) measureFault(inject func(*downloadRun)) (lostTime time.Dur
 
 func TestSlowBackhaulIsNotSplitBetweenGateways(t *testing.T) {
 	t.Parallel()
-	r := startDownloadRun(*firstSeed, false)
-	r.network.GetConditions = func(from, _ transport.Peer) (conditions transport.Conditions) {
-		if from.Role == fleet.RoleStation {
-			conditions.RateBytesPerSecond = downloadBytesPerSecond / 2
+	for name, prepare := range map[string]func(*downloadRun){
+		"idle gateways":              func(*downloadRun) {},
+		"saturated leader":           func(r *downloadRun) { r.saturateGateway(r.leader) },
+		"saturated client's gateway": func(r *downloadRun) { r.saturateGateway(r.readers[0]) },
+	} {
+		r := startDownloadRun(*firstSeed, false)
+		prepare(r)
+		r.network.GetConditions = func(from, _ transport.Peer) (conditions transport.Conditions) {
+			if from.Role == fleet.RoleStation {
+				conditions.RateBytesPerSecond = downloadBytesPerSecond / 2
+			}
+			return conditions
 		}
-		return conditions
-	}
-	r.scheduler.RunFor(downloadFaultTime - r.scheduler.Now())
-	if directBytes := r.readers[0].process.shards.Counters.DirectBytes.Load(); directBytes > 0 || r.clients[0].receivedBytes == 0 {
-		t.Errorf("%d of %d bytes were direct, expected 0 of some", directBytes, r.clients[0].receivedBytes)
+		r.scheduler.RunFor(downloadFaultTime - r.scheduler.Now())
+		if directBytes := r.readers[0].process.shards.Counters.DirectBytes.Load(); directBytes > 0 || r.clients[0].receivedBytes == 0 {
+			t.Errorf("%s: %d of %d bytes were direct, expected 0 of some", name, directBytes, r.clients[0].receivedBytes)
+		}
 	}
 }
 
