@@ -75,6 +75,7 @@ These decisions shape everything else.
 | [Client failover](client-failover.md) | Health probes on a second connection | An upload ends 0.85 s after its gateway pauses |
 | [Failover stalls](failover-stalls.md) | Remove each timer from the path of a failover | Longest halt under dense faults: 2.19 to 1.05 s |
 | [Overload](overload.md) | A window of uncommitted work that follows the commit delay, shared max-min; refuse after 1 s | Longest wait for an answer at 4 times capacity: 21 s to 2.0 s, or 3.1 s with a gateway down |
+| [Overload stalls](overload-stalls.md) | Loops yield, background work waits, and the commit delay comes from Little's law | With a gateway down: goodput from 0.69 to 0.91 of the peak, and a light command from 2.1 to 0.7 s |
 | [Edge loop](edge-loop.md) | The edge is a state machine on event loops, which divide the devices | The simulator replays it exactly; one loop was full at ten fleets |
 | [Edge overload](edge-overload.md) | Answer the newest handshake, keep sessions through a delay, and give a connection no goroutine | P3 violations in one overload: 3,174 to 0 |
 | [Ends of local tools](local-tool-ends.md) | A signal ends only the input of `proxy`, and an SSH client ends its own session | A logout survives an outage of 3 s, where 1 s lost it |
