@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,9 +17,12 @@ const LeaseTime = 2 * time.Second
 // in their order. Windows without a transfer in flight go first, in the order of their arrival. It belongs to one loop.
 type Window struct {
 	Accounts
+	// LimitBytes stops further transfers once that many bytes are in flight, whatever the credit. It must be above 0.
+	LimitBytes    int64
 	loop          loop.Loop
 	turns         []*customerQueue
 	inFlightCount int
+	inFlightBytes int64
 	isFilling     bool
 }
 
@@ -42,7 +46,7 @@ type Transfer struct {
 
 // NewWindow returns an idle window.
 func NewWindow(target loop.Loop, budget *Budget) *Window {
-	return &Window{Accounts: NewAccounts(budget), loop: target}
+	return &Window{Accounts: NewAccounts(budget), LimitBytes: math.MaxInt64, loop: target}
 }
 
 // AddTransfer queues transfer, and may start it before it returns.
@@ -58,13 +62,16 @@ func (w *Window) AddTransfer(transfer *Transfer) {
 // HasBacklog reports whether transfers wait for credit.
 func (w *Window) HasBacklog() bool { return len(w.turns) > 0 }
 
+// CountInFlightBytes returns the bytes of the started transfers that have not finished.
+func (w *Window) CountInFlightBytes() int64 { return w.inFlightBytes }
+
 func (w *Window) startTransfers() {
 	if w.isFilling {
 		return
 	}
 	w.isFilling = true
 	hasCredit := func(queue *customerQueue) bool { return w.CountCreditBytes(queue.customer) > 0 }
-	for w.waiters.isFirst(w) {
+	for w.inFlightBytes < w.LimitBytes && w.waiters.isFirst(w) {
 		index := slices.IndexFunc(w.turns, hasCredit)
 		if index < 0 {
 			break
@@ -96,6 +103,7 @@ func (t *Transfer) startUnlessCancelled() {
 	}
 	w := t.window
 	w.inFlightCount++
+	w.inFlightBytes += t.ByteCount
 	w.ChargeBytes(t.Customer, t.ByteCount)
 	t.lease = w.loop.NewTimer(func() {
 		w.freeBytes.Add(t.ByteCount)
@@ -116,6 +124,7 @@ func (t *Transfer) Finish() {
 	}
 	t.lease.Stop()
 	t.window.inFlightCount--
+	t.window.inFlightBytes -= t.ByteCount
 	t.window.ChargeBytes(t.Customer, -t.ByteCount)
 	t.window.startTransfers()
 }

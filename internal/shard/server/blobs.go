@@ -51,9 +51,10 @@ func (queues chunkQueues) requestCredit(r *replica) {
 	for _, call := range calls {
 		transfer := &credit.Transfer{Customer: call.Request.Customer, ByteCount: int64(len(call.Payload))}
 		transfer.OnStart = func() {
+			inFlightBytes := r.writeWindow.CountInFlightBytes()
 			r.proposeBlobCommand(call, func(result *custody.Result) {
 				if result != nil {
-					r.writeWindow.RecordBulkDelay(len(call.Payload), true)
+					r.writeWindow.RecordBulkDelay(len(call.Payload), inFlightBytes, true)
 				}
 				transfer.Finish()
 			})

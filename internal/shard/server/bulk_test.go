@@ -63,6 +63,44 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 	}
 }
 
+// The node's budget has grown for a fast shard, as on a gateway that leads many. Then the other shard's quorum becomes slow.
+func TestSmallCommandOfASlowShardWaitsForFewPayloads(t *testing.T) {
+	const payloadTime, maxDelay = 250 * time.Millisecond, 4 * time.Second // The slow quorum takes 1 MiB/s.
+	scheduler := loop.NewScheduler(1)
+	host := newBulkHost(scheduler)
+	q, group := addManualShard(host)
+	for range 400 {
+		host.budgets.ReceiveReplication.ExtendCapacity(10<<20, host.config.Loop.Now())
+		q.receiver.Bulk.ProposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) {})
+	}
+	for range 200 {
+		scheduler.RunFor(payloadTime)
+		if delay := time.Duration(group.countProposals()) * payloadTime; delay == 0 || delay > maxDelay {
+			t.Fatalf("at %v a command would wait %v for the payloads in the log, expected over 0 and at most %v", scheduler.Now(), delay, maxDelay)
+		}
+		group.commitNext()
+	}
+}
+
+func TestBulkWindowGrowsForALongPath(t *testing.T) {
+	const commitTime, expectedBytes = 300 * time.Millisecond, 30 << 20
+	scheduler := loop.NewScheduler(1)
+	q, group := addManualShard(newBulkHost(scheduler))
+	payload := make([]byte, protocol.MaxAppendBytes)
+	for range 1000 {
+		q.receiver.Bulk.ProposePayload(1, 0, custody.Command{}, payload, func(*custody.Result) {})
+	}
+	for range 10 {
+		count := group.countProposals()
+		for scheduler.RunFor(commitTime); count > 0; count-- {
+			group.commitNext()
+		}
+	}
+	if byteCount := q.shard.receiveWindow.CountInFlightBytes(); byteCount < expectedBytes {
+		t.Errorf("%d bytes are in flight after 10 round trips, expected at least %d", byteCount, expectedBytes)
+	}
+}
+
 func TestBulkWindow(t *testing.T) {
 	const bulkCount = 20
 	host := newBulkHost(loop.NewScheduler(1))

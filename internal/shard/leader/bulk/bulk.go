@@ -124,9 +124,10 @@ func (p *Proposer) isDelayed(number, offset uint64) bool {
 func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 	next := p.takeProposal(number)
 	done, byteCount, isUpload := next.done, len(next.payload), custody.IsOperation[custody.Append](next.command)
+	inFlightBytes := p.window.CountInFlightBytes()
 	p.Shard.SubmitProposal(*next.command, next.payload, func(result *custody.Result) {
 		if result != nil {
-			p.window.RecordBulkDelay(byteCount, isUpload)
+			p.window.RecordBulkDelay(byteCount, inFlightBytes, isUpload)
 			done(result)
 		}
 		returnCredit()

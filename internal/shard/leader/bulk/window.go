@@ -6,6 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
 const (
@@ -13,6 +14,12 @@ const (
 	bulkBytesPerSecond = 300e6
 	// It shrinks while commits take this much longer than twice the shortest. That of uploads tolerates twice as much, so downloads yield first.
 	maxQueueDelay = 50 * time.Millisecond
+
+	// The budget belongs to all of a node's shards, so it does not shrink for one whose quorum is slow. Each window therefore holds only what
+	// its shard commits in targetCommitTime, and at most maxGrowthFactor times what it held one commit earlier. See journal/follower-lag.md.
+	targetCommitTime  = time.Second
+	maxGrowthFactor   = 2
+	initialLimitBytes = leader.ReplicationBytes
 )
 
 // Window admits the large payloads of one direction to a shard's log, and adapts to its commit times.
@@ -25,7 +32,9 @@ type Window struct {
 
 // NewWindow takes a log of flusher.
 func NewWindow(target loop.Loop, budget *credit.Budget, flusher *commandlog.Flusher, log *commandlog.Log) *Window {
-	return &Window{credit.NewWindow(target, budget), target, flusher, log}
+	window := &Window{credit.NewWindow(target, budget), target, flusher, log}
+	window.LimitBytes = initialLimitBytes
+	return window
 }
 
 // AddBulkTransfer is AddTransfer, after an extension of the budget for the shard's commit time.
@@ -37,12 +46,14 @@ func (w *Window) AddBulkTransfer(transfer *credit.Transfer) {
 	}
 }
 
-// RecordBulkDelay follows the commit of a transfer.
-func (w *Window) RecordBulkDelay(byteCount int, isUpload bool) {
+// RecordBulkDelay follows the commit of a transfer. inFlightBytes is the result of CountInFlightBytes at its proposal.
+func (w *Window) RecordBulkDelay(byteCount int, inFlightBytes int64, isUpload bool) {
 	maxDelay := maxQueueDelay
 	if isUpload {
 		maxDelay *= 2
 	}
 	shortest, latest := w.log.GetCommitTimes()
 	w.RecordDelay(byteCount, latest-shortest, maxDelay+shortest)
+	factor := targetCommitTime.Seconds() / max(latest, targetCommitTime/maxGrowthFactor).Seconds()
+	w.LimitBytes = max(int64(factor*float64(max(inFlightBytes, initialLimitBytes/maxGrowthFactor))), 1)
 }
