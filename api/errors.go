@@ -33,6 +33,14 @@ const (
 // ReasonNoQuorum is the reason of a refusal that another gateway may not give.
 const ReasonNoQuorum = "no_quorum"
 
+// ReasonSlowCommit is the reason of the events of a write that reachable gateways have not saved for seconds.
+const ReasonSlowCommit = "slow_commit"
+
+// IsServedBeforeCommit reports whether an event with reason can appear twice: before and after it is committed.
+func IsServedBeforeCommit(reason string) bool {
+	return reason == ReasonNoQuorum || reason == ReasonSlowCommit
+}
+
 // Error is the body of every response with a status of 400 or above.
 type Error struct {
 	Code    ErrorCode `json:"code"`

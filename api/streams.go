@@ -161,7 +161,7 @@ type Event struct {
 	Reason string `json:"reason,omitempty"`
 	// IsFINUnconfirmed is that of the delivered Stream.
 	IsFINUnconfirmed bool `json:"is_fin_unconfirmed,omitempty"`
-	// IsPause says that overload has refused bytes of open streams, which may continue. Without StreamID, the event stands for Count pauses of any streams, and has no SavedBytes.
+	// IsPause says that overload or a slow commit has refused bytes of open streams, which may continue. Without StreamID, the event stands for Count pauses of any streams, and has no SavedBytes.
 	IsPause bool `json:"is_pause,omitempty"`
 	// StreamID is absent for a datagram or a refused connection.
 	StreamID          string         `json:"stream_id,omitempty"`

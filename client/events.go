@@ -56,7 +56,7 @@ func (c *Client) FollowEvents(ctx context.Context, filter EventFilter, handle fu
 	})
 }
 
-// duplicateFilter drops the second copy of a no_quorum event: a gateway serves
+// duplicateFilter drops the second copy of a no_quorum or slow_commit event: a gateway serves
 // it from memory first, and from the log once it is committed.
 type duplicateFilter struct {
 	isSeen map[api.Event]bool
@@ -64,7 +64,7 @@ type duplicateFilter struct {
 }
 
 func (f *duplicateFilter) acceptEvent(event api.Event) bool {
-	if event.Reason != api.ReasonNoQuorum {
+	if !api.IsServedBeforeCommit(event.Reason) {
 		return true
 	}
 	key := api.Event{Time: event.Time.UTC(), Kind: event.Kind, DeviceAddress: event.DeviceAddress, PayloadAddress: event.PayloadAddress, Port: event.Port, StreamID: event.StreamID}

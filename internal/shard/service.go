@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/grant"
@@ -38,6 +39,7 @@ const (
 	ReasonEventQuota    = "event_quota"
 	ReasonDiskFull      = "disk_full"
 	ReasonNoQuorum      = custody.ReasonNoQuorum
+	ReasonSlowCommit    = api.ReasonSlowCommit
 	ReasonNotInContact  = custody.ReasonNotInContact
 )
 

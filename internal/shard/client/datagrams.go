@@ -106,7 +106,7 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 		for index, done := range batch.callbacks {
 			switch {
 			case err != nil && wasSent:
-				done(c.host.LocalEvents.reportUnknownOutcome(spacecraft, batch.requests[index].BuildRefusalEvent()))
+				done(c.host.LocalEvents.reportUnknownOutcome(spacecraft, batch.requests[index].BuildRefusalEvent(), shard.ReasonNoQuorum))
 			case err != nil, index >= len(refusals): // The leader's registry may not have the spacecraft yet.
 				c.host.RefuseWithoutQuorum(spacecraft, batch.requests[index].BuildRefusalEvent(), func(refusal *shard.RefusalError) { done(refusal) })
 			case refusals[index] != nil:
@@ -118,7 +118,7 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 		c.sendDatagramBatch(key)
 	}
 	var cancel func()
-	timeout := c.host.newQuorumTimer(spacecraft, func() {
+	timeout := c.host.newQuorumTimer(spacecraft, SlowLeaderTimeout, func() {
 		cancel()
 		finishBatch(nil, shard.ErrUnavailable)
 	})

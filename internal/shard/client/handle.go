@@ -67,7 +67,7 @@ func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint6
 	h.LastCounter++
 	handle.id = h.Incarnation + h.LastCounter
 	handle.progressTimer = h.config.Loop.NewTimer(handle.endProgressInterval)
-	handle.writes.stallTimer = *h.newQuorumTimer(handle.info.ID.Spacecraft, handle.reportStall)
+	handle.writes.stallTimer = *h.newQuorumTimer(handle.info.ID.Spacecraft, StallTimeout, handle.reportStall)
 	handle.writes.customer = h.writes.getCustomerWrites(handle)
 	if handle.info.IsHashed {
 		handle.writes.end, handle.writes.hash = handle.info.SavedBytes, api.ContentHash(handle.info.ContentHash)

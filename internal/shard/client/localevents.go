@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/grant"
@@ -100,8 +101,8 @@ func (h *Host) runAfterSavingEvents(done func()) {
 }
 
 // reportUnknownOutcome records traffic that was sent to a leader without an answer, and may still be committed.
-func (l *localEvents) reportUnknownOutcome(spacecraft fleet.SpacecraftID, event custody.Event) error {
-	event.Kind, event.Reason = custody.EventOutcomeUnknown, shard.ReasonNoQuorum
+func (l *localEvents) reportUnknownOutcome(spacecraft fleet.SpacecraftID, event custody.Event, reason string) error {
+	event.Kind, event.Reason = custody.EventOutcomeUnknown, reason
 	l.AddLocalEvent(spacecraft, event)
 	return shard.ErrOutcomeUnknown
 }
@@ -135,13 +136,13 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	l.Events = append(l.Events, custody.LocalEvent{Event: event, Incarnation: l.host.Incarnation})
 }
 
-// listEvents returns the events that a reader cannot get from the shards for lack of a quorum.
+// listEvents returns the events that a reader cannot get from the shards, because those do not commit.
 func (l *localEvents) listEvents(request protocol.EventsRequest) (events []custody.Event) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index := range min(len(l.Events), maxLocalEventCount) {
 		event := &l.Events[index].Event
-		if event.Sequence > request.After[0] && event.Reason == shard.ReasonNoQuorum && len(events) < request.Limit &&
+		if event.Sequence > request.After[0] && api.IsServedBeforeCommit(event.Reason) && len(events) < request.Limit &&
 			shard.MatchesUnlessZero(request.Customer, event.Customer) && shard.MatchesUnlessZero(request.Engineer, event.Engineer) {
 			events = append(events, *event)
 			if key := event.BuildRepeatKey(); l.unlisted[key] == index {

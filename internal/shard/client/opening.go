@@ -28,7 +28,7 @@ type opening struct {
 
 func (h *Host) startOpenCall(ctx context.Context, call protocol.OpenCall, request shard.OpenRequest, options rpc.Options, done func(*Handle, error)) {
 	o := &opening{ctx: ctx, host: h, call: call, request: request, options: options, done: done}
-	o.timeout = h.newQuorumTimer(call.Spacecraft, o.handleTimeout)
+	o.timeout = h.newQuorumTimer(call.Spacecraft, SlowLeaderTimeout, o.handleTimeout)
 	o.timeout.isDue = request.IsClientWaiting
 	o.timeout.start()
 	o.cancelCall = protocol.MethodOpen.Call(h.router, h.FindShard(call.Spacecraft), call, options, o.handleReply)

@@ -11,14 +11,20 @@ const (
 	quorumPollInterval = 250 * time.Millisecond
 	// Under overload a leader is often unheard for a moment. Only leaderlessTimeout without one counts as a loss.
 	leaderlessTimeout = 2 * time.Second
-	// SlowLeaderTimeout is the longest that a sender waits for an answer, whatever keeps a known leader from committing.
-	SlowLeaderTimeout = 8 * time.Second
+	// While a majority of a shard's gateways is live, a sender waits electionTimeout for an election and its first commit.
+	electionTimeout = 10 * time.Second
+	// A leader that is heard but does not answer for SlowLeaderTimeout cannot hear this gateway, or has no quorum of working disks.
+	SlowLeaderTimeout = 30 * time.Second
+	// StallTimeout is the longest that a writer waits for an answer, whatever keeps its shard from committing.
+	StallTimeout = 8 * time.Second
 )
 
-// quorumTimer decides when a sender is told that its shard does not commit: after callTimeout without a leader, and otherwise after SlowLeaderTimeout.
+// quorumTimer decides when a sender is told that its shard does not commit: after callTimeout without a quorum, and otherwise after maxDelay.
+// New traffic outlasts a slow commit, which is likely to succeed and would make its refusal untrue.
 type quorumTimer struct {
 	host       *Host
 	spacecraft fleet.SpacecraftID
+	maxDelay   time.Duration
 	onLoss     func()
 	// isDue, unless nil, postpones onLoss while it returns false.
 	isDue func() bool
@@ -56,16 +62,28 @@ func newQuorumTimers(target loop.Loop) *quorumTimers {
 	return l
 }
 
-func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, onLoss func()) *quorumTimer {
-	return &quorumTimer{host: h, spacecraft: spacecraft, onLoss: onLoss}
+func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, maxDelay time.Duration, onLoss func()) *quorumTimer {
+	return &quorumTimer{host: h, spacecraft: spacecraft, maxDelay: maxDelay, onLoss: onLoss}
+}
+
+func (h *Host) hasLeader(spacecraft fleet.SpacecraftID) bool {
+	return h.router.GetLeader(h.FindShard(spacecraft)) != ""
+}
+
+// hasLiveMajority reports whether this gateway and a majority of the gateways of the spacecraft's shard hear each other.
+func (h *Host) hasLiveMajority(spacecraft fleet.SpacecraftID) bool {
+	placement := h.GetRegistry().GetPlacement(h.FindShard(spacecraft))
+	return placement != nil && placement.HasQuorum(h.router.ListTwoWayGateways())
 }
 
 func (t *quorumTimer) pollLeader() {
-	now := t.host.config.Loop.Now()
-	if t.host.router.GetLeader(t.host.FindShard(t.spacecraft)) != "" && now-t.startedAt <= SlowLeaderTimeout-leaderlessTimeout {
+	now, timeout := t.host.config.Loop.Now(), leaderlessTimeout
+	if t.host.hasLeader(t.spacecraft) {
 		t.ledAt = now
+	} else if t.host.hasLiveMajority(t.spacecraft) {
+		timeout = electionTimeout - firstPollDelay
 	}
-	if now-t.ledAt < leaderlessTimeout || t.isDue != nil && !t.isDue() {
+	if now-t.ledAt < timeout && now-t.startedAt < t.maxDelay || t.isDue != nil && !t.isDue() {
 		t.pollTimer.Reset(quorumPollInterval)
 	} else {
 		t.stop()

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"net/netip"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -34,15 +33,12 @@ func newClientSide(config *Config) clientSide {
 	return onboardClient{}
 }
 
-// slowCallTimeout applies to a gateway's own calls, for which no sender waits.
-const slowCallTimeout = 30 * time.Second
-
 // groundClient is the clientSide of a gateway.
 type groundClient struct{}
 
 // getCallOptions has a call wait for a slow leader, because its repeats would add to that leader's load.
 func (groundClient) getCallOptions() rpc.Options {
-	return rpc.Options{Timeout: callTimeout, SlowLeaderTimeout: slowCallTimeout}
+	return rpc.Options{Timeout: callTimeout, SlowLeaderTimeout: SlowLeaderTimeout}
 }
 
 func (groundClient) mayHoldWrites() bool { return true }

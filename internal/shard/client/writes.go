@@ -4,6 +4,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -99,11 +100,19 @@ func (h *Handle) discardWrites() {
 	h.flushWrites()
 }
 
-// reportStall tells the sender that the outcome of its unacknowledged bytes is unknown.
+// reportStall tells the sender that the outcome of its unacknowledged bytes is unknown. If the shard is only slow, the zero window of a connection is also reported as a pause.
 func (h *Handle) reportStall() {
-	status, event := h.status, protocol.BuildRefusalEvent(&h.info.Spec, h.info.Engineer)
-	event.Stream, event.SavedBytes, event.InDoubtBytes = h.info.ID, status.Saved, max(h.writes.end, status.Saved)-status.Saved
-	_ = h.host.LocalEvents.reportUnknownOutcome(h.info.ID.Spacecraft, event)
+	status, spacecraft, reason := h.status, h.info.ID.Spacecraft, shard.ReasonNoQuorum
+	if h.host.hasLeader(spacecraft) || h.host.hasLiveMajority(spacecraft) {
+		reason = shard.ReasonSlowCommit
+	}
+	event := protocol.BuildRefusalEvent(&h.info.Spec, h.info.Engineer)
+	event.Stream, event.SavedBytes = h.info.ID, status.Saved
+	if isConnection := h.ownerEpoch != 0; isConnection && reason == shard.ReasonSlowCommit {
+		_ = h.host.LocalEvents.RefuseLocally(spacecraft, event, reason)
+	}
+	event.InDoubtBytes = max(h.writes.end, status.Saved) - status.Saved
+	_ = h.host.LocalEvents.reportUnknownOutcome(spacecraft, event, reason)
 	h.writes.isStalled = true
 	h.publishStatus(status)
 }

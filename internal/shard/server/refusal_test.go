@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func (l *localLeader) addFlow() (device, payload netip.AddrPort) {
 }
 
 func TestP3OpenThatCommitsAfterItsRefusalStaysOffTheLink(t *testing.T) {
-	for commitDelay, isRefused := range map[time.Duration]bool{time.Second: false, client.SlowLeaderTimeout + time.Second: true} {
+	for commitDelay, isRefused := range map[time.Duration]bool{time.Second: false, 20 * time.Second: false, client.SlowLeaderTimeout + time.Second: true} {
 		l, request := startLocalLeader(0, nil), shard.OpenRequest{Key: "key"}
 		request.DeviceAddress, request.PayloadAddress = l.addFlow()
 		l.group.isDeposed = true
@@ -46,6 +47,35 @@ func TestP3OpenThatCommitsAfterItsRefusalStaysOffTheLink(t *testing.T) {
 		stream := l.replicas[1].machine.GetStream(fleet.StreamID{Spacecraft: 1, Number: 2})
 		if (openErr != nil) != isRefused || stream.NeedsLink() == isRefused {
 			t.Errorf("with commitDelay %v, StartOpen gave %v and NeedsLink is %t", commitDelay, openErr, stream.NeedsLink())
+		}
+	}
+}
+
+func TestP3SlowCommitPausesAConnectionWithATrueReason(t *testing.T) {
+	for ownerEpoch, expectedKinds := range [][]custody.EventKind{{custody.EventOutcomeUnknown}, {custody.EventRefused, custody.EventOutcomeUnknown}} {
+		l, request := startLocalLeader(0, nil), shard.OpenRequest{Key: "key", OwnerEpoch: uint64(ownerEpoch)}
+		request.DeviceAddress, request.PayloadAddress = l.addFlow()
+		var handle *client.Handle
+		l.StartOpen(request, func(opened *client.Handle, _ error) { handle = opened })
+		l.RunFor(time.Second)
+		l.group.isDeposed = true
+		handle.Write(0, []byte{1})
+		if l.RunFor(client.StallTimeout + time.Millisecond); !handle.PeekStatus().IsStalled {
+			t.Fatalf("ownerEpoch %d: the status is %+v, expected IsStalled", ownerEpoch, handle.PeekStatus())
+		}
+		l.group.isDeposed = false
+		for _, commit := range l.group.postponed {
+			l.group.loop.Post(commit)
+		}
+		l.RunFor(2 * client.LocalEventCommitInterval)
+		var kinds []custody.EventKind
+		for _, event := range l.replicas[1].machine.GetRecentHistory().Events {
+			if kinds = append(kinds, event.Kind); event.Reason != shard.ReasonSlowCommit || event.Stream != handle.GetInfo().ID {
+				t.Errorf("ownerEpoch %d: the event is %+v, expected the stream and the reason %s", ownerEpoch, event, shard.ReasonSlowCommit)
+			}
+		}
+		if status := handle.PeekStatus(); !slices.Equal(kinds, expectedKinds) || status.IsStalled || status.Saved != 1 {
+			t.Errorf("ownerEpoch %d: the events are %v and the status is %+v, expected %v and a saved byte", ownerEpoch, kinds, status, expectedKinds)
 		}
 	}
 }
