@@ -88,6 +88,9 @@ func (s *simulation) scheduleFaults() {
 	if len(s.recorders) > 0 {
 		kinds = slices.Concat(kinds, recorderFaultKinds, recorderFaultKinds)
 	}
+	if s.hasSaturation {
+		kinds = slices.Concat(kinds, saturationFaultKinds)
+	}
 	indexes := s.random.Perm(len(kinds))
 	if !s.usesAllFaultKinds {
 		indexes = indexes[:s.random.drawInt(2, len(indexes))]

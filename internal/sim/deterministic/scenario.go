@@ -70,6 +70,8 @@ type scenario struct {
 	roamsDevices bool
 	// delaysBackfill selects backfillFaultKinds.
 	delaysBackfill bool
+	// hasSaturation adds saturationFaultKinds.
+	hasSaturation bool
 	// hasLargeDownloads makes every download long enough for its client's gateway to fetch it.
 	hasLargeDownloads bool
 	// recorderLimitBytes is the setting of every recorder.

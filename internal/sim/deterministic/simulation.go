@@ -65,6 +65,9 @@ type Options struct {
 	LosesCounters bool
 }
 
+// FirstSaturationSeed starts the seeds, up to FirstBackfillSeed, in which gateways lack CPU time during large downloads.
+const FirstSaturationSeed = 3_750_000_000
+
 // FirstBackfillSeed starts the seeds, up to FirstOrderSeed, in which gateways fail while another lacks payloads.
 const FirstBackfillSeed = 7_500_000_000
 
@@ -162,6 +165,8 @@ func Run(options Options) (result Result) {
 	} else if options.Seed >= FirstBackfillSeed && options.Seed < FirstOrderSeed {
 		s.delaysBackfill, s.faultCount, s.streamCount = true, 6+s.faultCount/4, 20+s.streamCount
 		s.segmentBytes = max(s.segmentBytes, 256<<10)
+	} else if options.Seed >= FirstSaturationSeed && options.Seed < FirstBackfillSeed {
+		s.hasSaturation, s.hasLargeDownloads, s.maxDownlinkBytes, s.streamCount = true, true, 24<<20, 5+s.streamCount/4
 	}
 	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)

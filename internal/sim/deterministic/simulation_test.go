@@ -100,6 +100,15 @@ func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
 	}
 }
 
+func TestDownloadsSurviveFaultsOfSaturatedGateways(t *testing.T) {
+	counts := runSeeds(t, []uint64{FirstSaturationSeed, FirstSaturationSeed + 1})
+	for _, name := range []string{"fault saturation", "downlink bytes direct"} {
+		if counts[name] == 0 {
+			t.Errorf("the count of %s is 0", name)
+		}
+	}
+}
+
 func TestDiskLossDuringABackfillLosesNoByte(t *testing.T) {
 	const name = "fault while a gateway is rebuilding: empty disk"
 	if counts := runSeeds(t, []uint64{FirstBackfillSeed + 1, FirstBackfillSeed + 7}); counts[name] == 0 {

@@ -1,0 +1,28 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+)
+
+// saturationFaultKinds join the others. Callbacks take no virtual time, so only pauses and slow disks delay a saturated gateway.
+var saturationFaultKinds = slices.Concat(slices.Repeat([]faultKind{{"saturation", fault.saturateGateways}}, 8), []faultKind{
+	{"pause", fault.pauseNode}, {"slow disk", fault.throttleDisk},
+})
+
+// saturateGateways has most gateways measure full use of their processors, possibly beyond the end of the fault phase.
+func (f fault) saturateGateways() {
+	for _, gateway := range f.gateways {
+		if f.random.drawBool(0.3) {
+			continue
+		}
+		readEarlierTime, start, duration := gateway.readProcessorTime, f.scheduler.Now(), drawLogUniform(f.random, time.Second, 2*time.Minute)
+		gateway.readProcessorTime = func() time.Duration {
+			busyTime := min(f.scheduler.Now()-start, duration)
+			if readEarlierTime != nil {
+				busyTime += readEarlierTime()
+			}
+			return busyTime
+		}
+	}
+}
