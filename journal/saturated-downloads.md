@@ -25,16 +25,16 @@ A saturated gateway now keeps its streams, and withholds credit from their holde
 | The rules above, and credit whenever a tick is saturated (35283ebb) | 90, 106, 110 | 48, 37, 61 | 0.77 to 0.92 |
 | Only after half a second of saturation, and while a segment is 1 s late (f4af50ae) | Not run | 36, 59, 70 | Not read |
 
-The parts of 35283ebb were not timed apart. Each of its first three tests in `direct_test.go` isolates one: before it, 0.26 of the bytes were direct after a burst, 0.38 on a path that only seemed slow, and a late client had 16 MB stored.
+The parts of 35283ebb were not timed apart. Three tests in `direct_test.go` isolate them: before it, 0.26 of the bytes were direct after a burst, 0.38 on a path that only seemed slow, and a late client had 16 MB stored.
 
 - **The first version cost airtime on gateways that were merely busy.** Two saturated ticks in thirty kept them in that mode, and each connection's slow start then throttled its pass: 86, 102, 108 MB/s against 90, 106, 110.
-- **Ten fleets on ten gateways** stayed saturated throughout. One gateway delivered 98 % of its bytes directly and stored 1 %; on 16 gateways before the change, that was 76 % and 4 %.
-- **That run also showed a mistake.** A saturated gateway was served whatever the backhaul, since a starved leader never shows the rate that permits a split. Geostationary passes of 20 Mbit/s then fell from a yield of 0.93 to between 0.2 and 0.4.
+- **Ten fleets on ten gateways** were saturated most of the time. One gateway delivered 98 % of its bytes directly and stored 1 %; on 16 gateways before the change, that was 76 % and 4 %.
+- **That run also showed a mistake.** A saturated gateway was served whatever the backhaul, since a starved leader never shows the rate that permits a split. Geostationary passes of 20 Mbit/s then fell from a yield of 0.93 to between 0.2 and 0.4. 363b0f26 keeps such a backhaul on one path.
 - **The price** is that a client which trickles holds up its pass for up to 15 s, while its gateway is saturated. Pausing its stream on board would avoid that. It was not built, because credit is needed as well, for recorders.
 
 ## Where a byte's time goes
 
-Three gateways had one core each. Cores are their sum, and a unit cost subtracts the first row. The floors are those of [the time budget](time-budget.md#method), on a machine that ran the ciphers about twice as fast as this loaded one.
+Three gateways had one core each. Cores are their sum, and a unit cost subtracts the first row.
 
 | Load | Cores | s/GB (target) | Ciphers | System calls and fsync | Scheduler | Allocation, collection and copies | The rest |
 |---|---|---|---|---|---|---|---|
@@ -42,12 +42,13 @@ Three gateways had one core each. Cores are their sum, and a unit cost subtracts
 | 110 MB/s to clients | 0.89 to 1.04 | 5 to 6 (4) | 20 % | 17 % | 20 % | 9 % | 34 % |
 | 110 MB/s stored | 1.30 to 1.42 | 8 to 10 (5) | 19 % | 22 % | 17 % | 13 % | 29 % |
 | 59 MB/s up | 1.70 to 1.79 | 22 to 24 (12) | 16 % | 22 % | 14 % | 14 % | 34 % |
-| One fleet without its uploads | 1.38 to 1.54 | | | | | | |
 
-No package of the rest exceeds 5 %. Downloads alone take 1.4 to 1.7 cores on six gateways, and 1.3 to 1.5 on three, when all share 8 cores.
+No package of the rest exceeds about 6 %. Downloads alone take 1.4 to 1.7 cores on six gateways, and 1.3 to 1.5 on three, when all share 8 cores.
+One fleet without its uploads took 1.95 cores on three gateways of one core while its streams opened, and 1.45 with one killed; the target is 1.3. That run was valid and drained, with a downlink yield of 0.886 and 2,780 overload refusals.
+On six gateways that shared 8 cores it took 2.5 to 2.7, of which ciphers were 9 %, system calls 15 % and the scheduler 16 %.
 
 **What stands in the way is the wakeup, not the byte.** The same 110 MB/s take 1.4 cores when the gateways have eight, 0.95 when all three share one, and 0.7 beside a busy loop, because their batches then grow.
-With eight cores they wake about 6,500 times a second, and no cause has a quarter of that. So a lightly loaded gateway overstates what more load would cost.
+With eight cores they wake about 6,500 times a second, and no cause has a third of that. So a lightly loaded gateway overstates what more load would cost.
 
 | Change | Its own gain |
 |---|---|
@@ -62,4 +63,4 @@ Reusing the buffers of deliveries would save about 5 % of a download's cost. It 
 ## Memory
 
 Release 0.3 held the heap at 400 MiB, or 1.5 times its live data. [The limit now follows the machine](overload.md), and the heap grows to five times its live data: 355 MB gave 1.7 GiB with one fleet, and 540 MB gave 3.5 GiB on 16 gateways.
-That is the whole difference, and `memory_limit_bytes` restores the old size. Freeing segments at their ACK lowered the RSS of gateways with downloads alone from 275 to 425 MiB to 135 to 210, in a run without a burst of lateness.
+That is the whole difference, and `memory_limit_bytes` restores the old size. Freeing segments at their ACK lowered the RSS of gateways with downloads alone from 275 to 425 MiB to 135 to 210 on three gateways. On six it stayed near 200.
