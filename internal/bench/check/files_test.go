@@ -47,6 +47,10 @@ func expectViolation(t *testing.T, report *Report, detail string) {
 
 func TestRecordersAndBuckets(t *testing.T) {
 	storeLate := func(f *fixture, byteCount int64) { f.storeFile(byteCount, interval{190, 199}).sendReply(210, 211) }
+	storeForBucket := func(f *fixture, window interval) {
+		f.header.HasBucket = true
+		f.storeFile(20e6, window).addObservation(history.TypeReceived, 190, 20e6).addObservation(history.TypeObject, 190, 20e6)
+	}
 	for name, test := range map[string]struct {
 		expectedDetail string
 		build          func(f *fixture)
@@ -69,6 +73,17 @@ func TestRecordersAndBuckets(t *testing.T) {
 		"recording does not serve a reply": {"downlink bytes of row 1 (pull", func(f *fixture) {
 			f.saveRow(history.KindPull, 1e6, 1).deliverBytes(11, 11).sendReply(190, 191)
 			f.addIdleSite(9e6)
+		}},
+		"bytes that wait for a bucket": {"", func(f *fixture) { storeForBucket(f, interval{113, 114}) }},
+		"bytes that are saved later":   {"waited from 10.000 s to 110.000 s", func(f *fixture) { storeForBucket(f, interval{117, 118}) }},
+		"bytes of the next pass": {"waited from 10.000 s to 110.000 s", func(f *fixture) {
+			storeForBucket(f, interval{113, 114})
+			f.addContact(testStation, 112.5, 116)
+		}},
+		"bytes of an earlier recording": {"waited from 120.000 s to 180.000 s", func(f *fixture) {
+			storeForBucket(f, interval{183, 184})
+			f.addContact(testStation, 120, 180)
+			f.addIdleSite(19e6)
 		}},
 		"one object":     {"", func(f *fixture) { f.storeObject(1e6, 60) }},
 		"missing object": {"but 0 bytes were collected", func(f *fixture) { f.storeObject(1e6) }},

@@ -16,6 +16,8 @@ const (
 	// minUsedShare is the share of a pass below which traffic ahead does not explain why a byte waited.
 	// It is far below the yield target, because P5 is about skipped passes and not about speed.
 	minUsedShare = 0.25
+	// bucketBufferSeconds is the 3 s for which a gateway keeps a stalled file in memory for its bucket, and one poll of the inbox.
+	bucketBufferSeconds = 4.0
 )
 
 // checkDeadlines checks that each saved byte was delivered or reported by its deadline (P5).
@@ -119,9 +121,26 @@ func (r *run) checkDownlinkPassUsed(craft *spacecraft, rows []*row, pass interva
 		if deliveredBytes += r.countRecordedBytes(craft, wait); r.hasRecordedAllFiles(craft, wait.end) {
 			return
 		}
+		deliveredBytes = max(deliveredBytes, r.countBufferedFileBytes(craft, wait))
 	}
 	if deliveredBytes == 0 || capacity >= smallStreamBytes && float64(deliveredBytes) < minUsedShare*capacity {
 		r.report.addViolation(PromiseP5, "the downlink bytes of %v waited from %.3f s to %.3f s in a usable pass that delivered %d of %.0f possible bytes",
 			oldest, wait.start, wait.end, deliveredBytes, capacity)
 	}
+}
+
+// countBufferedFileBytes returns the bytes that a pass has carried to the gateways, including those that then waited for a bucket in a gateway's memory.
+// It leaves out all that could have come from an earlier recording or from the next pass.
+func (r *run) countBufferedFileBytes(craft *spacecraft, wait interval) (total int64) {
+	if !r.HasBucket {
+		return 0
+	}
+	window := interval{wait.start, wait.end + maxLateSeconds + bucketBufferSeconds}
+	if later := craft.passes.selectEndingAfter(wait.end); len(later) > 0 {
+		window.end = min(window.end, max(later[0].start, wait.end))
+	}
+	for _, file := range craft.files {
+		total += file.stored.computeGrowth(window)
+	}
+	return total - r.countRecordedBytes(craft, interval{0, wait.start})
 }
