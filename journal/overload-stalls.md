@@ -40,6 +40,7 @@ A steady write took 41 µs, so the dips were not the cost of writes. They were b
 | `6502667f` | Replies to appends stay encoded | | | | 3,233 to 2,771 bytes for each write (`BenchmarkSmallWrites`, 30,000 a second) |
 | `d199e2ca` | A saturated gateway postpones a checkpoint by up to one interval | 1.6 | 0.91; 1.2 | 11 | No checkpoint in the ramp to 4 times or in the outage, where each had taken 10 % of a core for 5 s |
 | The same | Seed 2, on a disk, drained and valid | 1.5 | 0.91; 0.7 | 1 | |
+| `7feb3907` | Seed 3, at a base rate of 50,000 and 2 writes a second, drained and valid | 1.4 | 1.00; 0.9 | 11 | Latency was normal from 2 s on, except for one second with commands of up to 0.19 s. Its cause was not found; a collection and the log's compaction fell at that time in other runs |
 
 The price of the postponement is that a gateway that is killed under load may replay twice as much log.
 
@@ -63,5 +64,7 @@ My first guesses were that the snapshot's goroutine starved, and that stale appe
 - **The ratio to the peak** is about 1 less the mean backlog divided by the phase's 15 s. Two gateways reopen 20,000 to 28,000 windows a second, so 48,000 streams are about a second behind, and the ratio cannot be much above 0.93.
   A collection just before the end of the outage, or before the start of the peak, can take it below 0.9.
 - **A third of the streams are refused at their SYN,** because a new stream costs as much as eight writes. The gateways so carry about 48,000 writes a second at "4 times".
+- **A small write** costs what it did: 88 and 93 µs at 10,000 a second, against 77 and 95 before, in alternating runs on the loaded machine. Sending the ACK is 13 % of that, applying it on three replicas 13 %, and the rest is flat.
+  80,000 a second in 20,000 streams take 2.9 cores (36 µs each), so the gateways are saturated: all are saved, at a save p99 of 1.3 s and with pauses.
 - **One fleet's failover** on gateways of one core is limited by CPU time. With the downlink saturated in 12 of 20 passes, three gateways took 1.6 cores. Both survivors were then saturated for 4.5 s, which was the longest stall.
   Handshakes, merges and a collection took about 0.5 s each, and the rest is spread over downloads and rebuilds. The full fleet starved the runner on the remaining five cores.
