@@ -119,6 +119,9 @@ func (s *simulation) findUnsettledTraffic() string {
 		if uplink, downlink := groundQueue.ListDatagramBacklog(), onboardQueue.ListDatagramBacklog(); len(uplink)+len(downlink) > 0 {
 			return fmt.Sprintf("datagrams of %s are waiting: uplink %v, downlink %v", record.Name, uplink, downlink)
 		}
+		if events := onboard.GetEventBatch(); len(events) > 0 {
+			return fmt.Sprintf("%d events of %s are not yet reported", len(events), record.Name)
+		}
 	}
 	for _, k := range s.workload.sockets {
 		if k.isActive {
