@@ -133,3 +133,33 @@ While that gateway was the only follower of 30 Mbit/s of downloads, ACKs paused 
 
 Four scenarios had failed P5 under load. They passed twice on the builds before and after backfill, side by side, at load averages of 124 to 287. With all eight runs on two busy cores, both builds failed P5 and P3.
 So the cause is starvation. One result differed: the new build refused 116 rows with `no_quorum` although a quorum existed, and the old one 1, because a known leader now gets 8 s instead of 30. None of them was delivered.
+
+## A slow only follower
+
+**Problem.** Ten fleets ran on ten gateways, one of which had lost 3 of its 8 cores to steal time. When another was killed, the writers of 28 spacecraft had no ACK for up to 30 s.
+The guess was a move in progress, but no member changed. Every group had a leader within 6 s, and the slowest elections were those whose only follower was the slow gateway. Some zero windows ended and began again, so the logs were committing, over 10 s late.
+
+**Cause.** Only committed payloads can be omitted, and an only follower has no lag by definition. So nothing but the budget for uncommitted payloads bounded the queue ahead of a small write.
+That budget belongs to the node. Its healthy shards keep it large, a slow shard's bytes return to it after 2 s, and a leadership whose *shortest* commit is slow extends it further.
+
+**Invariant.** The payloads in a shard's log that are not committed take about a second at that shard's own rate.
+
+| Option | Verdict |
+|---|---|
+| Propose nothing while the oldest entry is over 1 s old | On paper: each burst still has the node's whole budget |
+| Limit a shard to the bytes that it committed in the last second | On paper: a fast shard that loses its fast follower first adds half a second of its old rate |
+| Scale the bytes in flight at each commit | On paper: it compounds with every entry of one batch |
+| **Scale the bytes that were in flight at the entry's proposal, by 1 s over its commit time, and at most by 2** | Chosen |
+
+Three gateways stored three downlinks of 50 Mbit/s, with 16 Mbit/s to the first one, and the second was killed for 30 s. The machine was loaded, so no run's timing was valid. The new build also had the change of reasons below, and a fix of omitted probes in two of its runs.
+
+| Path is slow | Longest stall before, s | After, s | Violations before | After |
+|---|---|---|---|---|
+| From 5 s before the kill | 29.5 | 12.0, 11.8 | 9 | 0, 0 |
+| From the start | 30.8 | 13.1 | 10 | 0 |
+
+Later ACKs were up to 2.5 s apart in the one run that was read. What remains is the start: 5 s until the new leader's first commit, and 5 s more until the first ACK.
+The guess for the first is the follower's last second of payloads, and for the second the initial limit of 3 MiB, each on a third of the path. The downlink yield was 0.50 and 0.44 against 0.51, and 0.36 against 0.41.
+
+**Reasons.** The limit of 8 s had refused new connections with `no_quorum` while a quorum existed. They wait 30 s for a known leader again, and 10 s for an election among live gateways.
+`overloaded` was rejected as their reason: it promises that the customer exceeded its share, which a slow shard does not show. A writer keeps its zero window after 8 s, and gets a `refused` event with the new reason `slow_commit`.
