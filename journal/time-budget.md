@@ -89,3 +89,8 @@ The slowest requests are now nearly all in the first 40 s, when 100,000 streams 
 - **What broke first was again a fault beside a slow gateway.** The kill at second 325 stalled about 28 spacecraft for 30 s. Most violations are their zero windows, which had no event.
 - 44 refusals were wrongful. The answer that a shard gives after 8 s without a commit was `no_quorum`, even with a quorum.
 - Downloads were throttled and writes refused while a quarter of each machine was idle.
+
+## Capacity against the number of gateways
+
+**Question.** Do the fixes hold on ten gateways, and does capacity grow with the count? Ten fleets on ten gateways repeat the seed above.
+Beside them, two fleets run on three gateways and four on six, which is about the load for each gateway that sixteen carried.
