@@ -68,8 +68,11 @@ func (h *Handle) applyDirect(status shard.Status) shard.Status {
 		h.host.Counters.DirectBytes.Add(committedEnd - b.startOffset)
 		b.startOffset = committedEnd
 	}
-	b.leaderStatus = status
-	if b.releaseAckedSegments(); mayStart || status.Announced == 0 {
+	hasLeaderLostBytes := status.Readable < b.leaderStatus.Readable
+	if b.leaderStatus = status; hasLeaderLostBytes {
+		b.receiver.setFetching(h.info.ID.Number, false) // The holders would continue beyond them.
+	}
+	if b.releaseAckedSegments(); mayStart && !b.hasGap() || status.Announced == 0 {
 		b.receiver.setFetching(h.info.ID.Number, mayStart)
 	}
 	// A stream that has left the subscription keeps the bytes that the leader lacks, because their pass may have ended.
@@ -117,6 +120,9 @@ func (b *directBuffer) findSegment(offset uint64) int {
 }
 
 func (b *directBuffer) isEmpty() bool { return b.startOffset == b.endOffset }
+
+// hasGap reports whether a new leader lacks bytes below the buffer. The stream must then go through it, because the buffer grows only at its end.
+func (b *directBuffer) hasGap() bool { return !b.isEmpty() && b.startOffset > b.leaderStatus.Readable }
 
 // getNextOffset returns the end of the bytes that the client can get from the buffer or from the leader.
 func (b *directBuffer) getNextOffset() uint64 {
@@ -236,7 +242,7 @@ func (b *directBuffer) publishStatus() { b.handle.publishStatus(b.extendStatus(b
 func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
 	leader := &b.leaderStatus
 	status.Readable, status.HasMore, status.IsReadableFinal = leader.Readable, leader.HasMore, leader.IsReadableFinal
-	if end := min(b.endOffset, leader.ReadLimit); !b.isEmpty() && b.startOffset <= leader.Readable && end > leader.Readable {
+	if end := min(b.endOffset, leader.ReadLimit); !b.isEmpty() && !b.hasGap() && end > leader.Readable {
 		status.Readable, status.HasMore, status.IsReadableFinal = end, end < leader.Announced, end >= leader.Announced && leader.IsAnnouncedFinal
 	}
 	return status

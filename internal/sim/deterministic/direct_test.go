@@ -26,6 +26,10 @@ type downloadRun struct {
 }
 
 func startDownloadRun(seed uint64, hasHandover bool) *downloadRun {
+	return startSizedDownloadRun(seed, hasHandover, 24<<20, downloadBytesPerSecond)
+}
+
+func startSizedDownloadRun(seed uint64, hasHandover bool, byteCount, bytesPerSecond uint64) *downloadRun {
 	r := &downloadRun{simulation: newSimulation(Options{Seed: seed})}
 	r.scenario = &scenario{segmentBytes: 1 << 20, faultDuration: downloadEndTime, monitorInterval: time.Second}
 	passes := [][2]time.Duration{{8 * time.Second, time.Minute}}
@@ -34,7 +38,7 @@ func startDownloadRun(seed uint64, hasHandover bool) *downloadRun {
 	}
 	for station, pass := range passes {
 		contact := r.addContact(station, 0, pass[0], pass[1])
-		contact.Rates[0].DownlinkBPS = 8 * downloadBytesPerSecond
+		contact.Rates[0].DownlinkBPS = 8 * bytesPerSecond
 		r.addExactPass(contact)
 	}
 	r.prepareSeed(r.random, clusterSize{gatewayCount: 4, shardCount: 1, stationCount: 2, spacecraftCount: 1, customerCount: 3, engineerCount: 3, payloadsPerSpacecraft: 3})
@@ -48,19 +52,19 @@ func startDownloadRun(seed uint64, hasHandover bool) *downloadRun {
 		if gateway.process.shards.GetLeadingMachine(1) != nil {
 			r.leader = gateway
 		} else {
-			r.startDownload(gateway)
+			r.startDownload(gateway, byteCount)
 		}
 	}
 	return r
 }
 
-func (r *downloadRun) startDownload(gateway *node) {
+func (r *downloadRun) startDownload(gateway *node, byteCount uint64) {
 	records, client := &r.seed.Records, r.devices[len(r.readers)]
 	device := records.Devices[len(r.readers)]
 	payload := records.Payloads[slices.IndexFunc(records.Payloads, func(payload fleet.Payload) bool { return int(payload.Customer) == int(device.ID) })]
 	addresses := flow{netip.AddrPortFrom(device.Address, firstEphemeralPort), netip.AddrPortFrom(payload.Address, defaultPort)}
 	started := &transfer{
-		spacecraft: r.spacecraft[0], acceptorBehavior: behavior{contentOffset: uint64(device.ID), sendLength: 24 << 20},
+		spacecraft: r.spacecraft[0], acceptorBehavior: behavior{contentOffset: uint64(device.ID), sendLength: byteCount},
 		request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: fleet.DefaultStreamLifetime},
 	}
 	started.opener = r.newSocket(started, behavior{sendLength: 1})
@@ -81,6 +85,15 @@ func (r *downloadRun) dropMessages(first, second *node) {
 func (r *downloadRun) limitPathRate(gateway *node, bytesPerSecond float64) {
 	r.network.GetConditions = func(from, to transport.Peer) (conditions transport.Conditions) {
 		if from == r.stations[0].Peer && to == gateway.Peer {
+			conditions.RateBytesPerSecond = bytesPerSecond
+		}
+		return conditions
+	}
+}
+
+func (r *downloadRun) limitBackhaulRate(bytesPerSecond float64) {
+	r.network.GetConditions = func(from, _ transport.Peer) (conditions transport.Conditions) {
+		if from.Role == fleet.RoleStation {
 			conditions.RateBytesPerSecond = bytesPerSecond
 		}
 		return conditions
@@ -120,12 +133,7 @@ func TestSlowBackhaulIsNotSplitBetweenGateways(t *testing.T) {
 	} {
 		r := startDownloadRun(*firstSeed, false)
 		prepare(r)
-		r.network.GetConditions = func(from, _ transport.Peer) (conditions transport.Conditions) {
-			if from.Role == fleet.RoleStation {
-				conditions.RateBytesPerSecond = downloadBytesPerSecond / 2
-			}
-			return conditions
-		}
+		r.limitBackhaulRate(downloadBytesPerSecond / 2)
 		r.scheduler.RunFor(downloadFaultTime - r.scheduler.Now())
 		if directBytes := r.readers[0].process.shards.Counters.DirectBytes.Load(); directBytes > 0 || r.clients[0].receivedBytes == 0 {
 			t.Errorf("%s: %d of %d bytes were direct, expected 0 of some", name, directBytes, r.clients[0].receivedBytes)
@@ -193,6 +201,28 @@ func TestBurstAtTheStationKeepsDownloadsDirect(t *testing.T) {
 		r.scheduler.Schedule(time.Second, station.Resume)
 	})
 	r.requireDirectShare(t, 0.9)
+}
+
+// The gateway has fetched the end of a reply, and the killed leader had buffered its middle. No further segment follows.
+func TestNewLeaderFetchesTheBytesBelowADirectBuffer(t *testing.T) {
+	t.Parallel()
+	const byteCount, bytesPerSecond = 8_000_000, 40_000_000
+	r := startSizedDownloadRun(*firstSeed, false, byteCount, bytesPerSecond)
+	for _, client := range r.clients {
+		client.readBytesPerSecond, client.transfer.acceptorBehavior.omitsFIN = 200_000, true
+	}
+	r.scheduler.RunFor(9*time.Second - r.scheduler.Now())
+	r.killNode(r.leader, false)
+	for index, gateway := range r.readers {
+		r.network.impairments = append(r.network.impairments, &impairment{from: r.stations[0], to: gateway, loss: 1})
+		r.clients[index].readBytesPerSecond = 0
+	}
+	r.scheduler.RunFor(6 * time.Second)
+	r.network.impairments = nil
+	r.limitBackhaulRate(bytesPerSecond / 10)
+	if r.scheduler.RunFor(30 * time.Second); r.countReceivedBytes() != 3*byteCount || r.result.Violation != nil {
+		t.Errorf("the clients have %d bytes (violation: %v), expected %d", r.countReceivedBytes(), r.result.Violation, 3*byteCount)
+	}
 }
 
 func (r *downloadRun) requireDirectShare(t *testing.T, minShare float64) {

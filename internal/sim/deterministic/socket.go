@@ -72,6 +72,8 @@ type behavior struct {
 	sendBytesPerSecond, readBytesPerSecond uint64
 	// awaitsFIN delays sending until the peer's FIN.
 	awaitsFIN bool
+	// omitsFIN leaves the connection open after the last byte.
+	omitsFIN bool
 	// readAt is when a stalled reader begins.
 	readAt time.Duration
 	// If abortStop is set, the application resets or vanishes once it has sent and received abortBytes in total.
@@ -136,7 +138,7 @@ func (k *socket) countWrittenBytes(now time.Duration) (byteCount uint64, isClose
 	if k.sendBytesPerSecond != 0 {
 		byteCount = uint64((now-k.createdAt)/time.Second) * k.sendBytesPerSecond
 	}
-	return min(byteCount, k.sendLength), byteCount >= k.sendLength
+	return min(byteCount, k.sendLength), byteCount >= k.sendLength && !k.omitsFIN
 }
 
 func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) {
