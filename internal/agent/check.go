@@ -65,12 +65,28 @@ func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, 
 	return success, nil
 }
 
+var errEarlierAttempt = errors.New("the new files may still be in place, from an earlier attempt whose receipt was lost")
+
+// mayHoldEarlierAttempt follows a rollback. The snapshot of a repeat can hold the files of an earlier attempt, if the state directory was lost or
+// replaced by an older copy, so no record can rule that out. The content of a single file can. A directory or an image also has unchanged files.
+func (a *agent) mayHoldEarlierAttempt(request protocol.Request) bool {
+	if !request.IsRepeat || request.Operation != protocol.OperationPush {
+		return request.IsRepeat
+	}
+	file, restored, err := a.openDownload(protocol.Request{File: protocol.File{Path: request.Path}})
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	defer file.Close()
+	return restored.Digest == request.Digest
+}
+
 // rollBackPush drops the snapshot also after an error, because it would otherwise block, or later undo, the push that repairs the payload.
 func (a *agent) rollBackPush(previous *snapshot, reason string, output []byte) protocol.Receipt {
 	receipt := protocol.Receipt{Status: protocol.StatusRolledBack, Message: reason}
 	err := a.restoreSnapshot(previous)
-	if err == nil && a.checkStateAge(previous.Request) != nil {
-		err = errSnapshotIsNewer
+	if err == nil && a.mayHoldEarlierAttempt(previous.Request) {
+		err = errEarlierAttempt
 	}
 	if receipt.CommandReply = output; err != nil {
 		receipt = protocol.BuildFailure(fmt.Errorf("%s; the previous version is not completely restored: %w", reason, err))

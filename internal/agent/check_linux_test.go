@@ -143,6 +143,57 @@ func TestLinuxRollbackRestoresTheTreeAlsoAfterACrash(t *testing.T) {
 	}
 }
 
+// A crash during the check leaves the new files in place. If the snapshot is lost with it, a repeat pins those as the previous version.
+func TestLinuxRepeatReportsNoRollbackWhileTheNewFilesAreInPlace(t *testing.T) {
+	for operation, versions := range map[protocol.Operation][2][]byte{
+		protocol.OperationPush:          {[]byte("1"), []byte("2")},
+		protocol.OperationPushDirectory: {encodeBatch("same=0", "changed=1"), encodeBatch("same=0", "changed=2")},
+		protocol.OperationPushImage:     {encodeImage(t, "1"), encodeImage(t, "2")},
+	} {
+		for _, state := range []string{"lost", "older"} {
+			t.Run(operation.GetName()+" "+state, func(t *testing.T) {
+				t.Parallel()
+				a, older, crashed := newCheckingAgent(t, t.TempDir()), filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "copy")
+				a.detectNewState()
+				testPush{operation, versions[0]}.send(t, a, 1, protocol.Check{Command: "cp -a " + protocol.StateDirectory + " " + older + "; rm -r " + older + "/snapshot"})
+				testPush{operation, versions[1]}.send(t, a, 2, protocol.Check{Command: "cp -a . " + crashed + "; false"})
+				requireSuccess(t, os.RemoveAll(filepath.Join(crashed, protocol.StateDirectory)))
+				if state == "older" {
+					requireSuccess(t, os.Rename(older, filepath.Join(crashed, protocol.StateDirectory)))
+				}
+				restarted := newCheckingAgent(t, crashed)
+				restarted.detectNewState()
+				restarted.rollBackInterruptedPush()
+				if receipt := (testPush{operation, versions[1]}).repeatWithFailingCheck(t, restarted); receipt.Status != protocol.StatusFailed || !strings.Contains(receipt.Message, "may still be in place") {
+					t.Errorf("the repeat gave %+v, expected a failure that names the new files", receipt)
+				}
+			})
+		}
+	}
+}
+
+func (p testPush) repeatWithFailingCheck(t *testing.T, a *agent) protocol.Receipt {
+	t.Helper()
+	request, connection := encodePush(t, p.operation, "app/current", time.Hour.Microseconds(), nil, p.content)
+	request.Check.Command, request.Deadline, request.IsRepeat = "false", runDeadline, true
+	receipt, err := a.receivePush(t.Context(), connection, request)
+	requireSuccess(t, err)
+	return receipt
+}
+
+func TestLinuxRepeatReportsTheRollbackOfAFileThatHadOtherContent(t *testing.T) {
+	for _, hasPrevious := range []bool{false, true} {
+		a := newCheckingAgent(t, t.TempDir())
+		if hasPrevious {
+			testPush{protocol.OperationPush, []byte("1")}.send(t, a, 1, protocol.Check{})
+		}
+		expected := describeTree(t, a.Directory)
+		if receipt := (testPush{protocol.OperationPush, []byte("2")}).repeatWithFailingCheck(t, a); receipt.Status != protocol.StatusRolledBack || !maps.Equal(describeTree(t, a.Directory), expected) {
+			t.Errorf("the repeat gave %+v and the tree %v, expected a rollback to %v", receipt, describeTree(t, a.Directory), expected)
+		}
+	}
+}
+
 func TestLinuxRollbackKeepsFilesThatThePushDidNotWrite(t *testing.T) {
 	a := newCheckingAgent(t, t.TempDir())
 	testPush{protocol.OperationPushDirectory, encodeBatch("main=1")}.send(t, a, 1, protocol.Check{Command: "echo data >app/current/log; false"})

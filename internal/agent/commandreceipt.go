@@ -47,7 +47,7 @@ func (a *agent) findSentCommand(request protocol.Request) (receipt protocol.Rece
 	return receipt
 }
 
-// keepCommandRecord copies the record of a path if its command has no record yet: it was cut by a restart, or sent by an agent of 73b1aa6.
+// keepCommandRecord copies the record of a path if its command has no record yet: it was cut by a restart, or sent by an agent of release 0.2.
 func (a *agent) keepCommandRecord(versionName string, encoded []byte) error {
 	var record installedVersion
 	isValid := wire.DecodeFile(encoded, &record) == nil

@@ -12,17 +12,12 @@ import (
 )
 
 // This file detects a state directory that is newer than a job, as after a reboot that erases it. The absence of a receipt
-// then does not prove that an earlier attempt has not started the job's command, or replaced the files that a rollback must restore.
+// then does not prove that an earlier attempt has not started the job's command.
 
 // stateCreationName has a cluster time since which the state directory has existed.
 const stateCreationName = protocol.StateDirectory + "/created"
 
-const newerStateCause = "an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job"
-
-var (
-	errStateIsNewer    = errors.New("it may have run already: " + newerStateCause)
-	errSnapshotIsNewer = errors.New("the new files may still be in place: " + newerStateCause)
-)
+var errStateIsNewer = errors.New("it may have run already: an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job")
 
 // stateCreation has the agent's start while stateCreationName is still to be written, and otherwise the zero time.
 type stateCreation struct {

@@ -40,27 +40,3 @@ func TestLinuxRepeatStartsNoCommandInAStateThatIsNewerThanItsJob(t *testing.T) {
 	}
 	expectRun(t, config, buildCountedRun("first attempt", ""), protocol.StatusOK, "", 3)
 }
-
-// The interrupted attempt has left its file in place, so the repeat takes that for the previous version.
-func TestLinuxRepeatReportsNoRollbackInAStateThatIsNewerThanItsJob(t *testing.T) {
-	t.Parallel()
-	const createdAt = runDeadline / 2
-	for _, test := range []struct {
-		isRepeat bool
-		jobTime  fleet.Time
-		expected protocol.Status
-	}{
-		{true, createdAt.Add(-time.Minute), protocol.StatusFailed},
-		{true, createdAt.Add(time.Minute), protocol.StatusRolledBack},
-		{false, createdAt.Add(-time.Minute), protocol.StatusRolledBack},
-	} {
-		a := newCheckingAgent(t, t.TempDir())
-		a.DialUDP = dialClock(createdAt)
-		a.detectNewState()
-		request, connection := encodePush(t, protocol.OperationPush, "app", test.jobTime.ToTime().UnixMicro(), nil, []byte("2"))
-		request.Check, request.Deadline, request.IsRepeat = protocol.Check{Command: "false", Timeout: time.Minute}, runDeadline, test.isRepeat
-		if receipt, err := a.receivePush(t.Context(), connection, request); err != nil || receipt.Status != test.expected {
-			t.Errorf("%+v gave %+v and error %v", test, receipt, err)
-		}
-	}
-}

@@ -12,7 +12,7 @@ func EncodeFile(value any) []byte {
 	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
-// DecodeFile is DecodeStored for the result of EncodeFile, or of Encode in a file of release 90501a9.
+// DecodeFile is DecodeStored for the result of EncodeFile, or of Encode in a file of release 0.1.
 // It gives ErrUnknownFormat only under a valid checksum, so damage is never taken for a later version.
 func DecodeFile(data []byte, value any) error {
 	if end := len(data) - crc32.Size; end > 0 && binary.LittleEndian.Uint32(data[end:]) == crc32.ChecksumIEEE(data[:end]) {

@@ -133,7 +133,7 @@ type Conditions struct {
 	// JobID is set with Command. It identifies a job that is created again, with another Version, after a restore or an override has lost it.
 	JobID string `cbor:",omitempty"`
 	// IsRepeat says that an earlier attempt may have started Program or sent Command. An agent whose state is newer than Version then does neither.
-	// If Check fails there, it reports a failure instead of a rollback.
+	// If Check fails, any agent reports a failure instead of a rollback, unless the restored content rules out an earlier attempt's.
 	IsRepeat bool `cbor:",omitempty"`
 	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
 	IsConfined bool `cbor:",omitempty"`
@@ -200,7 +200,7 @@ type Receipt struct {
 	// TransferID, in a part, identifies the agent's record of the file's confirmed parts. In the header of an empty
 	// batch, it says that the agent has dropped that record, and that the file's other parts never follow.
 	TransferID string `cbor:",omitempty"`
-	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of 73b1aa6 cannot tell.
+	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of release 0.2 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
 	// Platform is the payload's, as layout.ParsePlatform returns it.
 	Platform string `cbor:",omitempty"`

@@ -52,7 +52,7 @@ type Options struct {
 	PowerLossNodes []string
 	// NodeCPUs gives, by node name, the CPUs to which a node is pinned from its start.
 	NodeCPUs map[string][]int
-	// IsFirstRelease leaves out the settings that an Executable of 90501a9 or earlier rejects.
+	// IsFirstRelease leaves out the settings that an Executable of release 0.1 rejects.
 	IsFirstRelease bool
 	// IsRadioRecorded makes the radios write ListRadioRecordFiles, which grow without limit.
 	IsRadioRecorded bool
