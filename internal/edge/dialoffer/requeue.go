@@ -1,4 +1,3 @@
-// Package dialoffer decides when the streams that custody offers to one peer may dial. It bounds the dials, and keeps their order.
 package dialoffer
 
 import (
