@@ -506,3 +506,28 @@ By a model tester that wrote none of them.
 | A lost disk loses up to 10 s of overload's events | Accepted. Each sender has its answer, and nothing was saved. A commit for each refusal would add to the overload |
 | On a full disk, a restarted agent repeats the streams beyond about 128 | Accepted. It costs airtime, and no file is lost. Holding the streams back instead would keep the disk full |
 | An expiry across a restart of the agent is `unconfirmed`, even if the file never left | Accepted. The event is true, since it says *may*, and the file stays on board. A denial needs a record that a full disk or a restore can lose |
+
+## Second reading of the last limits
+
+By a model that wrote none of them. It read the code, and ran only the first row.
+
+| Limit | Verdict |
+|---|---|
+| An older copy of `.passvpn` can make `rolled_back` wrong | **Rejected, and fixed.** It was a wrong answer, and reproduced for a file, a directory and an image. See below |
+| A lost `.passvpn` loses the order of pushes | Accepted. Both pushes can be on board in a gap, where only the agent can order them. Each `installed` is true, and the next listing has the content |
+| An older copy of `.passvpn` lets a command run again | Accepted as unavoidable: a payload has no counter on another device |
+| A revocation misses a station that is cut off (`old-L23`) | Accepted as unavoidable. The station hears nothing either way, the stream is `unconfirmed`, and `--no-staging` opts out |
+| An idle stock client after a restore (`backlog-1`) | Accepted. Streams wait, each datagram has its event, and WireGuard's own timers bound the delay |
+| A late upload after two failovers on a full queue (`backoff-1`) | Accepted. The bytes are unacknowledged and still at their sender, and the window was zero |
+| A trickling client of a saturated gateway holds up its pass for 15 s | Accepted as a trade: it only delays, and the alternative stores the pass on a gateway that has no CPU time. It can affect another customer, so it is now in the guarantees |
+| An inbox share must hold one part, so 20 MiB | Accepted. The file stays on board, the stream shows `is_reply_paused`, and the default limit is 800 times that. It has moved to the guarantees |
+| An open or a datagram waits up to 30 s for a shard that is reachable but saves nothing | Accepted. Nothing is acknowledged meanwhile, and an earlier `no_quorum` would be false. Open connections keep their 8 s |
+
+**The false rollback.** The invariant is that `rolled_back` means that the pushed files are gone. The agent judged that by the age of its state, which an older copy shares with the real one.
+It now ignores its state. A repeat's failed check ends `failed`, unless the push is one file, and the restored file has other content or is absent.
+A marker with the directory's inode was rejected on paper, because a restore in place keeps that.
+The cost is a `failed` where `rolled_back` was true: for a directory or an image whose earlier attempt was in doubt, also in later retries of that job.
+
+| Test | Change |
+|---|---|
+| `TestLinuxRepeatReportsNoRollbackInAStateThatIsNewerThanItsJob` | Replaced. It asserted the rule about ages, with no file in place. `TestLinuxRepeatReportsNoRollbackWhileTheNewFilesAreInPlace` copies a tree during its check, and then removes or replaces the state. `TestLinuxRepeatReportsTheRollbackOfAFileThatHadOtherContent` has the true rollbacks. Both failed before the fix. No second model has read this |

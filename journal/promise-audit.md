@@ -557,7 +557,8 @@ No run showed a wrong byte, a duplicate, a late frame, a lost file or a command 
 
 The invariant is that a missing record on board proves nothing. It already held for `run` and `--then`. Each fault was reproduced with real processes, and vanished when the directory was kept.
 An agent could instead compare the path's digest, but that cannot tell whether a check has passed. The price of the first fix is that a push with a lost receipt, which is then cancelled or expires, is in doubt even if the agent never had its body.
-An older copy of the directory cannot be detected without a counter on another device, so that remains a limit.
+An older copy of the directory cannot be detected without a counter on another device, so a command can then run twice, which remains a limit.
+The second fix was [later replaced](changed-tests.md#second-reading-of-the-last-limits), because such a copy still gave a false `rolled_back`.
 
 ## Reports that were the checker's own
 
