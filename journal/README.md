@@ -99,7 +99,7 @@ These decisions shape everything else.
 | [Recorder](recorder.md) | One store and one holder, in a station's memory or on a site's disk | Radio yield on the imaging workload: 0.28 to 0.94 |
 | [Downlink segments](downlink-segments.md) | Label downlink bytes by range, and leave them at a holder until a gateway asks | Radio yield on `imaging`: 0.28 to 0.95 |
 | [Gigabit passes](gigabit-passes.md) | Save files between passes, encrypt beside the loop, and interleave the last parity | Radio yield on `imaging`: 0.93 to 0.97. At 5 Gbit/s: 0.69 to 0.91 |
-| [Narrow uplink](narrow-uplink.md) | Size parity by the rounds of requests that remain | Yield at 30 % loss and 9.6 kbit/s up: 0.65 to 0.92 |
+| [Narrow uplink](narrow-uplink.md) | Open the hop quickly, outlast fades, and size parity by the airtime that remains | Yield at 30 % loss and 9.6 kbit/s up, on 40 new seeds: 0.77 to 0.92, and in fades 0.66 to 0.88 |
 | [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station. **Replaced** by [downlink segments](downlink-segments.md) | 17.3 CPU s/GB, then 15.3 |
 | [Stream limit](stream-limit.md) | A shared limit, then a guarantee for each payload | 131,072 streams for a gateway, where 9.8 million were possible |
 | [Unused streams](unused-streams.md) | An API stream exists from its first use | Empty connections after 10 late opens: 10 to 0 |
