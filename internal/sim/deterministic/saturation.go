@@ -10,13 +10,13 @@ var saturationFaultKinds = slices.Concat(slices.Repeat([]faultKind{{"saturation"
 	{"pause", fault.pauseNode}, {"slow disk", fault.throttleDisk},
 })
 
-// saturateGateways has most gateways measure full use of their processors, possibly beyond the end of the fault phase.
+// saturateGateways has most gateways measure full use of their processors. That postpones checkpoints, so it ends with the fault phase.
 func (f fault) saturateGateways() {
 	for _, gateway := range f.gateways {
 		if f.random.drawBool(0.3) {
 			continue
 		}
-		readEarlierTime, start, duration := gateway.readProcessorTime, f.scheduler.Now(), drawLogUniform(f.random, time.Second, 2*time.Minute)
+		readEarlierTime, start, duration := gateway.readProcessorTime, f.scheduler.Now(), min(drawLogUniform(f.random, time.Second, 2*time.Minute), f.faultDuration-f.scheduler.Now())
 		gateway.readProcessorTime = func() time.Duration {
 			busyTime := min(f.scheduler.Now()-start, duration)
 			if readEarlierTime != nil {
