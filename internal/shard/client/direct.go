@@ -153,11 +153,11 @@ func (h *Host) ReceiveDelivery(holder string, delivery *segment.Delivery) {
 
 func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segment.Label, sealed []byte, labelBytes int) segment.Result {
 	buffer := r.buffers[label.Stream]
+	if slices.Contains(r.streams, label.Stream) && r.memory.CountFreeBytes() < -maxDirectOverdraftBytes {
+		buffer.fallBackToLeader()
+	}
 	if !slices.Contains(r.streams, label.Stream) {
 		return segment.ResultAccepted // The leader gets it again.
-	}
-	if r.memory.CountFreeBytes() < -maxDirectOverdraftBytes {
-		return segment.ResultDeferred
 	}
 	received, err := chunk.OpenDataSegment(r.cipher, label, sealed, labelBytes)
 	if err != nil {

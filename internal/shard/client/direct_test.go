@@ -1,0 +1,71 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/segment"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// recordingHolders has one holder, and keeps the requests to it.
+type recordingHolders struct {
+	segment.Network
+	requests []*segment.Request
+}
+
+func (*recordingHolders) ListHolders(fleet.SpacecraftID) []string { return []string{"gs-1"} }
+func (*recordingHolders) IsSaturated() bool                       { return false }
+
+func (n *recordingHolders) SendRequest(_ string, request *segment.Request) {
+	n.requests = append(n.requests, request)
+}
+
+// startDirectDownload returns a handle whose stream the holder sends from readableBytes on.
+func startDirectDownload(readableBytes uint64) (*Handle, *recordingHolders) {
+	const shardID = 4
+	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: shardID}}})
+	scheduler, holders := loop.NewScheduler(1), &recordingHolders{}
+	nodeLoop := scheduler.NewLoop()
+	router := rpc.NewRouter(rpc.Config{Name: "gateway", Loop: nodeLoop, Random: scheduler.Random})
+	host := NewNode(Config{Loop: nodeLoop, Router: router, Random: scheduler.Random, Holders: holders, GetRegistry: func() *fleet.Registry { return registry }}).GetHost(shardID)
+	handle := &Handle{host: host, info: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1, Number: 2}}}
+	handle.applyDirect(shard.Status{Readable: readableBytes, Announced: 1 << 30, HasMore: true})
+	r := handle.direct.buffer.receiver
+	r.fetcher = segment.NewFetcher(segment.FetcherConfig{Network: holders, Consumer: r, Spacecraft: 1, ListStreams: func() []uint64 { return r.streams }})
+	r.advanceFetcher()
+	host.ReceiveDelivery("gs-1", &segment.Delivery{Spacecraft: 1, Epoch: holders.requests[0].Epoch})
+	return handle, holders
+}
+
+func (n *recordingHolders) getLastPositions() []segment.Position {
+	return n.requests[len(n.requests)-1].Positions
+}
+
+// Stalled clients can keep the budget overdrawn for any time after their pass.
+func TestOverdrawnGatewayLeavesADownloadToItsLeader(t *testing.T) {
+	handle, holders := startDirectDownload(0)
+	r := handle.direct.buffer.receiver
+	positionCount := len(holders.getLastPositions())
+	r.memory.ChargeBytes(9, directMemoryBytes+maxDirectOverdraftBytes+1)
+	r.ReceiveSegment(&segment.Delivery{}, &segment.Label{Range: segment.Range{Stream: 2, Start: 1, End: 1001}}, make([]byte, 1100), 40)
+	if positions := holders.getLastPositions(); positionCount != 1 || len(positions) != 0 {
+		t.Errorf("the subscription had %d streams, and now has %+v; expected 1, and none", positionCount, positions)
+	}
+}
+
+func TestHolderIsRewoundWhenALeaderLosesBufferedBytes(t *testing.T) {
+	handle, holders := startDirectDownload(5000)
+	holders.requests = nil
+	handle.applyDirect(shard.Status{Readable: 1000, Announced: 1 << 30, HasMore: true})
+	handle.direct.buffer.receiver.sendRequests()
+	if !slices.ContainsFunc(holders.requests, func(request *segment.Request) bool {
+		return slices.Equal(request.Positions, []segment.Position{{Stream: 2, Committed: 1, Next: 1001, IsRewound: true}})
+	}) {
+		t.Errorf("none of %d requests rewinds the stream to offset 1000", len(holders.requests))
+	}
+}
