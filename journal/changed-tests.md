@@ -531,3 +531,14 @@ The cost is a `failed` where `rolled_back` was true: for a directory or an image
 | Test | Change |
 |---|---|
 | `TestLinuxRepeatReportsNoRollbackInAStateThatIsNewerThanItsJob` | Replaced. It asserted the rule about ages, with no file in place. `TestLinuxRepeatReportsNoRollbackWhileTheNewFilesAreInPlace` copies a tree during its check, and then removes or replaces the state. `TestLinuxRepeatReportsTheRollbackOfAFileThatHadOtherContent` has the true rollbacks. Both failed before the fix. No second model has read this |
+
+## P5 with a bucket (22c490f0), and tests that failed by chance
+
+The first row is by a model tester that did not write the change. The others are that tester's own changes.
+
+| Change | Verdict |
+|---|---|
+| bench/check/waiting.go: with a bucket, file bytes saved within 6 s of LOS count for the pass | Accepted. The old rule called a pass skipped that had filled its backhaul. The longer window ends at the next pass and subtracts earlier recordings, so only bytes of this pass can satisfy it. The quarter is unchanged, and three new cases fail as they must |
+| `TestGatewayChangesUnderLoad` has a minute for each step, not 180 s in all | It takes 120 s at a moderate load, mostly waiting, and ran out of time in its last step at a load average of 300. One stall could last 60 s before, and can last at most 56 s now. Slowness no longer adds up |
+| `make` seeds the three `rapid` property tests | They had another seed in each run. Before that change, 11,000 to 30,000 cases of each passed |
+| `cutBackhaul` is unchanged | A new leader cannot know what a cut-off station holds, so the staging tests need a stable one. The preferred replica led in 16 of 16 starts, so only a stall of about half a second changes it |
