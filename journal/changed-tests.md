@@ -542,3 +542,18 @@ The first row is by a model tester that did not write the change. The others are
 | `TestGatewayChangesUnderLoad` has a minute for each step, not 180 s in all | It takes 120 s at a moderate load, mostly waiting, and ran out of time in its last step at a load average of 300. One stall could last 60 s before, and can last at most 56 s now. Slowness no longer adds up |
 | `make` seeds the three `rapid` property tests | They had another seed in each run. Before that change, 11,000 to 30,000 cases of each passed |
 | `cutBackhaul` is unchanged | A new leader cannot know what a cut-off station holds, so the staging tests need a stable one. The preferred replica led in 16 of 16 starts, so only a stall of about half a second changes it |
+
+## Second reading of the speed work (35283ebb to d199e2ca) and the password prompts
+
+By a model tester that wrote none of it. [Its tests](saturated-downloads.md#a-test-of-these-changes) found three faults.
+
+| Test | Verdict |
+|---|---|
+| `TestDirectDownlinkUnderFaults` | The same limits; two helpers were extracted |
+| `TestSlowBackhaulIsNotSplitBetweenGateways` | Unchanged, and too narrow for the new exemption, which it never reached. It now has saturated gateways too |
+| `TestWaitEndsWithItsContextOrARefusal` | The same: its other factor is also 3 |
+| `TestOnlyManyLightSendersArePaced`, `TestOnlyACurrentLeaderDeniesAStream`, the list of compact types, `measureMedianYield` | As strict. They follow changed types or an extracted helper, with the same cases and seeds |
+| `TestIdleSessionsDoNotBlockNewLogins`, `TestLoginsOfAnEarlierProcessAreCounted`, `TestResumedLoginsAreNotIdleSessions` | Accepted. Eight further logins beside sessions that may be prompts exceed `MaxStartups`, so the old counts required the bug. The new ones are exact, and 100 logins in a row must start |
+| `TestRestartTellsStalledLoginsFromIdleSessions` | Accepted. The case of six exchanges remains, with the count that prompts need, and idle sessions still allow all eight |
+
+The pacer's cost is a fair trade, by reading: beside eight unused `ssh -N` sessions, one login that stalls in its key exchange delays all later ones until it continues or ends. They wait instead of being dropped.

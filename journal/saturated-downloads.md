@@ -32,6 +32,22 @@ The parts of 35283ebb were not timed apart. Three tests in `direct_test.go` isol
 - **That run also showed a mistake.** A saturated gateway was served whatever the backhaul, since a starved leader never shows the rate that permits a split. Geostationary passes of 20 Mbit/s then fell from a yield of 0.93 to between 0.2 and 0.4. 363b0f26 keeps such a backhaul on one path.
 - **The price** is that a client which trickles holds up its pass for up to 15 s, while its gateway is saturated. Pausing its stream on board would avoid that. It was not built, because credit is needed as well, for recorders.
 
+## A test of these changes
+
+By a model tester that wrote none of them. **Invariant:** a gateway keeps a stream from its leader only while it can take that stream's next byte.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| The split of a slow backhaul, above | Two geostationary passes on six gateways that were made to report saturation: yields of 0.64 and 0.46, against 0.88 and 0.87 without it. Connections lost 40 to 65 % at first | 0.84 and 0.86. Four gateways on one core still showed the rate of a fast backhaul within 2 s, and their yield was 0.92 to 0.94, against 0.95 to 0.96. One run each, on a loaded machine |
+| A new leader lacked bytes below a direct buffer, and the buffer's gateway took the stream back. Only a further segment started the timeout that ended this | The end of a reply on an open connection never arrived, in 18 timings of a leader's death in virtual time. The logic is older than the changes above | The stream stays with the leader until the gap is closed, and the holder is rewound |
+| Past the overdraft, every direct segment was deferred, and no timeout ran. Stalled clients can hold that memory for any time after their pass | By reading, and a unit test | The stream goes through its leader |
+
+- A window over all of a station's paths, as a recorder has, ended the overflow but not the collapse: 0.38 and 0.45.
+- One starved run had ended its drain without progress, and its logs were gone. Five starved runs here all drained. The second fault may explain it, but that is not proven: a reply with a FIN restarts the timeout at each subscription.
+- No seed had reached the code for saturation, so the seeds from 3750000000 now report it. At first it could outlast the fault phase, and seed 3750000200 then failed the check of reclaimed space:
+  a saturated gateway that writes little postpones its checkpoint for as long as that lasts, unless space is low. That stays, and the fault now ends with its phase like all others.
+- Not changed: a saturated gateway without free memory fetches nothing for a spacecraft of which it holds bytes. That ends with the saturation, or once the leader has those bytes.
+
 ## Where a byte's time goes
 
 Three gateways had one core each. Cores are their sum, and a unit cost subtracts the first row.
