@@ -60,12 +60,40 @@ Each row includes those above it. `imaging` is seed 8102 on 16 cores, until the 
 | That parity, and the frames in flight at LOS; estimated | 0.007 |
 
 With a bucket, a file counts only when it is whole, which costs a further 0.01, and more for a spacecraft with few files.
-The target of 0.95 at 5 Gbit/s is missed: the radio idled for 0.07 of that pass, mostly in gaps below 20 ms, while the spacecraft used 2.7 cores and 924 MiB. That was not profiled again.
+At 5 Gbit/s the radio idled for 0.07 of that pass, mostly in gaps below 20 ms, while the spacecraft used 2.7 cores and 924 MiB. [Waits between threads](#waits-between-threads) follows that up.
 
 With every recorder fault, seed 9201 is valid at 0.905. A disk that is damaged after a spacecraft's last pass loses bytes that no later pass of the scenario can repeat before the drain.
 That is why one spacecraft has 0.26: its recorder is wiped 24 s after AOS, and a backhaul of 3 Mbit/s has by then carried at most 0.30 of that pass. With that site alone, on a busy machine, it had 0.19 with the wipe and 0.91 with only the other faults.
 The new seeds 9401 to 9403 are valid too. Their yields of 0.92, 0.71 and 0.57 are from an overloaded machine.
 One loss was avoidable: a restart of a recorder that held repeats from another site counted as its second failure, and the spacecraft bypassed it for 30 s.
+
+## Waits between threads
+
+These passes of 6 s at 5 Gbit/s ran on 8 cores of a machine that other jobs overloaded. The four processes took 13 to 16 s/GB there, so that rate would need 8 to 10 cores, and no run could reach 0.95.
+Ciphers were 26 % of that time, system calls 24 % and copies 12 %. No thread was above 61 %, so execution traces were used to find the waits.
+
+| Wait, as a share of the pass | Before | Change | After |
+|---|---|---|---|
+| The station's loop, for the thread that decrypts two thirds of a batch. That takes 60 µs, less than waking the thread, so the split gained nothing | 0.16 | Whole batches are decrypted ahead, and the loop takes them 2 ms later | 0 |
+| The spacecraft's loop, for sealed frames | 0.17 | 16 batches in progress, not 4. The sealing thread also copies each block, which had been a sixth of the loop's time | 0.09 |
+| The same loop, for sealed segments | 0.08 | That rose to 0.19, because one thread sealed more slowly than the loop now cut frames. Three threads share a batch of 4 ms | 0.13 |
+| The station's TLS reader, for its loop. Its queue of 1 MiB was 1.7 ms of the radio | 0.24 | 16 MiB on connections that use no backhaul | Not traced |
+
+**Wrong guess:** that the first three would suffice. The spacecraft then transmitted more in most pairs, but the recorder got no more: 2.1 to 2.5 GB (and once 1.0), against 2.2 to 3.0 GB. The simulated radio dropped what the station did not read, up to 370 MB, and the spacecraft's memory rose to 1.7 GB.
+
+| Alternating runs; the radio could carry 3.7 GB | Recorded, GB | Lost on the way, of which about 35 MB are fades | Spacecraft, MiB |
+|---|---|---|---|
+| Before | 2.12, 2.46, 2.29 | 155, 102, 69 MB | 840, 738, 717 |
+| All four changes | 2.83, 2.83, 3.17 | 30, 70, 44 MB | 860, 946, 1,005 |
+
+The last change was not measured alone. What stands in the way is processor time: nine passes of AES-GCM at 0.4 s/GB each, and three TLS connections through the kernel. The simulated radio alone takes 2.5 s/GB.
+
+### On fresh virtual machines
+
+`imaging --scale 10` on ten load machines of 8 cores had radio yields of 0.54 to 0.74, with idle gateways. Each backhaul ran at its rate until its recorder was empty, and only the passes of 1.5 and 1.6 Gbit/s lost.
+A slice had counted the whole fleet's spacecraft, and so gave each node one processor. Without that, the yields were 0.72 to 0.92.
+One slice then recorded 15, 84, 85 and 135 MB/s in the first 9 s of its fast pass, and about 200 afterwards. In those seconds the recorder spent 12 s/GB of system time on its tmpfs, against 2.7 later, and user time was normal.
+That points to the cost of a new machine's untouched memory. Touching and freeing it beforehand did not remove that cost, presumably because the host takes freed pages back.
 
 ## Gateways
 

@@ -83,7 +83,10 @@ const minPipelinedBytes = 224 << 10
 
 func (c *connection) readMessages() error {
 	var header messageHeader
-	deliverInbox := c.deliverInbox
+	deliverInbox, limitBytes := c.deliverInbox, maxInboxBytes
+	if c.isLocal() {
+		limitBytes = maxLocalInboxBytes
+	}
 	for {
 		if _, err := io.ReadFull(c.readSession.stream, header[:]); err != nil {
 			return err
@@ -102,7 +105,7 @@ func (c *connection) readMessages() error {
 			}
 			continue
 		}
-		isFull := c.inbox.addMessage(message)
+		isFull := c.inbox.addMessage(message, limitBytes)
 		switch {
 		case !isFull && header.hasSuccessor() || !c.inbox.claimDelivery():
 		case len(message.content) >= minPipelinedBytes:

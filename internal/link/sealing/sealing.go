@@ -1,11 +1,16 @@
-// Package sealing encrypts a batch of data segments on another core, while the caller's loop cuts the previous batch into frames.
+// Package sealing encrypts a batch of data segments on other cores, while the caller's loop cuts the previous batch into frames.
 // The caller waits for the result, so the order of events is the same as without it. See journal/gigabit-passes.md.
 package sealing
 
 import (
+	"slices"
+
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
+
+// taskCount threads share a batch, because one seals more slowly than the loop cuts frames.
+const taskCount = 3
 
 // StartTask runs task, possibly on another thread, and returns the function that waits for its end.
 type StartTask func(task func()) (wait func())
@@ -14,8 +19,8 @@ type StartTask func(task func()) (wait func())
 type Batch[T any] struct {
 	segments  []item[T]
 	byteCount int
-	// wait is nil until Start.
-	wait func()
+	isStarted bool
+	waits     []func()
 }
 
 type item[T any] struct {
@@ -33,35 +38,40 @@ func (b *Batch[T]) AddSegment(plaintext chunk.UnsealedSegment, value T) {
 func (b *Batch[T]) CountBytes() int { return b.byteCount }
 
 // IsStarted reports whether Start has found a segment since the last call of Finish.
-func (b *Batch[T]) IsStarted() bool { return b.wait != nil }
+func (b *Batch[T]) IsStarted() bool { return b.isStarted }
 
-// Start takes cipher until Finish. It does nothing if the batch is empty or started. With a nil startTask it seals the segments itself.
+// Start does nothing if the batch is empty or started. With a nil startTask it seals the segments itself.
 func (b *Batch[T]) Start(cipher *session.DataCipher, startTask StartTask) {
 	if len(b.segments) == 0 || b.IsStarted() {
 		return
 	}
-	sealSegments := func() {
-		for index := range b.segments {
-			b.segments[index].sealed = b.segments[index].plaintext.Seal(cipher)
-		}
+	if b.isStarted = true; startTask == nil {
+		sealSegments(cipher, b.segments)
+		return
 	}
-	if startTask != nil {
-		b.wait = startTask(sealSegments)
-	} else {
-		sealSegments()
-		b.wait = func() {}
+	for part := range slices.Chunk(b.segments, (len(b.segments)+taskCount-1)/taskCount) {
+		own := cipher.Clone()
+		b.waits = append(b.waits, startTask(func() { sealSegments(own, part) }))
+	}
+}
+
+func sealSegments[T any](cipher *session.DataCipher, segments []item[T]) {
+	for index := range segments {
+		segments[index].sealed = segments[index].plaintext.Seal(cipher)
 	}
 }
 
 // Finish waits for the started segments, passes them to send in order, and empties the batch.
 func (b *Batch[T]) Finish(send func(sealed []byte, value T)) {
-	if b.wait == nil {
+	if !b.isStarted {
 		return
 	}
-	b.wait()
+	for _, wait := range b.waits {
+		wait()
+	}
 	for _, next := range b.segments {
 		send(next.sealed, next.value)
 	}
 	clear(b.segments)
-	b.segments, b.byteCount, b.wait = b.segments[:0], 0, nil
+	b.segments, b.byteCount, b.waits, b.isStarted = b.segments[:0], 0, nil, false
 }

@@ -129,7 +129,7 @@ type sealingBatch struct {
 }
 
 // maxSealingCount batches cover the time that another thread takes to wake.
-const maxSealingCount = 4
+const maxSealingCount = 16
 
 func (e *spaceEndpoint) Advance(now time.Duration) (airtime.Rate, time.Duration) {
 	var rates airtime.Rates
