@@ -86,6 +86,7 @@ Ciphers were 26 % of that time, system calls 24 % and copies 12 %. No thread was
 | Before | 2.12, 2.46, 2.29 | 155, 102, 69 MB | 840, 738, 717 |
 | All four changes | 2.83, 2.83, 3.17 | 30, 70, 44 MB | 860, 946, 1,005 |
 
+These four changes are `8b64cc7d`, and are not in the product: they came too late for a run on an idle machine, and were reverted.
 The last change was not measured alone. What stands in the way is processor time: nine passes of AES-GCM at 0.4 s/GB each, and three TLS connections through the kernel. The simulated radio alone takes 2.5 s/GB.
 
 ### On fresh virtual machines

@@ -104,7 +104,6 @@ type Connection struct {
 
 func newConnection(now time.Duration, rates airtime.Rates, counters *Counters) *Connection {
 	c := &Connection{counters: counters, lastHeardAt: now, acknowledgedAt: now, lastAckAt: now - maxAckInterval, frameBytes: fleet.MaxFrameBytes, remainingTime: airtime.Never}
-	c.plaintext = make([]byte, 0, fleet.MaxFrameBytes)
 	c.ackGap = computeAckInterval(rates.Receive)
 	if c.SetRates(rates); rates.Receive == 0 {
 		c.oneWay = &oneWaySender{}

@@ -151,7 +151,7 @@ func FuzzReceivePlaintext(f *testing.F) {
 		dialer, acceptor := newConnectedEnds(t, airtime.Rates{Send: 64e3, Receive: 50e6}, &Counters{})
 		acceptor.Send(LaneBulk, make([]byte, 300*fleet.MaxFrameBytes))
 		for index, plaintext := range [][]byte{nil, first, second} {
-			frame, _ := dialer.sealFrame(nil, nil, plaintext[:min(len(plaintext), fleet.MaxFrameBytes)], nil)
+			frame, _ := dialer.sealFrame(nil, nil, plaintext[:min(len(plaintext), fleet.MaxFrameBytes)])
 			if err := acceptor.ReceiveFrame(0, frame); err != nil && !errors.Is(err, ErrMalformed) {
 				t.Fatalf("error is %v, expected %v", err, ErrMalformed)
 			}

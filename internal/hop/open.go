@@ -109,10 +109,10 @@ func (d *Dialer) AppendFrame(now time.Duration, buffer []byte) []byte {
 	switch d.transmittedAt = max(d.transmittedAt, now); {
 	case d.welcome == nil && d.transmittedAt >= d.nextHelloAt || now >= d.getHelloDeadline():
 		d.nextHelloAt = d.transmittedAt + d.computeHelloInterval()
-		buffer, _ = d.sealFrame(buffer, d.hello, d.encodeFirstBlock(), nil)
+		buffer, _ = d.sealFrame(buffer, d.hello, d.encodeFirstBlock())
 	case now >= d.getKeepaliveDeadline() && d.selectLane(now) == LaneCount:
 		d.lastPollAt = now
-		buffer, _ = d.sealFrame(buffer, nil, append(appendHead(nil, kindPoll, LaneControl), 0), nil)
+		buffer, _ = d.sealFrame(buffer, nil, append(appendHead(nil, kindPoll, LaneControl), 0))
 	case d.welcome == nil && d.isNarrow(): // A frame ends when the next hello is due, because it is useless if the last one was lost.
 		frameBytes := d.frameBytes
 		d.LimitFrames(min(frameBytes, d.rates.Send.CountBytes(d.nextHelloAt-d.transmittedAt)))
@@ -223,7 +223,7 @@ func (a *Acceptor) AppendFrame(now time.Duration, buffer []byte) []byte {
 		return a.Connection.AppendFrame(now, buffer)
 	}
 	a.transmittedAt = max(a.transmittedAt, now)
-	buffer, _ = a.sealFrame(buffer, a.welcome, nil, nil)
+	buffer, _ = a.sealFrame(buffer, a.welcome, nil)
 	a.isWelcomeDue, a.welcomedAckAt, a.welcomedAt = false, a.lastAckAt, a.transmittedAt
 	return buffer
 }

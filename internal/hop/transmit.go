@@ -74,7 +74,6 @@ func (c *Connection) AppendFrame(now time.Duration, buffer []byte) []byte {
 		plaintext = c.appendPolls(now, plaintext, lane)
 	}
 	var block, shortBlock *sentBlock
-	var tail []byte
 	if lane == LaneControl && c.maySendShortBlock(now, limitBytes-len(plaintext)) {
 		s := &c.senders[lane]
 		number := wire.AppendVarints(nil, s.getEnd())
@@ -82,12 +81,12 @@ func (c *Connection) AppendFrame(now time.Duration, buffer []byte) []byte {
 		plaintext, lane = wire.AppendBytes(appendHead(plaintext, kindShortBlock, lane), append(number, shortBlock.data...)), c.selectLane(now)
 	}
 	if lane < LaneCount && limitBytes-len(plaintext) >= minBlockBytes {
-		plaintext, tail, block = c.appendBlock(now, plaintext, lane, limitBytes)
+		plaintext, block = c.appendBlock(now, plaintext, lane, limitBytes)
 	}
 	if c.plaintext = plaintext; len(plaintext) == 0 {
 		return buffer
 	}
-	buffer, number := c.sealFrame(buffer, c.prefix, plaintext, tail)
+	buffer, number := c.sealFrame(buffer, c.prefix, plaintext)
 	for _, sent := range [...]*sentBlock{block, shortBlock} {
 		if sent != nil {
 			sent.frame = number
@@ -112,12 +111,12 @@ func (c *Connection) hasNewBlock(now time.Duration, s *sender) bool {
 	return s.queuedBytes > 0 && s.getEnd() < s.limit && !c.IsPeerSilent(now)
 }
 
-func (c *Connection) sealFrame(buffer, prefix, plaintext, tail []byte) (extended []byte, number uint64) {
-	if extended = append(buffer, prefix...); session.GetKind(prefix) == session.KindHello { // A spacecraft that has dropped the hop cannot expand a short number.
-		extended, number = c.sealer.SealLong(extended, append(plaintext, tail...))
-	} else {
-		extended, number = c.sealer.SealParts(extended, plaintext, tail)
+func (c *Connection) sealFrame(buffer, prefix, plaintext []byte) ([]byte, uint64) {
+	seal := (*session.Session).Seal
+	if session.GetKind(prefix) == session.KindHello { // A spacecraft that has dropped the hop cannot expand a short number.
+		seal = (*session.Session).SealLong
 	}
+	extended, number := seal(c.sealer, append(buffer, prefix...), plaintext)
 	c.transmittedAt += c.rates.Send.ComputeTime(len(extended) - len(buffer))
 	return extended, number
 }
@@ -167,15 +166,14 @@ func (c *Connection) selectLane(now time.Duration) Lane {
 	return LaneCount
 }
 
-// appendBlock appends a lane's next repair, or the head of a new block, whose bytes are tail. It returns the block whose last frame this is, if any.
-func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane, limitBytes int) (_, tail []byte, block *sentBlock) {
+// appendBlock appends a lane's next repair or new block. It returns the block whose last frame this is, if any.
+func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane, limitBytes int) ([]byte, *sentBlock) {
 	s := &c.senders[lane]
 	if lane == LaneBulk && c.bulkSpacingFactor > 0 {
 		c.nextBulkAt = now + c.rates.Send.ComputeTime(c.bulkSpacingFactor*fleet.MaxFrameBytes)
 	}
 	if s.lastSentAt = now; len(s.repairs) > 0 {
-		plaintext, block = c.appendRepair(plaintext, lane)
-		return plaintext, nil, block
+		return c.appendRepair(plaintext, lane)
 	}
 	if c.prefix != nil && len(s.blocks) > 0 { // A span starts with a message.
 		plaintext = c.oneWay.appendMessageStart(plaintext)
@@ -192,11 +190,11 @@ func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane,
 	} else if computeSpanBlocks(c.rates.Send, c.rates.Receive) > 0 {
 		maxBytes = min(maxBytes, maxCodedBlockBytes)
 	}
-	block = s.cutBlock(maxBytes)
+	block := s.cutBlock(maxBytes)
 	if isRepeated {
 		s.scheduleRepeats(c.transmittedAt, c.rates.Send)
 	}
-	return plaintext, block.data, block
+	return append(plaintext, block.data...), block
 }
 
 func (c *Connection) appendRepair(plaintext []byte, lane Lane) ([]byte, *sentBlock) {

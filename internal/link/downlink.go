@@ -21,7 +21,7 @@ const (
 	// minResendDelay bounds how often a range is sent because its lifetime is at risk.
 	minResendDelay = time.Minute
 	// From airtime.MinParallelRate on, batches of sealAheadTime of airtime are sealed beside the loop.
-	sealAheadTime = 4 * time.Millisecond
+	sealAheadTime = 2 * time.Millisecond
 )
 
 // downlink is the spacecraft's state of data segments. It outlives sessions and passes.

@@ -1,12 +1,16 @@
 package station
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -22,6 +26,8 @@ const (
 	readyTime = 750 * time.Millisecond
 	// maxWaitingBytes bounds what a spacecraft without credit, as in a broadcast, can leave in a lane.
 	maxWaitingBytes = 64 << 20
+	// At a high rate, another thread decrypts most of a batch that has this many frames.
+	minParallelFrameCount = 64
 )
 
 // laneClasses keeps each lane's order, and lets none wait for another.
@@ -47,6 +53,34 @@ func (q *sessionQueue) takeSegments(limitBytes int) (segments [][]byte, byteCoun
 	}
 	q.byteCount -= byteCount
 	return segments, byteCount
+}
+
+func (c *Core) receiveFrames(contact fleet.ContactID, batch radio.Batch) {
+	current, now := c.findPass(contact), c.config.Loop.Now()
+	if current == nil {
+		c.counters.GatedFrameCount += uint64(batch.CountFrames())
+		return
+	}
+	var handshake [][]byte
+	receiveAll := func(frames [][]byte) {
+		for _, frame := range frames {
+			if !current.cache.ReceiveFrame(now, frame) {
+				handshake = append(handshake, frame)
+			}
+		}
+	}
+	frames := slices.Collect(batch.All())
+	if ownCount := len(frames) / 3; current.link.DownlinkBPS >= airtime.MinParallelRate && len(frames) >= minParallelFrameCount {
+		if task := current.cache.OpenAhead(frames[ownCount:]); task != nil {
+			wait := loop.StartTask(task)
+			receiveAll(frames[:ownCount])
+			wait()
+			frames = frames[ownCount:]
+		}
+	}
+	receiveAll(frames)
+	current.sendDownlink(current.findServingGateway(now), transport.ClassUrgent, backhaul.Downlink{IsHandshake: true, Items: handshake})
+	current.pacer.ScheduleRun()
 }
 
 // forwardSegments empties the hop, and withholds the credit of each lane whose next step is behind.

@@ -30,7 +30,6 @@ type pass struct {
 	subscriptions []subscription
 	queues        [hop.LaneCount]sessionQueue
 	data          dataState
-	opening       []openingBatch
 	// servedAt is when tracking began, or an update last found a subscription.
 	servedAt time.Duration
 	// endsAt is the planned LOS on the monotonic clock.
@@ -87,9 +86,8 @@ func (p *pass) updateConditions(now time.Duration) {
 	p.cache.SetConditions(now, conditions)
 }
 
-// Advance has a deadline only for received frames, because each status of the modem runs it.
+// Advance has no deadline of its own, because each status of the modem runs it.
 func (p *pass) Advance(now time.Duration) (rate airtime.Rate, deadline time.Duration) {
-	deadline = p.receiveOpened(now)
 	p.applyReserve(now)
 	p.updateConditions(now)
 	p.forwardSegments(now, p.findSubscription(now))
@@ -97,7 +95,7 @@ func (p *pass) Advance(now time.Duration) (rate airtime.Rate, deadline time.Dura
 	if _, isOpen := p.gate.GetDeadline(now); isOpen {
 		rate = airtime.Rate(p.link.UplinkBPS)
 	}
-	return rate, deadline
+	return rate, airtime.Never
 }
 
 func (p *pass) AppendFrame(now time.Duration, buffer []byte, backlogBytes int) []byte {

@@ -83,10 +83,7 @@ const minPipelinedBytes = 224 << 10
 
 func (c *connection) readMessages() error {
 	var header messageHeader
-	deliverInbox, limitBytes := c.deliverInbox, maxInboxBytes
-	if c.isLocal() {
-		limitBytes = maxLocalInboxBytes
-	}
+	deliverInbox := c.deliverInbox
 	for {
 		if _, err := io.ReadFull(c.readSession.stream, header[:]); err != nil {
 			return err
@@ -105,7 +102,7 @@ func (c *connection) readMessages() error {
 			}
 			continue
 		}
-		isFull := c.inbox.addMessage(message, limitBytes)
+		isFull := c.inbox.addMessage(message)
 		switch {
 		case !isFull && header.hasSuccessor() || !c.inbox.claimDelivery():
 		case len(message.content) >= minPipelinedBytes:

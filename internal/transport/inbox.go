@@ -6,12 +6,8 @@ import (
 	"sync"
 )
 
-const (
-	// maxInboxBytes stops a connection's input until the loop catches up.
-	maxInboxBytes = 1 << 20
-	// maxLocalInboxBytes replaces it at a site, where it is 25 ms of the fastest radio. A radio drops what its station does not read.
-	maxLocalInboxBytes = 16 << 20
-)
+// maxInboxBytes stops a connection's input until the loop catches up.
+const maxInboxBytes = 1 << 20
 
 type inboundMessage struct {
 	class    Class
@@ -21,20 +17,19 @@ type inboundMessage struct {
 
 // inbox passes a connection's messages to the loop. It is safe for concurrent use.
 type inbox struct {
-	mutex                    sync.Mutex
-	messages                 []inboundMessage
-	byteCount                int
-	isDeliveryPosted, isFull bool
-	spare                    []inboundMessage // Used on the loop only.
+	mutex            sync.Mutex
+	messages         []inboundMessage
+	byteCount        int
+	isDeliveryPosted bool
+	spare            []inboundMessage // Used on the loop only.
 }
 
-func (i *inbox) addMessage(message inboundMessage, limitBytes int) (isFull bool) {
+func (i *inbox) addMessage(message inboundMessage) (isFull bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.messages = append(i.messages, message)
 	i.byteCount += len(message.content) + messageOverheadBytes
-	i.isFull = i.byteCount >= limitBytes
-	return i.isFull
+	return i.byteCount >= maxInboxBytes
 }
 
 // claimDelivery reports whether the caller must post deliverInbox.
@@ -49,8 +44,8 @@ func (i *inbox) claimDelivery() bool {
 func (i *inbox) takeMessages() (messages []inboundMessage, wasFull bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	messages, wasFull = i.messages, i.isFull
-	i.messages, i.byteCount, i.isDeliveryPosted, i.isFull = i.spare, 0, false, false
+	messages, wasFull = i.messages, i.byteCount >= maxInboxBytes
+	i.messages, i.byteCount, i.isDeliveryPosted = i.spare, 0, false
 	return messages, wasFull
 }
 

@@ -112,7 +112,7 @@ func (u *udpSession) receivePackets(message rawio.Message) {
 func (u *udpSession) receiveBytes(stream int, data []byte) {
 	if u.violation == nil {
 		u.violation = u.assemblers[stream].addBytes(data, func(message inboundMessage) {
-			if u.connection.inbox.addMessage(message, maxInboxBytes) {
+			if u.connection.inbox.addMessage(message) {
 				u.session.SetPaused(true)
 			}
 		})

@@ -1,16 +1,11 @@
-// Package sealing encrypts a batch of data segments on other cores, while the caller's loop cuts the previous batch into frames.
+// Package sealing encrypts a batch of data segments on another core, while the caller's loop cuts the previous batch into frames.
 // The caller waits for the result, so the order of events is the same as without it. See journal/gigabit-passes.md.
 package sealing
 
 import (
-	"slices"
-
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
-
-// taskCount threads share a batch, because one seals more slowly than the loop cuts frames.
-const taskCount = 3
 
 // StartTask runs task, possibly on another thread, and returns the function that waits for its end.
 type StartTask func(task func()) (wait func())
@@ -19,8 +14,8 @@ type StartTask func(task func()) (wait func())
 type Batch[T any] struct {
 	segments  []item[T]
 	byteCount int
-	isStarted bool
-	waits     []func()
+	// wait is nil until Start.
+	wait func()
 }
 
 type item[T any] struct {
@@ -38,40 +33,35 @@ func (b *Batch[T]) AddSegment(plaintext chunk.UnsealedSegment, value T) {
 func (b *Batch[T]) CountBytes() int { return b.byteCount }
 
 // IsStarted reports whether Start has found a segment since the last call of Finish.
-func (b *Batch[T]) IsStarted() bool { return b.isStarted }
+func (b *Batch[T]) IsStarted() bool { return b.wait != nil }
 
-// Start does nothing if the batch is empty or started. With a nil startTask it seals the segments itself.
+// Start takes cipher until Finish. It does nothing if the batch is empty or started. With a nil startTask it seals the segments itself.
 func (b *Batch[T]) Start(cipher *session.DataCipher, startTask StartTask) {
 	if len(b.segments) == 0 || b.IsStarted() {
 		return
 	}
-	if b.isStarted = true; startTask == nil {
-		sealSegments(cipher, b.segments)
-		return
+	sealSegments := func() {
+		for index := range b.segments {
+			b.segments[index].sealed = b.segments[index].plaintext.Seal(cipher)
+		}
 	}
-	for part := range slices.Chunk(b.segments, (len(b.segments)+taskCount-1)/taskCount) {
-		own := cipher.Clone()
-		b.waits = append(b.waits, startTask(func() { sealSegments(own, part) }))
-	}
-}
-
-func sealSegments[T any](cipher *session.DataCipher, segments []item[T]) {
-	for index := range segments {
-		segments[index].sealed = segments[index].plaintext.Seal(cipher)
+	if startTask != nil {
+		b.wait = startTask(sealSegments)
+	} else {
+		sealSegments()
+		b.wait = func() {}
 	}
 }
 
 // Finish waits for the started segments, passes them to send in order, and empties the batch.
 func (b *Batch[T]) Finish(send func(sealed []byte, value T)) {
-	if !b.isStarted {
+	if b.wait == nil {
 		return
 	}
-	for _, wait := range b.waits {
-		wait()
-	}
+	b.wait()
 	for _, next := range b.segments {
 		send(next.sealed, next.value)
 	}
 	clear(b.segments)
-	b.segments, b.byteCount, b.waits, b.isStarted = b.segments[:0], 0, nil, false
+	b.segments, b.byteCount, b.wait = b.segments[:0], 0, nil
 }

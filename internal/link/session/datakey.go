@@ -47,9 +47,6 @@ func (k DataKey) NewCipher() *DataCipher {
 	return &DataCipher{secret: k.Secret, keys: epochKeys{secret: k.Secret, tagBytes: tagBytes}}
 }
 
-// Clone returns a cipher of the same key for another thread.
-func (c *DataCipher) Clone() *DataCipher { return DataKey{Secret: c.secret}.NewCipher() }
-
 func (c *DataCipher) getCipher(label *segment.Label) epochCipher {
 	if label.ProcessSalt != c.processSalt {
 		if c.processSalt, c.keys = label.ProcessSalt, (epochKeys{secret: c.secret, tagBytes: tagBytes}); c.processSalt != 0 {

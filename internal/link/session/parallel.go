@@ -7,41 +7,40 @@ import (
 
 // This file lets another thread encrypt or decrypt a batch of frames. A Session's own state stays with its owner. See journal/gigabit-passes.md.
 
-// DeferredSeals has the frames in one buffer whose plaintext is incomplete and not yet encrypted. The zero value is empty.
-type DeferredSeals struct{ frames []deferredFrame }
-
-type deferredFrame struct {
-	cipher epochCipher
-	number uint64
-	// The buffer has the plaintext from headerEnd to tailStart, and space for tail.
-	start, headerEnd, tailStart int
-	tail                        []byte
+// DeferredSeals has the plaintext of frames whose space in one buffer is still unwritten. The zero value is empty.
+type DeferredSeals struct {
+	frames    []deferredFrame
+	plaintext []byte
 }
 
-// DeferSeals has Seal and SealLong leave the encryption to deferred, until it is called with nil.
+type deferredFrame struct {
+	cipher                            epochCipher
+	number                            uint64
+	start, headerEnd, plaintextLength int
+}
+
+// DeferSeals has Seal and SealLong write only each frame's header, until it is called with nil.
 func (s *Session) DeferSeals(deferred *DeferredSeals) { s.deferred = deferred }
 
-func (d *DeferredSeals) addFrame(buffer []byte, start int, cipher epochCipher, number uint64, head, tail []byte) []byte {
-	d.frames = append(d.frames, deferredFrame{cipher, number, start, len(buffer), len(buffer) + len(head), tail})
-	buffer = append(buffer, head...)
-	restBytes := len(tail) + cipher.aead.Overhead()
-	return slices.Grow(buffer, restBytes+aes.BlockSize)[:len(buffer)+restBytes]
+func (d *DeferredSeals) addFrame(buffer []byte, start int, cipher epochCipher, number uint64, plaintext []byte) []byte {
+	d.frames, d.plaintext = append(d.frames, deferredFrame{cipher, number, start, len(buffer), len(plaintext)}), append(d.plaintext, plaintext...)
+	sealedBytes := len(plaintext) + cipher.aead.Overhead()
+	return slices.Grow(buffer, sealedBytes+aes.BlockSize)[:len(buffer)+sealedBytes]
 }
 
 // SealFrames completes the frames in buffer, which must be the one that they were appended to or a copy, and empties d. Any thread may call it.
 func (d *DeferredSeals) SealFrames(buffer []byte) []byte {
-	buffer, nonce := slices.Grow(buffer, aes.BlockSize), new([12]byte)
+	buffer, plaintext, nonce := slices.Grow(buffer, aes.BlockSize), d.plaintext, new([12]byte)
 	for _, frame := range d.frames {
-		end := frame.tailStart + copy(buffer[frame.tailStart:], frame.tail)
 		// Encrypt may overwrite what follows the tag.
-		following := (*[aes.BlockSize - hopTagBytes]byte)(buffer[end+frame.cipher.aead.Overhead() : cap(buffer)])
+		following := (*[aes.BlockSize - hopTagBytes]byte)(buffer[frame.headerEnd+frame.plaintextLength+frame.cipher.aead.Overhead() : cap(buffer)])
 		saved := *following
 		frame.cipher.nonce = nonce
-		frame.cipher.Encrypt(buffer[:frame.headerEnd], frame.number, buffer[frame.start:frame.headerEnd], buffer[frame.headerEnd:end])
-		*following = saved
+		frame.cipher.Encrypt(buffer[:frame.headerEnd], frame.number, buffer[frame.start:frame.headerEnd], plaintext[:frame.plaintextLength])
+		*following, plaintext = saved, plaintext[frame.plaintextLength:]
 	}
 	clear(d.frames)
-	d.frames = d.frames[:0]
+	d.frames, d.plaintext = d.frames[:0], d.plaintext[:0]
 	return buffer
 }
 
@@ -55,7 +54,7 @@ type openedFrame struct {
 }
 
 // OpenAhead takes ownership of the data frames among frames, and returns the task that decrypts them, which any thread may run.
-// Once that has ended, Open must get them in order. It may get earlier frames meanwhile, and OpenAhead later ones. Frames that need a new key are left to Open.
+// Once that has ended, Open must get them in order. It may get earlier frames meanwhile. Frames that need a new key are left to Open.
 func (s *Session) OpenAhead(frames [][]byte) (task func()) {
 	opened := make([]openedFrame, 0, len(frames))
 	for _, frame := range frames {
@@ -67,9 +66,7 @@ func (s *Session) OpenAhead(frames [][]byte) (task func()) {
 			opened = append(opened, openedFrame{frame: frame, cipher: cipher, number: number, headerBytes: headerBytes})
 		}
 	}
-	if len(opened) > 0 {
-		s.opened = append(s.opened, opened)
-	}
+	s.opened = opened
 	return func() {
 		nonce := new([12]byte)
 		for index := range opened {

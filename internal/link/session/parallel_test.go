@@ -18,7 +18,7 @@ func TestDeferredSealsEqualImmediateOnes(t *testing.T) {
 		for length := range 40 {
 			plaintext := bytes.Repeat([]byte{byte(length)}, length)
 			expected, _ = immediate.Seal(append(expected, 0xaa, 0xbb), plaintext)
-			actual, _ = deferring.SealParts(append(actual, 0xaa, 0xbb), plaintext[:length/3], plaintext[length/3:])
+			actual, _ = deferring.Seal(append(actual, 0xaa, 0xbb), plaintext)
 		}
 		if actual = seals.SealFrames(actual[:len(actual):len(actual)]); !bytes.Equal(actual, expected) {
 			t.Fatalf("the deferred frames are %x, expected %x", actual, expected)
@@ -39,9 +39,7 @@ func TestFramesThatAreOpenedAheadAreStillChecked(t *testing.T) {
 	frames[replayedIndex] = bytes.Clone(frames[2])
 	for index, frame := range frames {
 		if index == 5 {
-			first, second := opener.OpenAhead(frames[10:14]), opener.OpenAhead(frames[14:])
-			second()
-			first()
+			opener.OpenAhead(frames[10:])()
 		}
 		expectedErr := map[int]error{forgedIndex: ErrUnauthentic, replayedIndex: ErrReplayed}[index]
 		if plaintext, _, err := opener.Open(frame); !errors.Is(err, expectedErr) || err == nil && !bytes.Equal(plaintext, []byte{byte(index)}) {

@@ -12,7 +12,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/flynn/noise"
 	"golang.zx2c4.com/wireguard/replay"
@@ -85,7 +84,7 @@ type Session struct {
 	isCleartext, isUnverified bool
 	// deferred is as in DeferSeals, and opened has the results of OpenAhead that Open has yet to return.
 	deferred *DeferredSeals
-	opened   [][]openedFrame
+	opened   []openedFrame
 }
 
 func newSession(index uint8, sending, receiving *noise.CipherState) *Session {
@@ -137,20 +136,15 @@ func (s *Session) GetOverheadBytes() int {
 
 // Seal appends a frame with plaintext to buffer, and returns the frame's number.
 func (s *Session) Seal(buffer, plaintext []byte) ([]byte, uint64) {
-	return s.SealParts(buffer, plaintext, nil)
-}
-
-// SealParts is Seal for the concatenation of head and tail. It may append to head. A deferred seal reads tail later, so that must not be modified.
-func (s *Session) SealParts(buffer, head, tail []byte) ([]byte, uint64) {
-	return s.sealFrame(buffer, head, tail, s.nextNumber < s.shortHeaderEnd)
+	return s.sealFrame(buffer, plaintext, s.nextNumber < s.shortHeaderEnd)
 }
 
 // SealLong is Seal with a long header, for a peer that has seen none of the recent frames.
 func (s *Session) SealLong(buffer, plaintext []byte) ([]byte, uint64) {
-	return s.sealFrame(buffer, plaintext, nil, false)
+	return s.sealFrame(buffer, plaintext, false)
 }
 
-func (s *Session) sealFrame(buffer, plaintext, tail []byte, hasShortHeader bool) ([]byte, uint64) {
+func (s *Session) sealFrame(buffer, plaintext []byte, hasShortHeader bool) ([]byte, uint64) {
 	number, start := s.nextNumber, len(buffer)
 	s.nextNumber++
 	if hasShortHeader {
@@ -160,11 +154,11 @@ func (s *Session) sealFrame(buffer, plaintext, tail []byte, hasShortHeader bool)
 	}
 	cipher := s.sealer.getCipher(number)
 	if s.sealer.cacheCipher(cipher); s.isCleartext {
-		buffer, plaintext, tail = append(append(buffer, plaintext...), tail...), nil, nil
+		buffer, plaintext = append(buffer, plaintext...), nil
 	} else if s.deferred != nil {
-		return s.deferred.addFrame(buffer, start, cipher, number, plaintext, tail), number
+		return s.deferred.addFrame(buffer, start, cipher, number, plaintext), number
 	}
-	return cipher.Encrypt(buffer, number, buffer[start:], append(plaintext, tail...)), number
+	return cipher.Encrypt(buffer, number, buffer[start:], plaintext), number
 }
 
 // IsAddressed reports whether a data frame names this session, which may be nil. A short header names any.
@@ -178,10 +172,8 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 		return nil, 0, ErrUnauthentic
 	}
 	var opened openedFrame
-	if len(s.opened) > 0 && &s.opened[0][0].frame[0] == &frame[0] {
-		if opened, s.opened[0] = s.opened[0][0], s.opened[0][1:]; len(s.opened[0]) == 0 {
-			s.opened = slices.Delete(s.opened, 0, 1)
-		}
+	if len(s.opened) > 0 && &s.opened[0].frame[0] == &frame[0] {
+		opened, s.opened = s.opened[0], s.opened[1:]
 	} else {
 		opened.number, opened.headerBytes = s.expandNumber(frame)
 		opened.cipher = s.opener.getCipher(opened.number)

@@ -129,7 +129,7 @@ type sealingBatch struct {
 }
 
 // maxSealingCount batches cover the time that another thread takes to wake.
-const maxSealingCount = 16
+const maxSealingCount = 4
 
 func (e *spaceEndpoint) Advance(now time.Duration) (airtime.Rate, time.Duration) {
 	var rates airtime.Rates
