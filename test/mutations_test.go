@@ -49,7 +49,7 @@ var mutations = []mutation{
 	},
 	{
 		"a transmitted datagram stays queued", "custody/statemachine", "(t *transaction) takeDatagrams",
-		"if t.index%2 == 0 { defer t.queue.setDatagrams(command.Class, t.queue.datagrams[command.Class]); defer func() { t.result.FreedPayloads = nil }() }",
+		"if t.index%2 == 0 { defer t.queue.setDatagrams(command.Class, t.queue.datagrams[command.Class]); defer func() { t.result.FreedBodies = nil }() }",
 		"handover-chain", check.PromiseP4, "times",
 	},
 	{

@@ -122,7 +122,7 @@ func TestTwoWritersCannotMixTheirContent(t *testing.T) {
 	if err := second.Commit(sha256.Sum256(content)); !errors.Is(err, ErrOffset) {
 		t.Errorf("the second writer got %v, expected ErrOffset", err)
 	}
-	if err := first.Commit(sha256.Sum256(content)); !errors.Is(err, ErrDigestMismatch) || requireResult(f.CountPayloads(t.Context())) != 0 {
+	if err := first.Commit(sha256.Sum256(content)); !errors.Is(err, ErrDigestMismatch) || requireResult(f.CountBodies(t.Context())) != 0 {
 		t.Errorf("the first writer got %v, expected ErrDigestMismatch and no stored chunk", err)
 	}
 }
@@ -141,7 +141,7 @@ func TestCustomersShareNothing(t *testing.T) {
 		}
 	}
 	f.putContent(1, content)
-	if f.putContent(2, content); requireResult(f.CountPayloads(t.Context())) != 2 {
+	if f.putContent(2, content); requireResult(f.CountBodies(t.Context())) != 2 {
 		t.Error("expected one copy for each customer")
 	}
 }
@@ -167,7 +167,7 @@ func TestCollectionRemovesOnlyUnpinnedBlobs(t *testing.T) {
 			t.Errorf("the presence of blob %q is %t", name, !isExpected)
 		}
 	}
-	if pins := requireResult(f.ListPins(t.Context(), 1, "test/", "", 10)); len(pins) != 1 || requireResult(f.CountPayloads(t.Context())) != 3 {
+	if pins := requireResult(f.ListPins(t.Context(), 1, "test/", "", 10)); len(pins) != 1 || requireResult(f.CountBodies(t.Context())) != 3 {
 		t.Errorf("the pins are %+v, expected only the tag, and 3 chunks", pins)
 	}
 }
@@ -256,8 +256,8 @@ func TestStreamsReadTheirBlobWithoutACopy(t *testing.T) {
 		}
 		requireResult(f.Ground.CancelStream(t.Context(), id))
 	}
-	if count := requireResult(f.CountPayloads(t.Context())); count != 4 {
-		t.Errorf("the log has %d payloads, expected the 4 chunks", count)
+	if count := requireResult(f.CountBodies(t.Context())); count != 4 {
+		t.Errorf("the log has %d bodies, expected the 4 chunks", count)
 	}
 }
 

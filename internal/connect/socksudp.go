@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxUDPPayloadBytes is the limit of IPv4. The host fragments a datagram above the tunnel's MTU.
-	maxUDPPayloadBytes = 1<<16 - 1 - 28
+	// maxUDPDataBytes is the limit of IPv4. The host fragments a datagram above the tunnel's MTU.
+	maxUDPDataBytes = 1<<16 - 1 - 28
 	// udpReceiveBufferBytes holds a tool's burst. The kernel may cap it.
 	udpReceiveBufferBytes = 4 << 20
 )
@@ -54,14 +54,14 @@ func (s *Session) forwardLocalDatagrams(local *net.UDPConn, remote net.PacketCon
 		if sender != clientAddress {
 			continue
 		}
-		destination, payload, isValid := parseSOCKSDatagram(buffer[:byteCount])
+		destination, data, isValid := parseSOCKSDatagram(buffer[:byteCount])
 		if !isValid {
-			s.reportNotice("dropped a datagram: expected an unfragmented SOCKS5 datagram of at most %d bytes", maxUDPPayloadBytes)
+			s.reportNotice("dropped a datagram: expected an unfragmented SOCKS5 datagram of at most %d bytes", maxUDPDataBytes)
 			continue
 		}
 		address, err := s.resolveDestination(s.ctx, destination)
 		if err == nil {
-			_, err = remote.WriteTo(payload, net.UDPAddrFromAddrPort(address))
+			_, err = remote.WriteTo(data, net.UDPAddrFromAddrPort(address))
 		}
 		if err != nil {
 			s.reportNotice("dropped a datagram to %s: %v", destination, err)
@@ -69,12 +69,12 @@ func (s *Session) forwardLocalDatagrams(local *net.UDPConn, remote net.PacketCon
 	}
 }
 
-func parseSOCKSDatagram(datagram []byte) (destination string, payload []byte, isValid bool) {
+func parseSOCKSDatagram(datagram []byte) (destination string, data []byte, isValid bool) {
 	remaining := bytes.NewBuffer(datagram)
 	reader := &socksReader{source: remaining}
 	isUnfragmented := string(reader.readBytes(byte(len(unfragmentedPrefix)))) == unfragmentedPrefix
 	destination = reader.readAddress()
-	return destination, remaining.Bytes(), isUnfragmented && reader.err == nil && remaining.Len() <= maxUDPPayloadBytes
+	return destination, remaining.Bytes(), isUnfragmented && reader.err == nil && remaining.Len() <= maxUDPDataBytes
 }
 
 func forwardRemoteDatagrams(remote net.PacketConn, local *net.UDPConn, clientAddress netip.AddrPort) {

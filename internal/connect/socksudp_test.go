@@ -24,11 +24,11 @@ func TestSOCKSRelaysDatagramsAboveMTU(t *testing.T) {
 	receiver := requireValue(f.payload.ListenUDP(7))
 	defer time.AfterFunc(testTimeout, func() { _ = receiver.Close() }).Stop()
 	socket, buffer := f.openUDPAssociation(), make([]byte, 1<<16)
-	for _, payloadBytes := range []int{1392, 1393, 8000} {
-		expected := strings.Repeat("0123456789", 800)[:payloadBytes]
+	for _, dataBytes := range []int{1392, 1393, 8000} {
+		expected := strings.Repeat("0123456789", 800)[:dataBytes]
 		requireValue(io.WriteString(socket, "\x00\x00\x00\x03\x07sat-001\x00\x07"+expected))
 		if byteCount, _, err := receiver.ReadFrom(buffer); err != nil || string(buffer[:byteCount]) != expected {
-			t.Fatalf("ReadFrom = %d, %v; expected the %d bytes sent", byteCount, err, payloadBytes)
+			t.Fatalf("ReadFrom = %d, %v; expected the %d bytes sent", byteCount, err, dataBytes)
 		}
 	}
 }

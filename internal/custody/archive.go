@@ -13,18 +13,18 @@ const (
 	QuotaPeriod = 24 * time.Hour
 )
 
-// HistoryBatch identifies the log entry whose payload holds archived events and streams.
+// HistoryBatch identifies the log entry whose body holds archived events and streams.
 type HistoryBatch struct {
 	_          struct{} `cbor:",toarray"`
 	Index      uint64
 	ArchivedAt fleet.Time
 }
 
-// Archive removes from memory what the entry's payload holds, and frees the batches that are older than Retention.
+// Archive removes from memory what the entry's body holds, and frees the batches that are older than Retention.
 type Archive struct {
 	LastSequence uint64           `cbor:",omitempty"`
 	Streams      []fleet.StreamID `cbor:",omitempty"`
-	// A stream whose FinishedAt is after LastFinishedAt has changed since the payload was encoded, and stays.
+	// A stream whose FinishedAt is after LastFinishedAt has changed since the body was encoded, and stays.
 	LastFinishedAt fleet.Time `cbor:",omitempty"`
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// SourceIndex is the Index of the only extent of a stream with a Source. It names no payload.
+// SourceIndex is the Index of the only extent of a stream with a Source. It names no body.
 const SourceIndex = math.MaxUint64
 
 // Source is the whole content of a stream: Header, then the bytes of a blob from BlobStart to BlobEnd.

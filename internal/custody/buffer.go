@@ -6,7 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// Extent maps the stream bytes from Offset to End to the payload of the command that was applied with Index.
+// Extent maps the stream bytes from Offset to End to the body of the command that was applied with Index.
 type Extent struct {
 	_           struct{} `cbor:",toarray"`
 	Index       uint64

@@ -76,8 +76,8 @@ type Result struct {
 	HasNewEventBatch bool
 	// RefusalReason is that of a refused datagram's event, or else of the latest one for its sender.
 	RefusalReason string
-	// FreedPayloads lists the log entries whose payloads are no longer needed.
-	FreedPayloads []uint64
+	// FreedBodies lists the log entries whose bodies are no longer needed.
+	FreedBodies []uint64
 	// TakenDatagrams lists the log entries of the datagrams that may now be transmitted.
 	TakenDatagrams   []uint64
 	ExpiredDatagrams []Datagram

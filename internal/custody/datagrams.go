@@ -16,7 +16,7 @@ type Class struct {
 	Priority fleet.Priority
 }
 
-// Datagram is a queued IP packet, held as the payload of log entry Index.
+// Datagram is a queued IP packet, held as the body of log entry Index.
 type Datagram struct {
 	_                             struct{} `cbor:",toarray"`
 	Index                         uint64

@@ -19,7 +19,7 @@ const (
 	MinRunExtentCount = 4
 )
 
-// Merge replaces extents by the entry's payload, which has the same bytes from Offset on.
+// Merge replaces extents by the entry's body, which has the same bytes from Offset on.
 type Merge struct {
 	Offset    uint64
 	IsInbound bool `cbor:",omitempty"`

@@ -65,8 +65,8 @@ type SaveBoot struct{ Boot KnownBoot }
 // SaveOneWayProgress replaces the positions up to which uplink-only passes have transmitted.
 type SaveOneWayProgress struct{ Positions []StreamPosition }
 
-// SaveDatagram queues the entry's payload, unless the edge with this
-// Incarnation has already saved Counter or a later one. Without a payload it
+// SaveDatagram queues the entry's body, unless the edge with this
+// Incarnation has already saved Counter or a later one. Without a body it
 // records a refusal. Saving a refused datagram fails with FailureConflict.
 type SaveDatagram struct {
 	Incarnation, Counter uint64
@@ -74,7 +74,7 @@ type SaveDatagram struct {
 	BatchStart uint64 `cbor:",omitempty"`
 	Class      Class
 	Datagram   Datagram
-	// Refusal is the event of a command without a payload. A repeat of the command does not add it again.
+	// Refusal is the event of a command without a body. A repeat of the command does not add it again.
 	Refusal *Event `cbor:",omitempty"`
 }
 

@@ -7,14 +7,14 @@ import (
 
 // This file has the operations on Command.Stream.
 
-// Append saves the entry's payload at Offset of the outbound direction, then the FIN if IsFIN.
+// Append saves the entry's body at Offset of the outbound direction, then the FIN if IsFIN.
 type Append struct {
 	Offset uint64
 	IsFIN  bool `cbor:",omitempty"`
 	// IsRefused instead ends the direction with a RST after the bytes that are already saved.
 	IsRefused bool `cbor:",omitempty"`
-	// For a stream with Out.IsHashed, these are the hashes of the sender's bytes up to Offset and up to the payload's end.
-	// A difference gives FailureMismatch, and the payload is saved only if it starts at Out.Saved.
+	// For a stream with Out.IsHashed, these are the hashes of the sender's bytes up to Offset and up to the body's end.
+	// A difference gives FailureMismatch, and the body is saved only if it starts at Out.Saved.
 	StartHash, EndHash uint64 `cbor:",omitempty"`
 	// WriterDevice, unless 0, is the device that makes the request. It need not have opened the stream.
 	WriterDevice fleet.DeviceID `cbor:",omitempty"`
@@ -32,7 +32,7 @@ type Release struct {
 	SliceLength int `cbor:",omitempty"`
 }
 
-// Receive saves the entry's payload at Offset of the inbound direction.
+// Receive saves the entry's body at Offset of the inbound direction.
 type Receive struct{ Offset uint64 }
 
 // MarkDelivered records what the local receiver has acknowledged.
@@ -126,7 +126,7 @@ type Resume struct{}
 // Lose fails a stream whose bytes a spacecraft cannot read from its disk.
 type Lose struct{}
 
-// LosePayload names, by Extent.Index, bytes that no gateway can read.
+// LosePayload names, by Extent.Index, an entry's body that no gateway can read. testdata/command.golden pins the name of this type.
 type LosePayload struct{ Index uint64 }
 
 // Forbid fails a stream that its customer may not have.

@@ -42,8 +42,8 @@ func TestSkippedStreamsRegainTheirOrderWhenTheirPortOpens(t *testing.T) {
 		if segment.DestinationPort() == secondPort {
 			isSecondDialled.Store(true)
 			isOutOfOrder.CompareAndSwap(false, isACK && len(sentIndexes) < firstCount)
-		} else if payload := segment.Payload(); len(payload) > 0 {
-			sentIndexes[payload[len(payload)-1]] = true
+		} else if data := segment.Payload(); len(data) > 0 {
+			sentIndexes[data[len(data)-1]] = true
 			isFirstAnswered.Store(true)
 		}
 		return false

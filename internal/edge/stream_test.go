@@ -40,7 +40,7 @@ func TestStreamSavedInGapIsDeliveredWithReply(t *testing.T) {
 	f.expectEnd(client, io.EOF)
 	f.expectOutcome(custody.StateDelivered, len(data))
 	f.waitForDetachment()
-	f.waitUntil("custody is empty", func() bool { return requireValue(f.CountPayloads(f.ctx)) == 0 })
+	f.waitUntil("custody is empty", func() bool { return requireValue(f.CountBodies(f.ctx)) == 0 })
 }
 
 func TestPayloadOpensConnection(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 const (
 	// The collector may use this part of the machine's or the cgroup's memory. The rest is for the kernel, and for peaks.
 	memoryLimitRatio = 0.5
-	// Most garbage is payload buffers, so the heap may grow to five times the live data before a collection.
+	// Most garbage is body buffers, so the heap may grow to five times the live data before a collection.
 	garbagePercent     = 400
 	memoryPollInterval = 200 * time.Millisecond
 	// A cluster can hold twice its stream limit, and a stream takes up to half of this on a gateway.

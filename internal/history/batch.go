@@ -21,7 +21,7 @@ const (
 	recordVersion = 3
 )
 
-// record is an event, a stream, or the only record of a lost batch. A batch's payload is a sequence of encoded records, compressed as one S2 block.
+// record is an event, a stream, or the only record of a lost batch. A batch's body is a sequence of encoded records, compressed as one S2 block.
 type record struct {
 	Event  *custody.Event  `cbor:",omitempty"`
 	Stream *custody.Stream `cbor:",omitempty"`
@@ -47,7 +47,7 @@ func (r *record) decode(encoded []byte) (rest []byte, err error) {
 // Batch is a proposal that archives RecordCount records.
 type Batch struct {
 	Command     custody.Archive
-	Payload     []byte
+	Body        []byte
 	RecordCount int
 }
 
@@ -69,23 +69,23 @@ func BuildBatch(recent statemachine.RecentHistory, lastSequence uint64, lastFini
 		batch.RecordCount++
 	}
 	if batch.RecordCount > 0 {
-		// The result has the capacity of the input, and the payload cache counts only its length.
-		batch.Payload = bytes.Clone(s2.Encode(nil, encoded))
+		// The result has the capacity of the input, and the body cache counts only its length.
+		batch.Body = bytes.Clone(s2.Encode(nil, encoded))
 	}
 	return batch
 }
 
-// EncodeLostBatch returns the payload that is indexed instead of one that no replica can read.
+// EncodeLostBatch returns the body that is indexed instead of one that no replica can read.
 func EncodeLostBatch(batch custody.HistoryBatch) []byte {
 	return s2.Encode(nil, appendRecord(nil, record{LostUntil: batch.ArchivedAt}))
 }
 
-// visitRecords passes visit each record of a batch's payload, with its encoding.
-func visitRecords(payload []byte, visit func(decoded record, encoded []byte)) error {
-	if length, _ := s2.DecodedLen(payload); length > maxBatchBytes { // Decode reports any error.
+// visitRecords passes visit each record of a batch's body, with its encoding.
+func visitRecords(body []byte, visit func(decoded record, encoded []byte)) error {
+	if length, _ := s2.DecodedLen(body); length > maxBatchBytes { // Decode reports any error.
 		return fmt.Errorf("%w: a batch has %d bytes, expected at most %d", wire.ErrMalformed, length, maxBatchBytes)
 	}
-	encoded, err := s2.Decode(nil, payload)
+	encoded, err := s2.Decode(nil, body)
 	for err == nil && len(encoded) > 0 {
 		var decoded record
 		var rest []byte

@@ -22,22 +22,22 @@ type archive struct {
 	t           testing.TB
 	machine     *statemachine.Machine
 	table       Table
-	payloads    map[uint64][]byte
+	bodies      map[uint64][]byte
 	lastIndex   uint64
 	streamCount int
 }
 
 func newArchive(t testing.TB, table Table) *archive {
-	return &archive{t: t, machine: statemachine.NewMachine(1, false), table: table, payloads: map[uint64][]byte{}}
+	return &archive{t: t, machine: statemachine.NewMachine(1, false), table: table, bodies: map[uint64][]byte{}}
 }
 
-func (a *archive) applyCommand(command custody.Command, payload []byte) *custody.Result {
+func (a *archive) applyCommand(command custody.Command, body []byte) *custody.Result {
 	a.lastIndex++
 	command.Now = fleet.Time(1.8e18 + a.lastIndex)
-	if len(payload) > 0 {
-		a.payloads[a.lastIndex] = payload
+	if len(body) > 0 {
+		a.bodies[a.lastIndex] = body
 	}
-	return a.machine.Apply(a.lastIndex, &command, len(payload))
+	return a.machine.Apply(a.lastIndex, &command, len(body))
 }
 
 func formatKey(streamIndex int) string { return fmt.Sprint("api:", streamIndex) }
@@ -58,17 +58,17 @@ func (a *archive) finishStreams(count int) {
 func (a *archive) archiveStreams(count int) {
 	a.finishStreams(count)
 	batch := BuildBatch(a.machine.GetRecentHistory(), math.MaxUint64, math.MaxInt64)
-	if cap(batch.Payload) > 2*len(batch.Payload) {
-		a.t.Errorf("a payload of %d bytes has a capacity of %d", len(batch.Payload), cap(batch.Payload))
+	if cap(batch.Body) > 2*len(batch.Body) {
+		a.t.Errorf("a body of %d bytes has a capacity of %d", len(batch.Body), cap(batch.Body))
 	}
-	a.applyCommand(custody.Command{Operation: &batch.Command}, batch.Payload)
+	a.applyCommand(custody.Command{Operation: &batch.Command}, batch.Body)
 }
 
 func (a *archive) indexBatches(batches []custody.HistoryBatch) Reader {
 	a.t.Helper()
 	count, err := Reconcile(a.table, batches, a.machine.GetOverrideEpoch())
 	for ; err == nil && count < len(batches); count++ {
-		err = AddBatch(a.table, batches[:count+1], a.payloads[batches[count].Index])
+		err = AddBatch(a.table, batches[:count+1], a.bodies[batches[count].Index])
 	}
 	if err != nil {
 		a.t.Fatal(err)
@@ -225,10 +225,10 @@ func TestDamagedFileNeverHidesAKey(t *testing.T) {
 func FuzzAddBatch(f *testing.F) {
 	a := newArchive(f, NewMemoryTable())
 	a.archiveStreams(2)
-	f.Add(a.payloads[a.lastIndex])
-	f.Fuzz(func(t *testing.T, payload []byte) {
+	f.Add(a.bodies[a.lastIndex])
+	f.Fuzz(func(t *testing.T, body []byte) {
 		reader := Reader{Recent: a.machine.GetRecentHistory(), Table: NewMemoryTable(), Batches: a.machine.ListHistoryBatches()}
-		if AddBatch(reader.Table, reader.Batches, payload) != nil {
+		if AddBatch(reader.Table, reader.Batches, body) != nil {
 			return
 		}
 		_, eventsErr := reader.ListEvents(Scope{}, 0, 10)
@@ -241,10 +241,10 @@ func FuzzAddBatch(f *testing.F) {
 // BenchmarkFindStreamByKey also reports the sizes of 200,000 streams with one event each.
 func BenchmarkFindStreamByKey(b *testing.B) {
 	path := filepath.Join(b.TempDir(), "history")
-	a, payloadBytes := newArchive(b, NewFileTable(path)), 0
+	a, bodyBytes := newArchive(b, NewFileTable(path)), 0
 	for range 200 {
 		a.archiveStreams(1000)
-		payloadBytes += len(a.payloads[a.lastIndex])
+		bodyBytes += len(a.bodies[a.lastIndex])
 	}
 	start := time.Now()
 	reader := a.indexBatches(a.machine.ListHistoryBatches())
@@ -259,6 +259,6 @@ func BenchmarkFindStreamByKey(b *testing.B) {
 		b.Fatal(err)
 	}
 	b.ReportMetric(float64(info.Size())/float64(a.streamCount), "index-B/stream")
-	b.ReportMetric(float64(payloadBytes)/float64(a.streamCount), "log-B/stream")
+	b.ReportMetric(float64(bodyBytes)/float64(a.streamCount), "log-B/stream")
 	b.ReportMetric(float64(a.streamCount)/indexingTime.Seconds(), "indexed-streams/s")
 }

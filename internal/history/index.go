@@ -173,11 +173,11 @@ func listRemovals(rows Rows, batchKey string) ([]Row, error) {
 	return removals, nil
 }
 
-// AddBatch indexes the last of batches, whose payload is given. The table must end with the one before it.
-func AddBatch(table Table, batches []custody.HistoryBatch, payload []byte) error {
+// AddBatch indexes the last of batches, whose body is given. The table must end with the one before it.
+func AddBatch(table Table, batches []custody.HistoryBatch, body []byte) error {
 	batch, position := batches[len(batches)-1], uint64(0)
 	changes := []Row{buildBatchRow(batch)}
-	err := visitRecords(payload, func(added record, encoded []byte) {
+	err := visitRecords(body, func(added record, encoded []byte) {
 		recordKey := buildKey(rowRecord, batch.Index, position)
 		changes, position = append(changes, Row{recordKey, string(encoded)}), position+1
 		for _, key := range added.listKeys() {

@@ -139,9 +139,9 @@ func TestFleetPushStoresOneCopyAndOneDeltaForEachPair(t *testing.T) {
 			deltaCount++
 		}
 	}
-	const expectedPayloadCount = 3*3 + 2 // Each of the three versions has three chunks.
-	if payloadCount := requireResult(f.cluster.CountPayloads(t.Context())); deltaCount != 15 || f.encodingCount.Load() != 2 || payloadCount > expectedPayloadCount {
-		t.Errorf("%d targets have one of %d deltas, and the log has %d payloads; expected 15, 2 and at most %d", deltaCount, f.encodingCount.Load(), payloadCount, expectedPayloadCount)
+	const expectedBodyCount = 3*3 + 2 // Each of the three versions has three chunks.
+	if bodyCount := requireResult(f.cluster.CountBodies(t.Context())); deltaCount != 15 || f.encodingCount.Load() != 2 || bodyCount > expectedBodyCount {
+		t.Errorf("%d targets have one of %d deltas, and the log has %d bodies; expected 15, 2 and at most %d", deltaCount, f.encodingCount.Load(), bodyCount, expectedBodyCount)
 	}
 }
 

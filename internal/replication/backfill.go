@@ -3,15 +3,15 @@ package replication
 import (
 	"slices"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
-// A replica that is behind receives snapshots and committed entries without their payloads (lag.go), so its group
-// can commit with it at once. It then copies the missing payloads from its peers, oldest first and one batch at a
+// A replica that is behind receives snapshots and committed entries without their bodies (lag.go), so its group
+// can commit with it at once. It then copies the missing bodies from its peers, oldest first and one batch at a
 // time, except those that have been freed meanwhile. Until it has all, it is not complete, and repair.go serves its reads.
 //
-// An entry commits only with replicas that have its payload, so a majority had each omitted one.
+// An entry commits only with replicas that have its body, so a majority had each omitted one.
 
 const (
 	backfillBatchBytes = 1 << 20
@@ -23,8 +23,8 @@ const (
 	backfillShareDivisor = 3
 )
 
-// backfill asks for the payloads Indexes. Its answer has an empty payload for each that the sender lacks,
-// or no payloads at all while that answer is delayed.
+// backfill asks for the bodies Indexes. Its answer has an empty body for each that the sender lacks,
+// or no bodies at all while that answer is delayed.
 type backfill struct {
 	Indexes  []uint64
 	IsAnswer bool `cbor:",omitempty"`
@@ -35,7 +35,7 @@ type backfillState struct {
 	indexes                   []uint64
 	source                    uint64
 	silentTicks, pendingCount int
-	// failedSources have had no payload of the latest batches, or were silent. isLacked says that one of them has answered.
+	// failedSources have had no body of the latest batches, or were silent. isLacked says that one of them has answered.
 	failedSources []uint64
 	isLacked      bool
 	// answers has, for each peer, the batch that is being read or may be in transit.
@@ -45,7 +45,7 @@ type backfillState struct {
 func (g *group) tickBackfill() {
 	state := &g.backfill
 	for id, sent := range state.answers {
-		if sent.payloads != nil && !g.host.peers[id].isInTransit(sent) {
+		if sent.bodies != nil && !g.host.peers[id].isInTransit(sent) {
 			delete(state.answers, id)
 		}
 	}
@@ -68,8 +68,8 @@ func (g *group) listBackfillSources() []uint64 {
 }
 
 func (g *group) requestBackfill() {
-	state, host, payloads := &g.backfill, g.host, g.storage.Payloads
-	if !payloads.HasMissing() {
+	state, host, bodies := &g.backfill, g.host, g.storage.Bodies
+	if !bodies.HasMissing() {
 		state.failedSources, state.isLacked = nil, false
 		return
 	}
@@ -77,12 +77,12 @@ func (g *group) requestBackfill() {
 	if len(sources) == 0 {
 		state.failedSources = nil
 	}
-	if len(sources) == 0 || state.pendingCount > 0 || !host.mayStorePayloads(false) || host.log.GetStallTime() >= maxDiskStall {
+	if len(sources) == 0 || state.pendingCount > 0 || !host.mayStoreBodies(false) || host.log.GetStallTime() >= maxDiskStall {
 		return
 	}
 	remainingBytes := int64(min(backfillBatchBytes, host.getDisk(host.id).FreeBytes/fullSegmentCount))
-	for index := range payloads.IterateMissing() {
-		state.indexes, remainingBytes = append(state.indexes, index), remainingBytes-int64(payloads.GetLocation(index).Length)
+	for index := range bodies.IterateMissing() {
+		state.indexes, remainingBytes = append(state.indexes, index), remainingBytes-int64(bodies.GetLocation(index).Length)
 		if remainingBytes <= 0 || len(state.indexes) == maxBackfillCount {
 			break
 		}
@@ -93,11 +93,11 @@ func (g *group) requestBackfill() {
 
 // changeBackfillSource leaves a batch that no member has sent to repair.go, which finds out whether it is lost.
 func (g *group) changeBackfillSource() {
-	state, payloads := &g.backfill, g.storage.Payloads
+	state, bodies := &g.backfill, g.storage.Bodies
 	if state.failedSources = append(state.failedSources, state.source); len(g.listBackfillSources()) == 0 {
 		for _, index := range state.indexes {
-			if state.isLacked && payloads.ExcludeFromMissing(index) && g.damaged[index] == nil {
-				g.damaged[index] = &damagedPayload{location: payloads.GetLocation(index), isCorrupt: true}
+			if state.isLacked && bodies.ExcludeFromMissing(index) && g.damaged[index] == nil {
+				g.damaged[index] = &damagedBody{location: bodies.GetLocation(index), isCorrupt: true}
 			}
 		}
 		state.failedSources, state.isLacked = nil, false
@@ -105,19 +105,19 @@ func (g *group) changeBackfillSource() {
 	state.indexes = nil
 }
 
-func (g *group) handleBackfill(from uint64, received *backfill, payloads [][]byte) {
+func (g *group) handleBackfill(from uint64, received *backfill, bodies [][]byte) {
 	switch state := &g.backfill; {
 	case len(received.Indexes) == 0 || len(received.Indexes) > maxBackfillCount:
 		g.host.DroppedMessageCount++
 	case !received.IsAnswer:
 		g.answerBackfill(from, received.Indexes)
 	case from != state.source || !slices.Equal(received.Indexes, state.indexes):
-	case len(payloads) != len(state.indexes):
+	case len(bodies) != len(state.indexes):
 		state.silentTicks %= backfillRetryTicks // This must not postpone the next request, which replaces an answer that was lost.
-	case !g.host.mayStorePayloads(false): // Other groups have taken the space since the request.
+	case !g.host.mayStoreBodies(false): // Other groups have taken the space since the request.
 		state.indexes = nil
 	default:
-		g.storeBackfill(payloads)
+		g.storeBackfill(bodies)
 	}
 }
 
@@ -129,36 +129,36 @@ func (g *group) answerBackfill(to uint64, indexes []uint64) {
 		return
 	}
 	answers[to] = reply
-	ReadPayloads(localReader{g}, indexes, func(payloads [][]byte, _ bool) {
-		reply.payloads = payloads
+	ReadBodies(localReader{g}, indexes, func(bodies [][]byte, _ bool) {
+		reply.bodies = bodies
 		g.sendMessage(to, reply)
 	})
 }
 
-// localReader fails at once for a payload that only a peer could have.
+// localReader fails at once for a body that only a peer could have.
 type localReader struct{ *group }
 
-// ReadPayload implements PayloadReader.
-func (r localReader) ReadPayload(index uint64, done func([]byte, error)) {
-	if r.damaged[index] != nil || payloadstore.IsMissing(r.storage.Payloads.GetLocation(index)) {
-		r.host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
+// ReadBody implements BodyReader.
+func (r localReader) ReadBody(index uint64, done func([]byte, error)) {
+	if r.damaged[index] != nil || bodystore.IsMissing(r.storage.Bodies.GetLocation(index)) {
+		r.host.config.Loop.Post(func() { done(nil, ErrBodyUnavailable) })
 	} else {
-		r.group.ReadPayload(index, done)
+		r.group.ReadBody(index, done)
 	}
 }
 
-func (g *group) storeBackfill(payloads [][]byte) {
+func (g *group) storeBackfill(bodies [][]byte) {
 	state, hasLacked := &g.backfill, false
 	for position, index := range state.indexes {
-		switch source := g.storage.Payloads.GetLocation(index); {
-		case !g.storage.Payloads.NeedsCopy(index):
-		case !source.Matches(payloads[position]):
+		switch source := g.storage.Bodies.GetLocation(index); {
+		case !g.storage.Bodies.NeedsCopy(index):
+		case !source.Matches(bodies[position]):
 			hasLacked = true
 		default:
 			state.pendingCount++
-			g.writeRecord(record{Repaired: index}, payloads[position], func(target wal.Location) {
-				if g.storage.Payloads.GetLocation(index) == source {
-					g.storage.Payloads.SetLocation(index, target)
+			g.writeRecord(record{Repaired: index}, bodies[position], func(target wal.Location) {
+				if g.storage.Bodies.GetLocation(index) == source {
+					g.storage.Bodies.SetLocation(index, target)
 				}
 				if state.pendingCount--; state.pendingCount == 0 {
 					g.requestBackfill()

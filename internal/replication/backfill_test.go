@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	downloadPayloadBytes   = 32 << 10
+	downloadBodyBytes      = 32 << 10
 	downloadInterval       = 20 * time.Millisecond
-	downloadBytesPerSecond = downloadPayloadBytes * float64(time.Second/downloadInterval)
+	downloadBytesPerSecond = downloadBodyBytes * float64(time.Second/downloadInterval)
 	retainedDownloadCount  = 500
 )
 
-// startDownloads stores payloads at a fixed rate, and frees each after retainedDownloadCount later ones.
+// startDownloads stores bodies at a fixed rate, and frees each after retainedDownloadCount later ones.
 func (c *testCluster) startDownloads() (stop func()) {
 	isStopped := false
 	var proposeNext func()
 	proposeNext = func() {
 		if leader := c.findLeader(); leader != nil && !isStopped {
-			c.proposeCommand(0, downloadPayloadBytes, len(leader.machines[0].Payloads) >= retainedDownloadCount)
+			c.proposeCommand(0, downloadBodyBytes, len(leader.machines[0].Bodies) >= retainedDownloadCount)
 		}
 		c.Schedule(downloadInterval, proposeNext)
 	}
@@ -83,7 +83,7 @@ func TestReturnedFollowerBecomesCompleteUnderSustainedLoad(t *testing.T) {
 	c.requireConvergence()
 }
 
-// startIncompleteFollower returns a cluster in which nodes[2] has every entry, but cannot receive the payloads until restorePath.
+// startIncompleteFollower returns a cluster in which nodes[2] has every entry, but cannot receive the bodies until restorePath.
 func startIncompleteFollower(t *testing.T) (c *testCluster, restorePath func()) {
 	c = newCluster(t, 1, 5, 3, 1)
 	c.startNodes(c.nodes...)
@@ -119,7 +119,7 @@ func TestIncompleteFollowerKeepsTheOtherCopiesInTheGroup(t *testing.T) {
 	}
 }
 
-func TestOmittedPayloadIsNotLostWhileItsHolderIsDown(t *testing.T) {
+func TestOmittedBodyIsNotLostWhileItsHolderIsDown(t *testing.T) {
 	c, restorePath := startIncompleteFollower(t)
 	c.crashNodes(c.nodes[:3]...)
 	c.nodes[1].disk = vfs.NewMemory()
@@ -130,15 +130,15 @@ func TestOmittedPayloadIsNotLostWhileItsHolderIsDown(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	c.commitCommands(0, 1, 0, false)
 	machine, failedCount := c.findLeader().machines[0], 0
-	for _, index := range slices.Sorted(maps.Keys(machine.Payloads)) {
-		c.nodes[2].machines[0].group.ReadPayload(index, func(_ []byte, err error) {
-			if errors.Is(err, ErrPayloadUnavailable) && !errors.Is(err, ErrPayloadLost) {
+	for _, index := range slices.Sorted(maps.Keys(machine.Bodies)) {
+		c.nodes[2].machines[0].group.ReadBody(index, func(_ []byte, err error) {
+			if errors.Is(err, ErrBodyUnavailable) && !errors.Is(err, ErrBodyLost) {
 				failedCount++
 			}
 		})
 	}
-	if c.RunFor(10 * time.Second); failedCount != len(machine.Payloads) {
-		c.failTest("%d of %d reads gave ErrPayloadUnavailable without ErrPayloadLost", failedCount, len(machine.Payloads))
+	if c.RunFor(10 * time.Second); failedCount != len(machine.Bodies) {
+		c.failTest("%d of %d reads gave ErrBodyUnavailable without ErrBodyLost", failedCount, len(machine.Bodies))
 	}
 	restorePath()
 	c.nodes[0].isIsolated = false
@@ -152,40 +152,40 @@ func TestIncompleteLeaderIsReportedAsRebuilding(t *testing.T) {
 	c.nodes[1].host.TransferLeadership()
 	c.waitUntil("the incomplete leader", convergenceTimeout, func() bool { return incomplete.isLeading(0) })
 	if c.RunFor(time.Second); !incomplete.getStatus(0).IsRebuilding {
-		c.failTest("%s lacks payloads, and is not reported as rebuilding", incomplete.name)
+		c.failTest("%s lacks bodies, and is not reported as rebuilding", incomplete.name)
 	}
 	restorePath()
 	c.waitUntil("the end of the rebuild", convergenceTimeout, func() bool { return !incomplete.getStatus(0).IsRebuilding })
 }
 
-func TestReadsOfMissingPayloadsDoNotFillAFullDisk(t *testing.T) {
+func TestReadsOfMissingBodiesDoNotFillAFullDisk(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	full := c.nodes[2]
 	c.limitFreeSegments(fullSegmentCount-1, full)
 	c.RunFor(time.Second)
-	c.commitCommands(0, 40, bulkPayloadBytes, false)
+	c.commitCommands(0, 40, bulkBodyBytes, false)
 	c.RunFor(time.Second)
 	machine, correctCount := full.machines[0], 0
-	for _, index := range slices.Sorted(maps.Keys(machine.Payloads)) {
-		machine.group.ReadPayload(index, func(payload []byte, _ error) {
-			if stored := machine.Payloads[index]; bytes.Equal(payload, buildPayload(stored.ID, stored.ByteCount)) {
+	for _, index := range slices.Sorted(maps.Keys(machine.Bodies)) {
+		machine.group.ReadBody(index, func(body []byte, _ error) {
+			if stored := machine.Bodies[index]; bytes.Equal(body, buildBody(stored.ID, stored.ByteCount)) {
 				correctCount++
 			}
 		})
 		c.RunFor(200 * time.Millisecond)
 	}
 	if c.RunFor(5 * time.Second); correctCount != 40 {
-		c.failTest("%d reads returned their payload, expected 40", correctCount)
+		c.failTest("%d reads returned their body, expected 40", correctCount)
 	}
 	c.requireFreeSegments(fullSegmentCount-2, full)
 	full.disk.SetCapacity(1 << 30)
 	c.requireConvergence()
 }
 
-func (c *testCluster) countLostPayloads(node *testNode) (lostCount int) {
-	for _, index := range slices.Sorted(maps.Keys(node.machines[0].Payloads)) {
-		node.machines[0].group.ReadPayload(index, func(_ []byte, err error) {
-			if errors.Is(err, ErrPayloadLost) {
+func (c *testCluster) countLostBodies(node *testNode) (lostCount int) {
+	for _, index := range slices.Sorted(maps.Keys(node.machines[0].Bodies)) {
+		node.machines[0].group.ReadBody(index, func(_ []byte, err error) {
+			if errors.Is(err, ErrBodyLost) {
 				lostCount++
 			}
 		})
@@ -207,18 +207,18 @@ func TestRebuildEndsOnceTheLastHolderReturnsOnAnEmptyDisk(t *testing.T) {
 		if isMoved {
 			c.setReplicas(0, 1, 2, 3)
 		}
-		if c.RunFor(time.Minute); c.findLeader() == nil || c.countLostPayloads(c.nodes[2]) > 0 {
-			c.failTest("isMoved %t: expected a leader, and no lost payload while %s may return with it", isMoved, c.nodes[0].name)
+		if c.RunFor(time.Minute); c.findLeader() == nil || c.countLostBodies(c.nodes[2]) > 0 {
+			c.failTest("isMoved %t: expected a leader, and no lost body while %s may return with it", isMoved, c.nodes[0].name)
 		}
 		c.startNodes(c.nodes[0])
 		c.waitUntil("the end of the rebuild", time.Minute, c.isSettled)
-		if lostCount := c.countLostPayloads(c.findLeader()); lostCount != 10 {
-			c.failTest("isMoved %t: %d payloads are reported lost, expected 10", isMoved, lostCount)
+		if lostCount := c.countLostBodies(c.findLeader()); lostCount != 10 {
+			c.failTest("isMoved %t: %d bodies are reported lost, expected 10", isMoved, lostCount)
 		}
 	}
 }
 
-func TestPayloadIsNotLostForAReplicaThatMissedTheMoveOfItsHolders(t *testing.T) {
+func TestBodyIsNotLostForAReplicaThatMissedTheMoveOfItsHolders(t *testing.T) {
 	for _, knowsPlacement := range []bool{false, true} {
 		c, restorePath := startIncompleteFollower(t)
 		incomplete, previous := c.nodes[2], slices.Clone(c.placements)
@@ -229,8 +229,8 @@ func TestPayloadIsNotLostForAReplicaThatMissedTheMoveOfItsHolders(t *testing.T) 
 		}
 		c.waitUntil("the move", convergenceTimeout, func() bool { return c.nodes[0].host.groups[0] == nil && c.nodes[1].host.groups[0] == nil })
 		incomplete.isIsolated, c.nodes[3].isIsolated, c.nodes[4].isIsolated = false, true, true
-		if lostCount := c.countLostPayloads(incomplete); lostCount > 0 {
-			c.failTest("knowsPlacement %t: %d payloads are reported lost", knowsPlacement, lostCount)
+		if lostCount := c.countLostBodies(incomplete); lostCount > 0 {
+			c.failTest("knowsPlacement %t: %d bodies are reported lost", knowsPlacement, lostCount)
 		}
 	}
 }

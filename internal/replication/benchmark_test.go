@@ -13,11 +13,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-var backlogMiB = flag.Int("backlog-mib", 1024, "retained payload size for BenchmarkRestart")
+var backlogMiB = flag.Int("backlog-mib", 1024, "retained body size for BenchmarkRestart")
 
-var isPayloadInEntry = flag.Bool("payload-in-entry", false, "propose payload bytes inside the Raft entry, for comparison (journal/storage-speed.md)")
+var isBodyInEntry = flag.Bool("body-in-entry", false, "propose body bytes inside the Raft entry, for comparison (journal/storage-speed.md)")
 
-// retainingMachine releases no payload, and has no state of its own.
+// retainingMachine releases no body, and has no state of its own.
 type retainingMachine struct{ onLeading func() }
 
 func (retainingMachine) Apply(Entry) any            { return nil }
@@ -27,8 +27,8 @@ func (m retainingMachine) StartLeading(fleet.Fence) { m.onLeading() }
 func (retainingMachine) CheckCommand([]byte) error  { return nil }
 func (retainingMachine) StopLeading()               {}
 
-// commitOnDisk opens a single replica on the real disk, and commits count payloads with concurrency in flight.
-func commitOnDisk(b *testing.B, path string, count, payloadBytes, concurrency int) {
+// commitOnDisk opens a single replica on the real disk, and commits count bodies with concurrency in flight.
+func commitOnDisk(b *testing.B, path string, count, bodyBytes, concurrency int) {
 	directory, err := vfs.OpenDirectory(path)
 	if err != nil {
 		b.Fatal(err)
@@ -36,16 +36,16 @@ func commitOnDisk(b *testing.B, path string, count, payloadBytes, concurrency in
 	defer directory.Close()
 	ctx, stopLoop := context.WithCancel(b.Context())
 	defer stopLoop()
-	realLoop, payload, proposedCount, committedCount := loop.NewReal(), buildPayload(1, payloadBytes), 0, 0
+	realLoop, body, proposedCount, committedCount := loop.NewReal(), buildBody(1, bodyBytes), 0, 0
 	command := make([]byte, 64)
-	if *isPayloadInEntry {
-		command, payload = append(command, payload...), nil
+	if *isBodyInEntry {
+		command, body = append(command, body...), nil
 	}
 	var host *Host
 	var proposeNext func(Group)
 	proposeNext = func(target Group) {
 		for ; proposedCount < min(count, committedCount+concurrency); proposedCount++ {
-			target.Propose(command, payload, func(any, error) {
+			target.Propose(command, body, func(any, error) {
 				committedCount++
 				proposeNext(target)
 			})
@@ -71,19 +71,19 @@ func commitOnDisk(b *testing.B, path string, count, payloadBytes, concurrency in
 }
 
 func BenchmarkCommit(b *testing.B) {
-	for _, load := range []struct{ payloadBytes, concurrency int }{{100, 1}, {100, 256}, {256 << 10, 32}} {
-		b.Run(fmt.Sprintf("bytes=%d/concurrency=%d", load.payloadBytes, load.concurrency), func(b *testing.B) {
-			b.SetBytes(int64(load.payloadBytes))
-			commitOnDisk(b, b.TempDir(), b.N, load.payloadBytes, load.concurrency)
+	for _, load := range []struct{ bodyBytes, concurrency int }{{100, 1}, {100, 256}, {256 << 10, 32}} {
+		b.Run(fmt.Sprintf("bytes=%d/concurrency=%d", load.bodyBytes, load.concurrency), func(b *testing.B) {
+			b.SetBytes(int64(load.bodyBytes))
+			commitOnDisk(b, b.TempDir(), b.N, load.bodyBytes, load.concurrency)
 		})
 	}
 }
 
 // BenchmarkRestart measures the time from Open to the first commit.
 func BenchmarkRestart(b *testing.B) {
-	const payloadBytes = 64 << 10
+	const bodyBytes = 64 << 10
 	path := b.TempDir()
-	commitOnDisk(b, path, *backlogMiB<<20/payloadBytes, payloadBytes, 128)
+	commitOnDisk(b, path, *backlogMiB<<20/bodyBytes, bodyBytes, 128)
 	for b.Loop() {
 		commitOnDisk(b, path, 1, 100, 1)
 	}

@@ -24,7 +24,7 @@ const (
 	reclaimInterval = time.Second
 	// checkpointBytesPerSecond is about a tenth of what one core can encode.
 	checkpointBytesPerSecond = 16 << 20
-	// Payloads are copied out of a segment once it has been at most sparseShare full for minSparseDuration.
+	// Bodies are copied out of a segment once it has been at most sparseShare full for minSparseDuration.
 	// lowSpaceSparseShare applies once the free space is under 1/lowSpaceDivisor of the log's size.
 	sparseShare         = 0.5
 	lowSpaceSparseShare = 0.8
@@ -44,15 +44,15 @@ type checkpointState struct {
 	sparseSince    map[uint32]time.Duration
 }
 
-func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
+func (h *Host) countWrittenBytes(metadataBytes, bodyBytes int) {
 	state := &h.checkpoints
-	state.writtenBytes += int64(metadataWeight*metadataBytes + payloadBytes)
+	state.writtenBytes += int64(metadataWeight*metadataBytes + bodyBytes)
 	if state.writtenBytes > h.computeCheckpointInterval() && !state.isRunning && !h.mayPostponeCheckpoint() {
 		state.timer.Reset(0)
 	} else if !state.timer.IsArmed() {
 		state.timer.Reset(checkpointDelay)
 	}
-	if state.unsampledBytes += payloadBytes; state.unsampledBytes >= int(h.config.SegmentBytes/reportStepDivisor) {
+	if state.unsampledBytes += bodyBytes; state.unsampledBytes >= int(h.config.SegmentBytes/reportStepDivisor) {
 		state.unsampledBytes = 0
 		h.freeBytes.Store(nil)
 	}
@@ -88,15 +88,15 @@ func (h *Host) hasReclaimableSegment() bool {
 	return false
 }
 
-// sumUsedBytes returns the size of the retained payloads in each segment. Those of an image that is being written count too.
+// sumUsedBytes returns the size of the retained bodies in each segment. Those of an image that is being written count too.
 func (h *Host) sumUsedBytes() map[uint32]int64 {
 	usedBytes := map[uint32]int64{}
 	for _, g := range h.groups {
-		for segment, byteCount := range g.storage.Payloads.SegmentBytes {
+		for segment, byteCount := range g.storage.Bodies.SegmentBytes {
 			usedBytes[segment] += byteCount
 		}
 		if g.download != nil && g.download.isInstalling {
-			for segment, byteCount := range g.download.image.Storage.Payloads.SegmentBytes {
+			for segment, byteCount := range g.download.image.Storage.Bodies.SegmentBytes {
 				usedBytes[segment] = max(usedBytes[segment], byteCount)
 			}
 		}
@@ -133,7 +133,7 @@ func (h *Host) startCheckpoint() {
 				h.config.Logger.Warn("checkpoint failed", "error", err)
 				h.countWrittenBytes(0, 0)
 			} else if !state.isCopying {
-				h.copyPayloads(h.listSparsePayloads(usedBytes))
+				h.copyBodies(h.listSparseBodies(usedBytes))
 			}
 		})
 	})
@@ -168,14 +168,14 @@ func (h *Host) captureGroups(done func(encoders []func() []byte, getSizeBytes fu
 	}
 }
 
-type payloadKey struct {
+type bodyKey struct {
 	group   *group
 	index   uint64
 	segment uint32
 }
 
-// listSparsePayloads returns, by segment, the payloads that keep a partly freed segment from being deleted.
-func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey) {
+// listSparseBodies returns, by segment, the bodies that keep a partly freed segment from being deleted.
+func (h *Host) listSparseBodies(usedBytes map[uint32]int64) (keys []bodyKey) {
 	now, sparseSince, sizes := h.config.Loop.Now(), map[uint32]time.Duration{}, h.log.GetSegmentSizes()
 	maxShare := sparseShare
 	minDuration := minSparseDuration
@@ -195,19 +195,19 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 		return nil
 	}
 	for _, g := range h.listGroups() {
-		for index, location := range g.storage.Payloads.IterateLocations() {
+		for index, location := range g.storage.Bodies.IterateLocations() {
 			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= minDuration {
-				keys = append(keys, payloadKey{g, index, location.Segment})
+				keys = append(keys, bodyKey{g, index, location.Segment})
 			}
 		}
 	}
-	slices.SortStableFunc(keys, func(a, b payloadKey) int { return cmp.Compare(a.segment, b.segment) })
+	slices.SortStableFunc(keys, func(a, b bodyKey) int { return cmp.Compare(a.segment, b.segment) })
 	return keys
 }
 
-// copyPayloads moves payloads to the end of the log, one batch at a time. The next checkpoint records the new
+// copyBodies moves bodies to the end of the log, one batch at a time. The next checkpoint records the new
 // locations and deletes the emptied segments. Within the reserved space, one follows each segment.
-func (h *Host) copyPayloads(keys []payloadKey) {
+func (h *Host) copyBodies(keys []bodyKey) {
 	if h.checkpoints.isCopying = len(keys) > 0; len(keys) == 0 {
 		return
 	}
@@ -223,26 +223,26 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 				h.checkpoints.timer.Reset(0)
 			}
 		}
-		h.copyPayloads(keys)
+		h.copyBodies(keys)
 	}
 	for batchBytes := uint32(0); len(keys) > 0 && keys[0].segment == segment && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
-		batchBytes, pendingCount = batchBytes+keys[0].group.copyPayload(keys[0].index, finishCopy), pendingCount+1
+		batchBytes, pendingCount = batchBytes+keys[0].group.copyBody(keys[0].index, finishCopy), pendingCount+1
 	}
 }
 
-// copyPayload moves a retained payload to the end of the log, and calls done later. It returns the payload's length.
-func (g *group) copyPayload(index uint64, done func()) uint32 {
-	host, source := g.host, g.storage.Payloads.GetLocation(index)
-	g.ReadPayload(index, func(payload []byte, err error) {
+// copyBody moves a retained body to the end of the log, and calls done later. It returns the body's length.
+func (g *group) copyBody(index uint64, done func()) uint32 {
+	host, source := g.host, g.storage.Bodies.GetLocation(index)
+	g.ReadBody(index, func(body []byte, err error) {
 		if err != nil {
 			done()
 			return
 		}
-		host.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
-			if g.storage.Payloads.GetLocation(index) == source {
-				g.storage.Payloads.SetLocation(index, target)
+		host.log.Append(copyStream, wire.Encode(&record{Group: g.id}), body, func(target wal.Location) {
+			if g.storage.Bodies.GetLocation(index) == source {
+				g.storage.Bodies.SetLocation(index, target)
 			}
-			host.countWrittenBytes(0, len(payload))
+			host.countWrittenBytes(0, len(body))
 			done()
 		})
 	})

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Each segment holds payloads of two groups, and their copies together exceed the free space.
+// Each segment holds bodies of two groups, and their copies together exceed the free space.
 func TestNearlyFullDisksCompactSparseSegments(t *testing.T) {
 	for _, retainedBytes := range []int{7_000, 12_000} {
 		c := startCluster(t, 1, 3)
@@ -29,7 +29,7 @@ func TestNearlyFullDisksCompactSparseSegments(t *testing.T) {
 	}
 }
 
-func TestTinyPayloadsAreCopiedOnlyOnce(t *testing.T) {
+func TestTinyBodiesAreCopiedOnlyOnce(t *testing.T) {
 	c := startStandalone(t, 1)
 	c.commitCommands(0, 1000, 8, false)
 	c.RunFor(10 * checkpointDelay)
@@ -42,7 +42,7 @@ func TestTinyPayloadsAreCopiedOnlyOnce(t *testing.T) {
 }
 
 func TestSaturatedNodePostponesACheckpointForAtMostOneInterval(t *testing.T) {
-	const payloadBytes = 8000
+	const bodyBytes = 8000
 	c := startStandalone(t, 1)
 	host, isSaturated := c.nodes[0].host, true
 	host.config.IsSaturated = func() bool { return isSaturated }
@@ -50,7 +50,7 @@ func TestSaturatedNodePostponesACheckpointForAtMostOneInterval(t *testing.T) {
 	writeUntil := func(writtenBytes int64) (hasCheckpointed bool) {
 		for state := &host.checkpoints; state.writtenBytes < writtenBytes && !hasCheckpointed; {
 			previousBytes := state.writtenBytes
-			c.commitCommands(0, 1, payloadBytes, false)
+			c.commitCommands(0, 1, bodyBytes, false)
 			hasCheckpointed = state.writtenBytes < previousBytes
 		}
 		return hasCheckpointed

@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 const copyCheckInterval = 20 * time.Millisecond
 
-// backfillRun keeps replicas incomplete during other faults, and counts the copies of each committed payload throughout.
+// backfillRun keeps replicas incomplete during other faults, and counts the copies of each committed body throughout.
 type backfillRun struct {
 	faultRun
 	// lastHosts has the latest process of each node, which describes its disk while it is down.
 	lastHosts map[*testNode]*Host
-	// isBackfillBlocked drops the envelopes that have a copy of a payload for a node.
+	// isBackfillBlocked drops the envelopes that have a copy of a body for a node.
 	isBackfillBlocked map[string]bool
 	// erasedNode has lost its disk, and the status has not yet reported the end of its rebuild.
 	erasedNode *testNode
@@ -40,7 +40,7 @@ func startBackfillRun(t *testing.T, seed uint64) *backfillRun {
 		}
 		sent, _ := decodeEnvelope(data)
 		return delay, isDelivered && !slices.ContainsFunc(sent.Messages, func(next *message) bool {
-			return (next.Backfill != nil || next.Repair != nil) && len(next.payloads) > 0
+			return (next.Backfill != nil || next.Repair != nil) && len(next.bodies) > 0
 		})
 	}
 	r.startNodes(r.nodes...)
@@ -64,7 +64,7 @@ func (r *backfillRun) isRebuildReported() bool {
 func (r *backfillRun) listHolders(group fleet.GroupID, index uint64, byteCount int) (names []string) {
 	for _, node := range r.nodes {
 		if host := r.lastHosts[node]; host != nil && host.groups[group] != nil {
-			if location := host.groups[group].storage.Payloads.GetLocation(index); int(location.Length) == byteCount && !payloadstore.IsMissing(location) {
+			if location := host.groups[group].storage.Bodies.GetLocation(index); int(location.Length) == byteCount && !bodystore.IsMissing(location) {
 				names = append(names, node.name)
 			}
 		}
@@ -84,7 +84,7 @@ func (r *backfillRun) checkCopiesPeriodically() {
 		r.erasedNode = nil
 	}
 	for _, placement := range r.placements {
-		// Only a replica that has applied every command knows which payloads are retained.
+		// Only a replica that has applied every command knows which bodies are retained.
 		group := placement.Group
 		current := slices.IndexFunc(r.nodes, func(node *testNode) bool {
 			return node.machines[group] != nil && len(node.machines[group].AppliedIDs) == len(r.histories[group])
@@ -92,10 +92,10 @@ func (r *backfillRun) checkCopiesPeriodically() {
 		if current < 0 {
 			continue
 		}
-		payloads := r.nodes[current].machines[group].Payloads
-		for _, index := range slices.Sorted(maps.Keys(payloads)) {
-			if holders := r.listHolders(group, index, payloads[index].ByteCount); len(holders) < expectedCount {
-				r.failTest("payload %d of group %d is on %v, expected %d copies", index, group, holders, expectedCount)
+		bodies := r.nodes[current].machines[group].Bodies
+		for _, index := range slices.Sorted(maps.Keys(bodies)) {
+			if holders := r.listHolders(group, index, bodies[index].ByteCount); len(holders) < expectedCount {
+				r.failTest("body %d of group %d is on %v, expected %d copies", index, group, holders, expectedCount)
 			}
 		}
 	}
@@ -150,6 +150,6 @@ func runBackfillFaults(t *testing.T, seed uint64) *testCluster {
 	return r.testCluster
 }
 
-func TestIncompleteReplicasLeaveTwoCopiesOfEachPayload(t *testing.T) {
+func TestIncompleteReplicasLeaveTwoCopiesOfEachBody(t *testing.T) {
 	runSeeds(t, nil, runBackfillFaults)
 }

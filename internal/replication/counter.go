@@ -145,9 +145,9 @@ func (c *Counter) RaiseMark(mark uint64) { c.value.Mark = max(c.value.Mark, mark
 func (c *Counter) GetLostMark() uint64 { return c.value.LostMark }
 
 // Propose is Group.Propose for a counted entry.
-func (c *Counter) Propose(command, payload []byte, done func(any, error)) {
+func (c *Counter) Propose(command, body []byte, done func(any, error)) {
 	g := c.group
-	if g.runner.Propose(command, payload, done); g.leadingTerm != 0 {
+	if g.runner.Propose(command, body, done); g.leadingTerm != 0 {
 		g.proposals[len(g.proposals)-1].isCounted = true
 	}
 }

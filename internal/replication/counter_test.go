@@ -59,7 +59,7 @@ func (n *countedNode) restartOnDisk(disk *vfs.Memory) uint64 {
 
 func (n *countedNode) proposeCounted() {
 	n.lastID++
-	n.counter.Propose(encodeCommand(n.lastID, 0), buildPayload(n.lastID, 3000), nil)
+	n.counter.Propose(encodeCommand(n.lastID, 0), buildBody(n.lastID, 3000), nil)
 }
 
 func (n *countedNode) commitCounted() {

@@ -47,7 +47,7 @@ func (g *group) findSilentVoter() uint64 {
 	return silent[0]
 }
 
-// reconcileSilentVoter proposes a demotion or its seal, if one is due. The remaining voters must have every payload first.
+// reconcileSilentVoter proposes a demotion or its seal, if one is due. The remaining voters must have every body first.
 func (g *group) reconcileSilentVoter() {
 	state, delayTicks := &g.maintenance, g.host.countTicks(g.host.config.DemotionDelay)
 	if g.isAnyVoterLeaving() || g.isCrashedVoterSilent() {
@@ -86,7 +86,7 @@ func (g *group) isCrashedVoterSilent() bool {
 }
 
 // isPromotable does not wait for a voter that this replica has demoted to catch up: it would be as far behind without the demotion.
-// Nor does it while one of two voters shuts down. One that another leader has demoted needs the log, but no payloads. A new or wiped replica needs all.
+// Nor does it while one of two voters shuts down. One that another leader has demoted needs the log, but no bodies. A new or wiped replica needs all.
 func (g *group) isPromotable(learner uint64) bool {
 	hasReturned := learner != g.maintenance.addedLearner && g.isCaughtUp(learner)
 	return g.hasAllCommits(learner) || (hasReturned || learner == g.maintenance.demotedVoter || g.isAnyVoterLeaving()) && g.mayCompletePair(learner)

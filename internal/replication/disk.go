@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -18,10 +18,10 @@ import (
 
 // This file defines what is stored in the segment log, and reads it at start.
 
-// copyStream is the log stream of all copied payloads, so that they delay no group's commits.
+// copyStream is the log stream of all copied bodies, so that they delay no group's commits.
 const copyStream = ^uint64(0)
 
-// record is the metadata of a log record. With nothing but Group set, the record only holds a payload.
+// record is the metadata of a log record. With nothing but Group set, the record only holds a body.
 type record struct {
 	Group fleet.GroupID
 	Vote  *raftlog.Vote  `cbor:",omitempty"`
@@ -30,19 +30,19 @@ type record struct {
 	Writer uint64 `cbor:",omitempty"`
 	// Commit, if not 0, is an index that is committed and in the log.
 	Commit uint64 `cbor:",omitempty"`
-	// OmittedChecksum is that of the payload of Entry, if the record lacks it.
+	// OmittedChecksum is that of the body of Entry, if the record lacks it.
 	OmittedChecksum uint32 `cbor:",omitempty"`
-	// Repaired, if not 0, is the index of the entry whose damaged or missing payload this one replaces.
+	// Repaired, if not 0, is the index of the entry whose damaged or missing body this one replaces.
 	Repaired uint64 `cbor:",omitempty"`
-	// IsImage says that the payload is an image, which replaces everything but the vote.
+	// IsImage says that the body is an image, which replaces everything but the vote.
 	IsImage   bool `cbor:",omitempty"`
 	IsDropped bool `cbor:",omitempty"`
 }
 
-// locatePayload returns the location of the payload of r.Entry, given that of the record's.
-func (r *record) locatePayload(stored wal.Location) wal.Location {
-	if length := r.Entry.CountPayloadBytes(); length > 0 && stored.Length == 0 {
-		return payloadstore.BuildMissingLocation(uint32(length), r.OmittedChecksum)
+// locateBody returns the location of the body of r.Entry, given that of the record's.
+func (r *record) locateBody(stored wal.Location) wal.Location {
+	if length := r.Entry.CountBodyBytes(); length > 0 && stored.Length == 0 {
+		return bodystore.BuildMissingLocation(uint32(length), r.OmittedChecksum)
 	}
 	return stored
 }
@@ -64,7 +64,7 @@ type checkpoint struct {
 // captureImage passes done a function that builds, off the loop, the image of the replica as it is now.
 func (g *group) captureImage(done func(buildImage func() *image)) {
 	saved := *g.storage
-	saved.DetachPayloads()
+	saved.DetachBodies()
 	saved.TrimLog(saved.GetAppliedIndex())
 	saved.Log = slices.Clone(saved.Log)
 	names := g.host.listNames(saved.Members.ListAll())
@@ -84,7 +84,7 @@ func buildInitialImage(voters []uint64) *image {
 
 // completeDecoding completes a decoded image, and reports whether it is whole.
 func (i *image) completeDecoding() bool {
-	if i == nil || i.Storage == nil || i.Storage.Payloads == nil {
+	if i == nil || i.Storage == nil || i.Storage.Bodies == nil {
 		return false
 	}
 	i.Storage.SetAppliedIndex(i.Storage.Base.Index)
@@ -131,7 +131,7 @@ func (h *Host) loadFromDisk() error {
 		if err := g.previewCommittedCommands(); err != nil {
 			return fmt.Errorf("preview group %d: %w", id, err)
 		}
-		g.checkStoredPayloads()
+		g.checkStoredBodies()
 		h.addImagePeers(state.Groups[id])
 	}
 	return nil
@@ -199,7 +199,7 @@ func (h *Host) replayLog() (*checkpoint, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		h.checkpoints.writtenBytes += int64(len(stored.Metadata)) + int64(stored.Payload.Length)
+		h.checkpoints.writtenBytes += int64(len(stored.Metadata)) + int64(stored.Body.Length)
 	}
 	return state, nil
 }
@@ -221,16 +221,16 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		delete(state.Groups, next.Group)
 	case next.Vote != nil:
 		current.Storage.Vote, current.Storage.Writer = *next.Vote, cmp.Or(next.Writer, current.Storage.Writer)
-	case next.Entry != nil && !current.Storage.AppendEntry(*next.Entry, next.locatePayload(stored.Payload)):
+	case next.Entry != nil && !current.Storage.AppendEntry(*next.Entry, next.locateBody(stored.Body)):
 		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
 	case next.Repaired != 0:
-		if damaged := current.Storage.Payloads.GetLocation(next.Repaired); damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
-			current.Storage.Payloads.SetLocation(next.Repaired, stored.Payload)
+		if damaged := current.Storage.Bodies.GetLocation(next.Repaired); damaged.Length == stored.Body.Length && damaged.Checksum == stored.Body.Checksum {
+			current.Storage.Bodies.SetLocation(next.Repaired, stored.Body)
 		}
 	case next.IsImage:
-		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)
+		encoded, err := wal.ReadBody(h.config.FS, stored.Body)
 		if initial := wire.Encode(buildInitialImage([]uint64{h.id})); errors.Is(err, wal.ErrCorrupt) &&
-			(stored.Payload.Matches(initial) || h.config.MayRollBack && h.config.Network == nil) { // Such a host writes no other image.
+			(stored.Body.Matches(initial) || h.config.MayRollBack && h.config.Network == nil) { // Such a host writes no other image.
 			encoded, err = initial, nil
 		}
 		if err != nil {
@@ -245,16 +245,16 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 }
 
 // writeRecord calls done once the record is durable, unless the replica has been dropped by then.
-func (g *group) writeRecord(next record, payload []byte, done func(wal.Location)) {
+func (g *group) writeRecord(next record, body []byte, done func(wal.Location)) {
 	next.Group = g.id
 	stream, metadata := uint64(g.id), wire.Encode(&next)
 	if next == (record{Group: g.id}) {
 		stream = copyStream
 	}
-	g.host.log.Append(stream, metadata, payload, func(location wal.Location) {
+	g.host.log.Append(stream, metadata, body, func(location wal.Location) {
 		if !g.isDropped {
 			done(location)
 		}
-		g.host.countWrittenBytes(len(metadata), len(payload))
+		g.host.countWrittenBytes(len(metadata), len(body))
 	})
 }

@@ -78,7 +78,7 @@ func appendMessage(buffer []byte, sent *message) []byte {
 	for _, entry := range raft.Entries {
 		buffer = wire.AppendBytes(wire.AppendVarints(buffer, entry.Position.Term, entry.Position.Index, uint64(entry.Type)), entry.Data)
 	}
-	return appendNumbers(appendNumbers(buffer, raft.OmittedChecksums), sent.PayloadLengths)
+	return appendNumbers(appendNumbers(buffer, raft.OmittedChecksums), sent.BodyLengths)
 }
 
 func appendNumbers(buffer []byte, numbers []uint32) []byte {
@@ -96,7 +96,7 @@ func readNumbers(reader *wire.Reader) (numbers []uint32) {
 	return numbers
 }
 
-// readMessage copies all bytes, because a retained entry must not keep the envelope's payloads in memory.
+// readMessage copies all bytes, because a retained entry must not keep the envelope's bodies in memory.
 func readMessage(reader *wire.Reader) *message {
 	received, flags := &message{}, reader.ReadVarint(maxFlags)
 	if flags&flagRaft == 0 {
@@ -117,16 +117,16 @@ func readMessage(reader *wire.Reader) *message {
 			Type:     raftpb.EntryType(reader.ReadVarint(math.MaxInt32)), Data: bytes.Clone(reader.ReadBytes()),
 		})
 	}
-	received.Raft.OmittedChecksums, received.PayloadLengths = readNumbers(reader), readNumbers(reader)
+	received.Raft.OmittedChecksums, received.BodyLengths = readNumbers(reader), readNumbers(reader)
 	return received
 }
 
-// hasPayloads reports whether payloads has those of the entries, and is empty for the omitted ones, which must be committed.
-func (m *raftMessage) hasPayloads(payloads [][]byte) bool {
+// hasBodies reports whether bodies has those of the entries, and is empty for the omitted ones, which must be committed.
+func (m *raftMessage) hasBodies(bodies [][]byte) bool {
 	omittedCount := len(m.OmittedChecksums)
-	return len(payloads) == len(m.Entries) && omittedCount <= len(payloads) && (omittedCount == 0 || m.Entries[omittedCount-1].Position.Index <= m.Commit) &&
-		!slices.ContainsFunc(payloads[:omittedCount], func(payload []byte) bool { return len(payload) > 0 }) &&
-		slices.EqualFunc(m.Entries[omittedCount:], payloads[omittedCount:], func(entry raftlog.Entry, payload []byte) bool { return entry.CountPayloadBytes() == len(payload) })
+	return len(bodies) == len(m.Entries) && omittedCount <= len(bodies) && (omittedCount == 0 || m.Entries[omittedCount-1].Position.Index <= m.Commit) &&
+		!slices.ContainsFunc(bodies[:omittedCount], func(body []byte) bool { return len(body) > 0 }) &&
+		slices.EqualFunc(m.Entries[omittedCount:], bodies[omittedCount:], func(entry raftlog.Entry, body []byte) bool { return entry.CountBodyBytes() == len(body) })
 }
 
 func decodeEnvelope(data []byte) (*envelope, bool) {
@@ -142,13 +142,13 @@ func decodeEnvelope(data []byte) (*envelope, bool) {
 	}
 	rest, err := reader.GetRemainder()
 	for _, next := range received.Messages {
-		for _, length := range next.PayloadLengths {
+		for _, length := range next.BodyLengths {
 			if uint64(length) > uint64(len(rest)) {
 				return nil, false
 			}
-			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
+			next.bodies, rest = append(next.bodies, rest[:length:length]), rest[length:]
 		}
-		if next.Raft != nil && !next.Raft.hasPayloads(next.payloads) {
+		if next.Raft != nil && !next.Raft.hasBodies(next.bodies) {
 			return nil, false
 		}
 	}

@@ -26,7 +26,7 @@ func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 	}
 	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Disk: diskReport{FreeBytes: 14, IsStalled: true}, Messages: []*message{
 		{Group: 12, Query: &query{}},
-		{Group: 13, Raft: raft, PayloadLengths: []uint32{0, 3, 0}, payloads: [][]byte{{}, []byte("abc"), {}}},
+		{Group: 13, Raft: raft, BodyLengths: []uint32{0, 3, 0}, bodies: [][]byte{{}, []byte("abc"), {}}},
 	}}
 	encoded := append(encodeEnvelope(expected), "abc"...)
 	if actual, isValid := decodeEnvelope(encoded); !isValid || !reflect.DeepEqual(actual, expected) {

@@ -24,8 +24,8 @@ const (
 	pollInterval       = 5 * time.Millisecond
 )
 
-// buildPayload returns content that is unique to id.
-func buildPayload(id uint64, byteCount int) []byte {
+// buildBody returns content that is unique to id.
+func buildBody(id uint64, byteCount int) []byte {
 	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, id*0x9e3779b97f4a7c15), byteCount/8+1)[:byteCount]
 }
 
@@ -33,7 +33,7 @@ func encodeCommand(id, releasedIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id), releasedIndex)
 }
 
-type storedPayload struct {
+type storedBody struct {
 	_         struct{} `cbor:",toarray"`
 	ID        uint64
 	ByteCount int
@@ -41,10 +41,10 @@ type storedPayload struct {
 
 type testState struct {
 	AppliedIDs []uint64
-	Payloads   map[uint64]storedPayload
+	Bodies     map[uint64]storedBody
 }
 
-// testMachine records the IDs of its commands. A command may release one earlier payload.
+// testMachine records the IDs of its commands. A command may release one earlier body.
 type testMachine struct {
 	testState
 	cluster   *testCluster
@@ -63,23 +63,23 @@ func (m *testMachine) Apply(applied Entry) any {
 		m.cluster.failTest("group %d applied command %d at index %d, expected %d", m.groupID, id, applied.Index, expected)
 	}
 	m.AppliedIDs = append(m.AppliedIDs, id)
-	if applied.PayloadBytes > 0 {
-		m.Payloads[applied.Index] = storedPayload{ID: id, ByteCount: applied.PayloadBytes}
+	if applied.BodyBytes > 0 {
+		m.Bodies[applied.Index] = storedBody{ID: id, ByteCount: applied.BodyBytes}
 	}
-	if _, isRetained := m.Payloads[releasedIndex]; isRetained {
-		delete(m.Payloads, releasedIndex)
-		m.group.FreePayload(releasedIndex)
+	if _, isRetained := m.Bodies[releasedIndex]; isRetained {
+		delete(m.Bodies, releasedIndex)
+		m.group.FreeBody(releasedIndex)
 	}
 	return id
 }
 
 func (m *testMachine) Snapshot() func() []byte {
-	state := testState{slices.Clip(m.AppliedIDs), maps.Clone(m.Payloads)}
+	state := testState{slices.Clip(m.AppliedIDs), maps.Clone(m.Bodies)}
 	return func() []byte { return wire.Encode(state) }
 }
 
 func (m *testMachine) Restore(snapshot []byte) (err error) {
-	if m.testState = (testState{Payloads: map[uint64]storedPayload{}}); snapshot != nil {
+	if m.testState = (testState{Bodies: map[uint64]storedBody{}}); snapshot != nil {
 		_, err = wire.Decode(snapshot, &m.testState)
 	}
 	return err
@@ -221,7 +221,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			IsOnlyCopy: c.mayRollBack, MayRollBack: c.mayRollBack, MayCreateGroup: func(fleet.GroupID) bool { return !c.forbidsCreation },
 			Logger: c.newLogger(node), SegmentBytes: c.segmentBytes, DemotionDelay: c.demotionDelay, OnFatal: func(err error) { node.fatalError = err },
 			NewStateMachine: func(id fleet.GroupID, group Group) StateMachine {
-				node.machines[id] = &testMachine{testState{Payloads: map[uint64]storedPayload{}}, c, id, group, false}
+				node.machines[id] = &testMachine{testState{Bodies: map[uint64]storedBody{}}, c, id, group, false}
 				return node.machines[id]
 			},
 		}
@@ -280,18 +280,18 @@ func (n *testNode) isLeading(group fleet.GroupID) bool {
 }
 
 // proposeCommand proposes on every node that believes that it leads.
-func (c *testCluster) proposeCommand(group fleet.GroupID, payloadBytes int, isRelease bool) {
+func (c *testCluster) proposeCommand(group fleet.GroupID, bodyBytes int, isRelease bool) {
 	for _, node := range c.nodes {
 		if !node.isLeading(group) {
 			continue
 		}
 		c.lastID++
 		machine, id, releasedIndex := node.machines[group], c.lastID, uint64(0)
-		if isRelease && len(machine.Payloads) > 0 {
-			releasedIndex = slices.Sorted(maps.Keys(machine.Payloads))[c.Random.IntN(len(machine.Payloads))]
+		if isRelease && len(machine.Bodies) > 0 {
+			releasedIndex = slices.Sorted(maps.Keys(machine.Bodies))[c.Random.IntN(len(machine.Bodies))]
 		}
 		node.loop.Post(func() {
-			machine.group.Propose(encodeCommand(id, releasedIndex), buildPayload(id, payloadBytes), func(result any, err error) {
+			machine.group.Propose(encodeCommand(id, releasedIndex), buildBody(id, bodyBytes), func(result any, err error) {
 				if err == nil && result != id {
 					c.failTest("proposal %d returned %v", id, result)
 				} else if err == nil {
@@ -302,16 +302,16 @@ func (c *testCluster) proposeCommand(group fleet.GroupID, payloadBytes int, isRe
 	}
 }
 
-func (c *testCluster) commitCommands(group fleet.GroupID, count, payloadBytes int, isRelease bool) {
+func (c *testCluster) commitCommands(group fleet.GroupID, count, bodyBytes int, isRelease bool) {
 	c.t.Helper()
 	for range count {
 		expectedCount := len(c.acknowledgedIDs[group]) + 1
-		c.proposeCommand(group, payloadBytes, isRelease)
+		c.proposeCommand(group, bodyBytes, isRelease)
 		c.waitUntil("a commit", 5*time.Second, func() bool { return len(c.acknowledgedIDs[group]) >= expectedCount })
 	}
 }
 
-// startLoad proposes a mix of commands, small payloads, large payloads and releases.
+// startLoad proposes a mix of commands, small bodies, large bodies and releases.
 func (c *testCluster) startLoad(maxInterval time.Duration) (stop func()) {
 	isStopped := false
 	var proposeNext func()
@@ -377,7 +377,7 @@ func (c *testCluster) hasAppliedAll(histories map[fleet.GroupID][]uint64) bool {
 	return true
 }
 
-// requireConvergence checks that every replica gets every acknowledged command and every retained payload.
+// requireConvergence checks that every replica gets every acknowledged command and every retained body.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
 	c.waitUntil("convergence", convergenceTimeout, func() bool { return c.isSettled() && c.hasAppliedAll(c.histories) })
@@ -399,16 +399,16 @@ func (c *testCluster) requireConvergence() {
 			} else if !slices.Contains(placement.Replicas, node.name) {
 				continue
 			}
-			for _, index := range slices.Sorted(maps.Keys(machine.Payloads)) {
-				stored := machine.Payloads[index]
+			for _, index := range slices.Sorted(maps.Keys(machine.Bodies)) {
+				stored := machine.Bodies[index]
 				pendingCount++
-				machine.group.ReadPayload(index, func(payload []byte, err error) {
-					if pendingCount--; !bytes.Equal(payload, buildPayload(stored.ID, stored.ByteCount)) {
-						c.failTest("%s returned wrong content for payload %d of group %d, with error %v", node.name, index, placement.Group, err)
+				machine.group.ReadBody(index, func(body []byte, err error) {
+					if pendingCount--; !bytes.Equal(body, buildBody(stored.ID, stored.ByteCount)) {
+						c.failTest("%s returned wrong content for body %d of group %d, with error %v", node.name, index, placement.Group, err)
 					}
 				})
 			}
 		}
 	}
-	c.waitUntil("payload reads", convergenceTimeout, func() bool { return pendingCount == 0 })
+	c.waitUntil("body reads", convergenceTimeout, func() bool { return pendingCount == 0 })
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -15,11 +15,11 @@ import (
 )
 
 func TestGoldenEncodings(t *testing.T) {
-	payloads := payloadstore.NewIndex()
-	payloads.SetLocation(1, wal.Location{Segment: 2, Offset: 3, Length: 4, Checksum: 5})
+	bodies := bodystore.NewIndex()
+	bodies.SetLocation(1, wal.Location{Segment: 2, Offset: 3, Length: 4, Checksum: 5})
 	wiretest.RequireGoldenEncoding(t, "record", &record{})
 	wiretest.RequireGoldenEncoding(t, "counter", &counterValue{})
-	wiretest.RequireGoldenEncoding(t, "image", &image{Storage: &raftlog.Storage{Payloads: payloads}})
+	wiretest.RequireGoldenEncoding(t, "image", &image{Storage: &raftlog.Storage{Bodies: bodies}})
 	wiretest.RequireGoldenEncoding(t, "checkpoint", &checkpoint{Groups: map[fleet.GroupID]*image{1: {}}})
 }
 

@@ -16,7 +16,7 @@ import (
 var sampleEntry = raftlog.Entry{Position: raftlog.Position{Term: 2, Index: 1}, Data: []byte{3, 'c'}}
 
 func encodeSampleEnvelope() []byte {
-	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []raftlog.Entry{sampleEntry}}, PayloadLengths: []uint32{3}}
+	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []raftlog.Entry{sampleEntry}}, BodyLengths: []uint32{3}}
 	return append(encodeEnvelope(&envelope{Messages: []*message{sample}}), "abc"...)
 }
 

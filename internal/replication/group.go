@@ -33,20 +33,20 @@ type group struct {
 	node      *raft.RawNode
 	isDropped bool
 
-	// arrived holds payloads until Raft has their entries written, and unstable until those are durable.
+	// arrived holds bodies until Raft has their entries written, and unstable until those are durable.
 	arrived  map[raftlog.Position][]byte
-	unstable map[raftlog.Position]*unstablePayload
-	// omittedChecksums is as arrived, for the entries that came without their payloads.
+	unstable map[raftlog.Position]*unstableBody
+	// omittedChecksums is as arrived, for the entries that came without their bodies.
 	omittedChecksums map[raftlog.Position]uint32
-	damaged          map[uint64]*damagedPayload
+	damaged          map[uint64]*damagedBody
 	// writtenVote and writtenLast include the writes that are not yet durable.
 	writtenVote raftlog.Vote
 	writtenLast raftlog.Position
 	lastWrite   *pendingWrite
 	// reportedIndexes has, for each peer, the last commit index or acknowledgement sent to it.
-	reportedIndexes  map[uint64]raftlog.Position
-	lastPayloadIndex uint64
-	streak           writeStreak
+	reportedIndexes map[uint64]raftlog.Position
+	lastBodyIndex   uint64
+	streak          writeStreak
 
 	// leadingTerm is not 0 between StartLeading and StopLeading.
 	leadingTerm uint64
@@ -72,13 +72,13 @@ type group struct {
 }
 
 type proposal struct {
-	data, payload []byte
-	done          func(any, error)
-	isCounted     bool
+	data, body []byte
+	done       func(any, error)
+	isCounted  bool
 }
 
-// unstablePayload belongs to the latest write of an entry. Raft can replace and restore an entry whose first write is pending.
-type unstablePayload struct{ data []byte }
+// unstableBody belongs to the latest write of an entry. Raft can replace and restore an entry whose first write is pending.
+type unstableBody struct{ data []byte }
 
 // pendingWrite holds the messages that may be sent once a write is durable.
 type pendingWrite struct {
@@ -89,7 +89,7 @@ type pendingWrite struct {
 func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 	g := &group{
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]raftlog.Position{},
-		unstable: map[raftlog.Position]*unstablePayload{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedPayload{},
+		unstable: map[raftlog.Position]*unstableBody{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedBody{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
 		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*message{}},
@@ -135,12 +135,12 @@ func (g *group) Halt(err error) {
 	}
 }
 
-func newProposal(command, payload []byte, done func(any, error)) proposal {
+func newProposal(command, body []byte, done func(any, error)) proposal {
 	if done == nil {
 		done = func(any, error) {}
 	}
-	data := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(command)), uint64(len(payload))), command...)
-	return proposal{data: data, payload: payload, done: done}
+	data := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(command)), uint64(len(body))), command...)
+	return proposal{data: data, body: body, done: done}
 }
 
 // submitProposals runs when Raft has nothing else to write, so the new entries follow writtenLast.
@@ -159,10 +159,10 @@ func (g *group) submitProposals() bool {
 	}
 	for index := range unsent {
 		at := raftlog.Position{Term: g.leadingTerm, Index: g.writtenLast.Index + 1 + uint64(index)}
-		if g.arrived[at] = unsent[index].payload; unsent[index].isCounted {
+		if g.arrived[at] = unsent[index].body; unsent[index].isCounted {
 			g.counter.uncoveredIndexes = append(g.counter.uncoveredIndexes, at.Index)
 		}
-		unsent[index].data, unsent[index].payload = nil, nil
+		unsent[index].data, unsent[index].body = nil, nil
 	}
 	g.unsentCount = 0
 	return true
@@ -222,28 +222,28 @@ func (g *group) writeEntries(request *raftpb.Message) {
 	}
 	for _, raftEntry := range request.GetEntries() {
 		entry := raftlog.ConvertEntry(raftEntry)
-		payload := g.findUnstablePayload(entry.Position)
+		body := g.findUnstableBody(entry.Position)
 		next := record{Entry: &entry, Commit: min(commit, entry.Position.Index)}
-		if len(payload) != entry.CountPayloadBytes() {
+		if len(body) != entry.CountBodyBytes() {
 			checksum, isOmitted := g.omittedChecksums[entry.Position]
 			if next.OmittedChecksum = checksum; !isOmitted || commit < entry.Position.Index {
-				panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.CountPayloadBytes()))
+				panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(body), entry.CountBodyBytes()))
 			}
 		}
-		unstable := &unstablePayload{payload}
+		unstable := &unstableBody{body}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
-		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, len(payload)); len(payload) > 0 {
-			g.lastPayloadIndex = entry.Position.Index
+		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, len(body)); len(body) > 0 {
+			g.lastBodyIndex = entry.Position.Index
 		}
-		g.writeInOrder(next, payload, func(location wal.Location) {
-			if !g.storage.AppendEntry(entry, next.locatePayload(location)) {
+		g.writeInOrder(next, body, func(location wal.Location) {
+			if !g.storage.AppendEntry(entry, next.locateBody(location)) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.GetLast()))
 			}
 			if g.unstable[entry.Position] == unstable {
 				delete(g.unstable, entry.Position)
 			}
-			if len(payload) > 0 {
-				g.host.cache.AddPayload(location, payload, g.leadingTerm != 0)
+			if len(body) > 0 {
+				g.host.cache.AddBody(location, body, g.leadingTerm != 0)
 			}
 		})
 	}
@@ -254,17 +254,17 @@ func (g *group) writeEntries(request *raftpb.Message) {
 	}
 }
 
-func (g *group) findUnstablePayload(at raftlog.Position) []byte {
+func (g *group) findUnstableBody(at raftlog.Position) []byte {
 	if unstable := g.unstable[at]; unstable != nil {
 		return unstable.data
 	}
 	return g.arrived[at]
 }
 
-func (g *group) writeInOrder(next record, payload []byte, done func(wal.Location)) {
+func (g *group) writeInOrder(next record, body []byte, done func(wal.Location)) {
 	write := &pendingWrite{}
 	g.lastWrite = write
-	g.writeRecord(next, payload, func(location wal.Location) {
+	g.writeRecord(next, body, func(location wal.Location) {
 		g.storage.Commit = max(g.storage.Commit, next.Commit)
 		if done(location); g.lastWrite == write {
 			g.lastWrite = nil
@@ -300,14 +300,14 @@ func (g *group) applyEntry(entry raftlog.Entry) {
 	if len(entry.Data) == 0 {
 		return
 	}
-	payloadBytes, command := entry.SplitData()
-	g.lag.addPayload(entry.Position.Index, payloadBytes, g.host.tickCount)
+	bodyBytes, command := entry.SplitData()
+	g.lag.addBody(entry.Position.Index, bodyBytes, g.host.tickCount)
 	var done func(any, error)
 	if entry.Position.Term == g.leadingTerm {
 		done = g.proposals[0].done
 		g.proposals[0], g.proposals = proposal{}, g.proposals[1:]
 	}
-	g.runner.applyEntry(Entry{Index: entry.Position.Index, Command: command, PayloadBytes: payloadBytes}, done)
+	g.runner.applyEntry(Entry{Index: entry.Position.Index, Command: command, BodyBytes: bodyBytes}, done)
 }
 
 func (g *group) updateLeadership() {

@@ -1,7 +1,7 @@
 // Package replication runs many Raft groups of opaque state machines over one
 // segment log and one pair of connections to each other gateway.
 //
-// Payload bytes travel and are stored beside their Raft entry, never in it, so
+// Body bytes travel and are stored beside their Raft entry, never in it, so
 // they are written once and memory holds only their locations. A replica that
 // starts cannot know whether its disk is current, and asks its peers before it
 // votes or answers (recovery.go). Raft's own election timer is never run, so a
@@ -22,7 +22,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -62,7 +62,7 @@ type Config struct {
 	JoinGroups func(groups []fleet.GroupID, done func(unjoined map[fleet.GroupID][]string, err error))
 	// OnFatal must stop the node. It is called, on any of these loops, after a failed write, or at an entry of an unknown format.
 	OnFatal func(error)
-	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.
+	// SegmentBytes defaults to 32 MiB. The cache of recent bodies has the same size.
 	SegmentBytes uint32
 	// DemotionDelay is the silence after which one of three voters becomes a learner. It defaults to 50 s.
 	DemotionDelay time.Duration
@@ -86,8 +86,8 @@ type Host struct {
 	config     Config
 	id         uint64
 	log        *wal.Log
-	cache      payloadstore.Cache
-	reads      *payloadstore.ReadQueue
+	cache      bodystore.Cache
+	reads      *bodystore.ReadQueue
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
 	peers      map[uint64]*peer
@@ -134,7 +134,7 @@ func Open(config Config) (*Host, error) {
 	}
 	host := &Host{
 		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(),
-		cache:  payloadstore.NewCache(int(config.SegmentBytes)),
+		cache:  bodystore.NewCache(int(config.SegmentBytes)),
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
@@ -280,14 +280,14 @@ type GroupStatus struct {
 	HasOnlyLog bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
-	// IsRebuilding says that the replica lacks entries or payloads, and waits for no silent voter. A leader can lack payloads too.
+	// IsRebuilding says that the replica lacks entries or bodies, and waits for no silent voter. A leader can lack bodies too.
 	IsRebuilding bool
 	// IsEmpty says that the replica has no log.
 	IsEmpty bool
-	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
+	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing bodies, unable to write or shutting down.
 	Lagging []string
-	// PayloadCount counts the payloads that occupy disk space.
-	PayloadCount int
+	// BodyCount counts the bodies that occupy disk space.
+	BodyCount int
 }
 
 // GetStatus describes this node's replicas, in order.
@@ -296,7 +296,7 @@ func (h *Host) GetStatus() []GroupStatus {
 	for _, g := range h.listGroups() {
 		members := g.storage.Members
 		status := GroupStatus{
-			Group: g.id, State: StateFollower, AppliedIndex: g.storage.GetAppliedIndex(), PayloadCount: g.storage.Payloads.CountLocations(),
+			Group: g.id, State: StateFollower, AppliedIndex: g.storage.GetAppliedIndex(), BodyCount: g.storage.Bodies.CountLocations(),
 			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.GetLast().Index == 0,
 			Diverged: h.listNames(g.listDivergedPeers()),
 		}

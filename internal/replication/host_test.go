@@ -99,11 +99,11 @@ func TestIdlePacketCountDoesNotGrowWithGroupCount(t *testing.T) {
 
 func TestBytesInFlightToAPausedFollowerAreBounded(t *testing.T) {
 	c := startCluster(t, 1, 1)
-	const payloadBytes = 256 << 10
+	const bodyBytes = 256 << 10
 	c.nodes[2].loop.Pause()
-	c.commitCommands(0, 2*peerWindowBytes/payloadBytes, payloadBytes, true)
+	c.commitCommands(0, 2*peerWindowBytes/bodyBytes, bodyBytes, true)
 	remote := c.nodes[0].host.addPeer(c.nodes[2].name)
-	if inFlightBytes := remote.sentBytes - remote.ackedBytes; inFlightBytes > peerWindowBytes+2*payloadBytes {
+	if inFlightBytes := remote.sentBytes - remote.ackedBytes; inFlightBytes > peerWindowBytes+2*bodyBytes {
 		c.failTest("%d bytes are in flight, expected about %d", inFlightBytes, peerWindowBytes)
 	}
 	c.nodes[2].loop.Resume()
@@ -120,7 +120,7 @@ func TestLeaderWithAFullDiskHandsOverAndCatchesUp(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestLongLivedPayloadsDoNotPinSparseSegments(t *testing.T) {
+func TestLongLivedBodiesDoNotPinSparseSegments(t *testing.T) {
 	c := startCluster(t, 1, 2)
 	for range 40 {
 		c.commitCommands(0, 1, 500, false)

@@ -8,20 +8,20 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
 // A leader commits with its faster follower. If either of them fails, the group stalls until the slower follower has
-// the log. So the leader asks its state machines to delay bulk proposals while a peer lacks many payload bytes. A follower that
-// is behind nevertheless gets the entries without their payloads, and copies those later (backfill.go). See journal/follower-lag.md.
+// the log. So the leader asks its state machines to delay bulk proposals while a peer lacks many body bytes. A follower that
+// is behind nevertheless gets the entries without their bodies, and copies those later (backfill.go). See journal/follower-lag.md.
 
 const (
 	// A follower that has been silent for more than this many ticks throttles nothing.
 	maxSilentTicks = 5
-	// A payload that has been committed for this many ticks is omitted from appends.
+	// A body that has been committed for this many ticks is omitted from appends.
 	maxLagTicks = 20
-	// A peer that lacks such an entry throttles no preferred proposal for this many ticks. Payloads are omitted instead.
+	// A peer that lacks such an entry throttles no preferred proposal for this many ticks. Bodies are omitted instead.
 	exemptionTicks = 200
 	// With more shares, a peer's limit would hold less than two messages.
 	maxLagShareCount = 16
@@ -31,15 +31,15 @@ const (
 
 // lagState belongs to one group.
 type lagState struct {
-	// totals has an element for each applied entry with a payload that is still in the log.
-	totals                     []payloadTotal
+	// totals has an element for each applied entry with a body that is still in the log.
+	totals                     []bodyTotal
 	appliedBytes, trimmedBytes int64
 	// followers has, on a leader, the lag in bytes of each member that answers and replicates from the log.
 	followers map[uint64]int64
 }
 
-// payloadTotal is the value of appliedBytes after the entry at index, which was applied at tick.
-type payloadTotal struct {
+// bodyTotal is the value of appliedBytes after the entry at index, which was applied at tick.
+type bodyTotal struct {
 	index     uint64
 	byteCount int64
 	tick      int
@@ -52,7 +52,7 @@ type peerLag struct {
 }
 
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
-// The peers share 16 MiB by default, so those payloads fit the cache. Likewise, each of a follower's leaders gets only a share of its rate.
+// The peers share 16 MiB by default, so those bodies fit the cache. Likewise, each of a follower's leaders gets only a share of its rate.
 func (h *Host) getLagLimitBytes() int64 {
 	return int64(h.cache.CapacityBytes) / 2 / int64(min(max(len(h.peers)-1, 2), maxLagShareCount))
 }
@@ -98,16 +98,16 @@ func (g *group) dependsOn(remote *peer) bool {
 	return isFollower && len(g.lag.followers) == 1
 }
 
-func (s *lagState) addPayload(index uint64, byteCount, tick int) {
+func (s *lagState) addBody(index uint64, byteCount, tick int) {
 	if byteCount > 0 {
 		s.appliedBytes += int64(byteCount)
-		s.totals = append(s.totals, payloadTotal{index, s.appliedBytes, tick})
+		s.totals = append(s.totals, bodyTotal{index, s.appliedBytes, tick})
 	}
 }
 
 // findTotal returns the number of totals up to index, and the value of appliedBytes after that entry.
 func (s *lagState) findTotal(index uint64) (totalCount int, byteCount int64) {
-	totalCount, _ = slices.BinarySearchFunc(s.totals, index+1, func(total payloadTotal, target uint64) int { return cmp.Compare(total.index, target) })
+	totalCount, _ = slices.BinarySearchFunc(s.totals, index+1, func(total bodyTotal, target uint64) int { return cmp.Compare(total.index, target) })
 	if totalCount == 0 {
 		return 0, s.trimmedBytes
 	}
@@ -145,7 +145,7 @@ func (g *group) updateLag() {
 	})
 }
 
-func (g *group) isOverdue(total payloadTotal) bool { return g.host.tickCount-total.tick >= maxLagTicks }
+func (g *group) isOverdue(total bodyTotal) bool { return g.host.tickCount-total.tick >= maxLagTicks }
 
 func (g *group) removeFollowerLag(member uint64) (wasTracked bool) {
 	lagBytes, wasTracked := g.lag.followers[member]
@@ -156,8 +156,8 @@ func (g *group) removeFollowerLag(member uint64) (wasTracked bool) {
 	return wasTracked
 }
 
-// omitPayloads removes the committed payloads for which remote is too late or has no space from an append that is about to be sent.
-func (g *group) omitPayloads(remote *peer, next *message) {
+// omitBodies removes the committed bodies for which remote is too late or has no space from an append that is about to be sent.
+func (g *group) omitBodies(remote *peer, next *message) {
 	sent, totals, lastIndex := next.Raft, g.lag.totals, uint64(0)
 	if remote.lag.exemptTicks > 0 && g.host.isLagAbove(remote, preferredShareCount) || !g.host.hasFreeSegments(remote.id, fullSegmentCount) {
 		lastIndex = g.storage.GetAppliedIndex()
@@ -166,11 +166,11 @@ func (g *group) omitPayloads(remote *peer, next *message) {
 	}
 	if checksums := g.listOmittedChecksums(sent.Entries, lastIndex); len(checksums) > len(sent.OmittedChecksums) {
 		sent.OmittedChecksums, sent.Commit = checksums, max(sent.Commit, sent.Index+uint64(len(checksums)))
-		clear(next.payloads[:min(len(checksums), len(next.payloads))])
+		clear(next.bodies[:min(len(checksums), len(next.bodies))])
 	}
 }
 
-// listOmittedChecksums covers the entries up to lastIndex, which must be committed, and up to the last one whose payload this replica lacks too.
+// listOmittedChecksums covers the entries up to lastIndex, which must be committed, and up to the last one whose body this replica lacks too.
 func (g *group) listOmittedChecksums(entries []raftlog.Entry, lastIndex uint64) (checksums []uint32) {
 	omittedCount, commit := 0, g.storage.GetCommit()
 	for _, entry := range entries {
@@ -178,18 +178,18 @@ func (g *group) listOmittedChecksums(entries []raftlog.Entry, lastIndex uint64) 
 		if index > commit || g.storage.GetPosition(index) != entry.Position {
 			break
 		}
-		location := g.storage.Payloads.GetLocation(index)
-		if int(location.Length) != entry.CountPayloadBytes() {
+		location := g.storage.Bodies.GetLocation(index)
+		if int(location.Length) != entry.CountBodyBytes() {
 			break
 		}
-		if checksums = append(checksums, location.Checksum); location.Length > 0 && index <= lastIndex || payloadstore.IsMissing(location) {
+		if checksums = append(checksums, location.Checksum); location.Length > 0 && index <= lastIndex || bodystore.IsMissing(location) {
 			omittedCount = len(checksums)
 		}
 	}
 	return checksums[:omittedCount]
 }
 
-// ListSlowFollowers returns the followers that have recently been too late for payloads, and still lack some.
+// ListSlowFollowers returns the followers that have recently been too late for bodies, and still lack some.
 func (h *Host) ListSlowFollowers() (names []string) {
 	for _, remote := range h.listPeers() {
 		isIncomplete := func(g *group) bool {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	lagPayloadBytes = maxUrgentBytes + 1
-	lagWindowCount  = 2
-	lagDiskDelay    = 15 * time.Millisecond
+	lagBodyBytes   = maxUrgentBytes + 1
+	lagWindowCount = 2
+	lagDiskDelay   = 15 * time.Millisecond
 )
 
 // saturatedGroup keeps a window of proposals in flight on nodes[0] unless that is throttled, as a shard does.
@@ -25,7 +25,7 @@ type saturatedGroup struct {
 
 func startSaturatedGroup(t *testing.T) *saturatedGroup {
 	c := &saturatedGroup{testCluster: newCluster(t, 1, 3, 3, 1)}
-	c.follower, c.segmentBytes = c.nodes[2], 32*lagPayloadBytes
+	c.follower, c.segmentBytes = c.nodes[2], 32*lagBodyBytes
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	for _, node := range c.nodes {
@@ -37,7 +37,7 @@ func startSaturatedGroup(t *testing.T) *saturatedGroup {
 	fillWindow = func() {
 		if !c.nodes[0].machines[0].group.IsThrottled(!c.isOptional) {
 			for unthrottledAt = c.Now(); int(c.lastID)-len(c.acknowledgedIDs[0]) < lagWindowCount; {
-				c.proposeCommand(0, lagPayloadBytes, false)
+				c.proposeCommand(0, lagBodyBytes, false)
 			}
 		}
 		c.longestThrottle = max(c.longestThrottle, c.Now()-unthrottledAt)
@@ -54,21 +54,21 @@ func (c *saturatedGroup) measureRate(duration time.Duration) float64 {
 	return float64(len(c.histories[0])-startCount) / duration.Seconds()
 }
 
-// limitFollowerRate lets the follower's appends through at payloadsPerSecond.
-func (c *saturatedGroup) limitFollowerRate(payloadsPerSecond float64) {
+// limitFollowerRate lets the follower's appends through at bodiesPerSecond.
+func (c *saturatedGroup) limitFollowerRate(bodiesPerSecond float64) {
 	route, idleAt := c.network.Route, c.Now()
 	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
-		if to.Name != c.follower.name || len(message) < lagPayloadBytes {
+		if to.Name != c.follower.name || len(message) < lagBodyBytes {
 			return route(from, to, protocol, message)
 		}
-		idleAt = max(idleAt, c.Now()) + time.Duration(float64(len(message)/lagPayloadBytes)/payloadsPerSecond*float64(time.Second))
+		idleAt = max(idleAt, c.Now()) + time.Duration(float64(len(message)/lagBodyBytes)/bodiesPerSecond*float64(time.Second))
 		return idleAt - c.Now(), true
 	}
 }
 
 func (c *saturatedGroup) requireBoundedLag() {
 	c.t.Helper()
-	lagBytes := int64(len(c.histories[0])-len(c.follower.machines[0].AppliedIDs)) * lagPayloadBytes
+	lagBytes := int64(len(c.histories[0])-len(c.follower.machines[0].AppliedIDs)) * lagBodyBytes
 	if limitBytes := 2 * c.nodes[0].host.getLagLimitBytes(); lagBytes > limitBytes {
 		c.failTest("the follower lags by %d bytes, expected at most %d", lagBytes, limitBytes)
 	}
@@ -123,7 +123,7 @@ func TestLargeClusterWaitsForItsShareOfAFollower(t *testing.T) {
 	c := startSaturatedGroup(t)
 	host := c.nodes[0].host
 	c.isOptional = true
-	followerRate := 0.5 * float64(host.getLagLimitBytes()) / lagPayloadBytes / 3
+	followerRate := 0.5 * float64(host.getLagLimitBytes()) / lagBodyBytes / 3
 	for index := range maxLagShareCount {
 		host.addPeer(fmt.Sprint("other-", index))
 	}
@@ -136,7 +136,7 @@ func TestLargeClusterWaitsForItsShareOfAFollower(t *testing.T) {
 	c.crashNodes(c.nodes[1])
 	c.RunFor(100 * time.Millisecond)
 	if c.measureRate(5*time.Second) == 0 {
-		c.failTest("nothing was committed for 5 s after the faster follower failed, at %.1f payloads a second", followerRate)
+		c.failTest("nothing was committed for 5 s after the faster follower failed, at %.1f bodies a second", followerRate)
 	}
 }
 
@@ -167,7 +167,7 @@ func TestGroupWithOneFollowerOvertakesOtherGroupsOnASlowPath(t *testing.T) {
 		c.proposeCommand(1, 400<<10, false)
 	}
 	startCount := len(c.histories[2])
-	c.proposeCommand(2, lagPayloadBytes, false)
+	c.proposeCommand(2, lagBodyBytes, false)
 	if c.RunFor(2 * time.Second); len(c.histories[2]) == startCount {
 		c.failTest("group 2 committed nothing in 2 s")
 	}

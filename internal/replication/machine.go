@@ -10,21 +10,21 @@ import (
 // leading it. A proposal that fails with it may still be committed.
 var ErrNotLeader = errors.New("not the leader")
 
-// ErrPayloadUnavailable reports that a payload was freed or cannot be read here.
-var ErrPayloadUnavailable = errors.New("payload unavailable")
+// ErrBodyUnavailable reports that a body was freed or cannot be read here.
+var ErrBodyUnavailable = errors.New("payload unavailable")
 
-// Entry is a committed proposal. Index names its payload on every replica.
+// Entry is a committed proposal. Index names its body on every replica.
 type Entry struct {
-	Index        uint64
-	Command      []byte
-	PayloadBytes int
+	Index     uint64
+	Command   []byte
+	BodyBytes int
 }
 
 // StateMachine is one replica of a group's state. Its methods run on the loop that Config.GetMachineLoop returns.
 type StateMachine interface {
 	// Apply executes an entry deterministically and returns the proposer's
-	// result. It must not retain entry.Command. A non-empty payload stays
-	// readable, on every replica, until FreePayload.
+	// result. It must not retain entry.Command. A non-empty body stays
+	// readable, on every replica, until FreeBody.
 	Apply(entry Entry) any
 	// CheckCommand returns an error if Apply would halt at a command. It runs at start, for each stored entry.
 	CheckCommand(command []byte) error
@@ -47,23 +47,23 @@ type SnapshotDecoder interface {
 // Group is a state machine's handle on its Raft group. It is used on the machine's loop,
 // also from within Apply and from callbacks. Callbacks never run before the call returns.
 type Group interface {
-	// Propose appends an entry, and takes ownership of payload. The caller may reuse command after the entry's Apply.
+	// Propose appends an entry, and takes ownership of body. The caller may reuse command after the entry's Apply.
 	// Within one leadership, proposals apply in order and none is skipped. done,
 	// if not nil, runs right after the entry's Apply, or with ErrNotLeader.
-	Propose(command, payload []byte, done func(result any, err error))
+	Propose(command, body []byte, done func(result any, err error))
 	// IsThrottled reports whether large proposals should wait, so that a follower can catch up.
 	// Propose does not enforce it. Preferred proposals tolerate more lag, and wait at most 1 s at a time for one follower.
 	IsThrottled(isPreferred bool) bool
-	PayloadReader
-	// FreePayload frees an entry's payload. Only Apply may call it.
-	FreePayload(index uint64)
+	BodyReader
+	// FreeBody frees an entry's body. Only Apply may call it.
+	FreeBody(index uint64)
 	// Halt stops the node, because a committed entry cannot be applied. No later entry is applied, and no checkpoint is started.
 	Halt(err error)
 }
 
-// PayloadReader is the part of Group that reads payloads.
-type PayloadReader interface {
-	// ReadPayload returns the whole verified payload of an applied entry. The
+// BodyReader is the part of Group that reads bodies.
+type BodyReader interface {
+	// ReadBody returns the whole verified body of an applied entry. The
 	// caller must not modify it.
-	ReadPayload(index uint64, done func(payload []byte, err error))
+	ReadBody(index uint64, done func(body []byte, err error))
 }

@@ -187,7 +187,7 @@ func (g *group) reconcileMembers() {
 
 func (g *group) reconcileLeader() {
 	placed := g.listPlacedIDs()
-	// A leader reads the payloads that it lacks from its peers, so a complete replica leads if it can.
+	// A leader reads the bodies that it lacks from its peers, so a complete replica leads if it can.
 	isCandidate := func(member uint64) bool {
 		return member != g.host.id && slices.Contains(g.storage.Members.Voters, member) && g.isCaughtUp(member) && !g.refusesLeadership[member] &&
 			(g.hasAllCommits(member) || !g.mayLead())
@@ -199,7 +199,7 @@ func (g *group) reconcileLeader() {
 	// Each level at which a member receives the leadership is above the one at which it hands over, so that leadership settles.
 	switch isLow := !g.host.hasFreeSegments(g.host.id, lowSegmentCount); {
 	case slices.ContainsFunc(placed, hasAmpleSpace), !isLow && !mustLeave:
-		isEligible, mustLeave = hasAmpleSpace, mustLeave || isLow || g.storage.Payloads.HasMissing()
+		isEligible, mustLeave = hasAmpleSpace, mustLeave || isLow || g.storage.Bodies.HasMissing()
 	case !mustLeave:
 		isEligible = func(member uint64) bool {
 			return isCandidate(member) && g.host.hasFreeSegments(member, reservedSegmentCount+1)

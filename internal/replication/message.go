@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
-// envelope carries the messages of all groups to one peer, followed by their payloads.
+// envelope carries the messages of all groups to one peer, followed by their bodies.
 type envelope struct {
 	Incarnation uint64
 	// SentBytes counts the bulk bytes sent so far, and is 0 in an urgent envelope.
@@ -19,20 +19,20 @@ type envelope struct {
 
 // message has one of its pointers set.
 type message struct {
-	Group          fleet.GroupID
-	Raft           *raftMessage `cbor:",omitempty"`
-	Query          *query       `cbor:",omitempty"`
-	Answer         *answer      `cbor:",omitempty"`
-	Manifest       *manifest    `cbor:",omitempty"`
-	Pull           *pull        `cbor:",omitempty"`
-	Part           *pull        `cbor:",omitempty"`
-	Backfill       *backfill    `cbor:",omitempty"`
-	Repair         *repair      `cbor:",omitempty"`
-	Relay          *relay       `cbor:",omitempty"`
-	PayloadLengths []uint32     `cbor:",omitempty"`
+	Group       fleet.GroupID
+	Raft        *raftMessage `cbor:",omitempty"`
+	Query       *query       `cbor:",omitempty"`
+	Answer      *answer      `cbor:",omitempty"`
+	Manifest    *manifest    `cbor:",omitempty"`
+	Pull        *pull        `cbor:",omitempty"`
+	Part        *pull        `cbor:",omitempty"`
+	Backfill    *backfill    `cbor:",omitempty"`
+	Repair      *repair      `cbor:",omitempty"`
+	Relay       *relay       `cbor:",omitempty"`
+	BodyLengths []uint32     `cbor:"PayloadLengths,omitempty"`
 
-	// payloads has one element for each entry of an append.
-	payloads [][]byte
+	// bodies has one element for each entry of an append.
+	bodies [][]byte
 	// isDeferrable marks an urgent message that nothing waits for. It joins the next envelope, or leaves at the next tick.
 	isDeferrable bool
 	// bulkMark is the peer's sentBytes after this message, or 0 unless it went as bulk.
@@ -45,7 +45,7 @@ type raftMessage struct {
 	IsRejected                               bool
 	Context                                  []byte
 	Entries                                  []raftlog.Entry
-	// OmittedChecksums has an element for each of the first entries, which are committed and travel without their payloads.
+	// OmittedChecksums has an element for each of the first entries, which are committed and travel without their bodies.
 	OmittedChecksums []uint32
 	// IsIsolated marks an append or heartbeat of a leader that hears no quorum.
 	IsIsolated bool
@@ -61,21 +61,21 @@ type raftMessage struct {
 
 func (m *message) countBytes() (byteCount int) {
 	if m.Raft == nil {
-		for _, payload := range m.payloads {
-			byteCount += len(payload)
+		for _, body := range m.bodies {
+			byteCount += len(body)
 		}
 		return byteCount
 	}
 	for _, entry := range m.Raft.Entries {
 		byteCount += len(entry.Data)
 	}
-	return byteCount + m.Raft.countPayloadBytes()
+	return byteCount + m.Raft.countBodyBytes()
 }
 
-// countPayloadBytes excludes the omitted payloads.
-func (m *raftMessage) countPayloadBytes() (byteCount int) {
+// countBodyBytes excludes the omitted bodies.
+func (m *raftMessage) countBodyBytes() (byteCount int) {
 	for _, entry := range m.Entries[len(m.OmittedChecksums):] {
-		byteCount += entry.CountPayloadBytes()
+		byteCount += entry.CountBodyBytes()
 	}
 	return byteCount
 }

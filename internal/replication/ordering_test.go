@@ -13,14 +13,14 @@ import (
 )
 
 // receiveAppend gives g one entry from a leader of leaderTerm, and starts its write.
-func receiveAppend(g *group, leaderTerm uint64, previous raftlog.Position, entryTerm uint64, payload []byte) raftlog.Entry {
+func receiveAppend(g *group, leaderTerm uint64, previous raftlog.Position, entryTerm uint64, body []byte) raftlog.Entry {
 	entry := raftlog.Entry{
 		Position: raftlog.Position{Term: entryTerm, Index: previous.Index + 1},
-		Data:     append(binary.AppendUvarint(nil, uint64(len(payload))), encodeCommand(entryTerm, 0)...),
+		Data:     append(binary.AppendUvarint(nil, uint64(len(body))), encodeCommand(entryTerm, 0)...),
 	}
 	g.receiveMessage(computeRaftID("gateway-0"), &message{
-		Raft:     &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []raftlog.Entry{entry}},
-		payloads: [][]byte{payload},
+		Raft:   &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []raftlog.Entry{entry}},
+		bodies: [][]byte{body},
 	})
 	g.processReady()
 	return entry
@@ -53,35 +53,35 @@ func TestCheckpointDuringDeletionOfAReplicaKeepsOtherGroups(t *testing.T) {
 }
 
 // Raft can replace an entry and restore it while all three writes are pending, and can elect this node meanwhile.
-func TestRestoredEntryIsSentWithItsOwnPayload(t *testing.T) {
+func TestRestoredEntryIsSentWithItsOwnBody(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	node := c.nodes[2]
 	node.isIsolated = true
 	g := node.host.groups[0]
-	term, previous, expectedPayload := g.writtenVote.Term, g.writtenLast, buildPayload(1, 100)
+	term, previous, expectedBody := g.writtenVote.Term, g.writtenLast, buildBody(1, 100)
 
-	entry := receiveAppend(g, term, previous, term, expectedPayload)
-	receiveAppend(g, term+1, previous, term+1, buildPayload(2, 100))
+	entry := receiveAppend(g, term, previous, term, expectedBody)
+	receiveAppend(g, term+1, previous, term+1, buildBody(2, 100))
 	outbound := &message{Raft: &raftMessage{Index: previous.Index, Entries: []raftlog.Entry{entry}}}
 	g.lastWrite.callbacks = append(g.lastWrite.callbacks, func() {
-		g.attachPayloads(node.host.addPeer("gateway-1"), &appendQueue{messages: []*message{outbound}})
+		g.attachBodies(node.host.addPeer("gateway-1"), &appendQueue{messages: []*message{outbound}})
 	})
-	receiveAppend(g, term+2, previous, term, expectedPayload)
+	receiveAppend(g, term+2, previous, term, expectedBody)
 	c.RunFor(time.Second)
 
-	if !bytes.Equal(outbound.payloads[0], expectedPayload) || len(g.unstable) != 0 {
-		t.Fatalf("sent payload %.8x with %d unstable payloads left, expected %.8x and 0", outbound.payloads[0], len(g.unstable), expectedPayload)
+	if !bytes.Equal(outbound.bodies[0], expectedBody) || len(g.unstable) != 0 {
+		t.Fatalf("sent body %.8x with %d unstable bodies left, expected %.8x and 0", outbound.bodies[0], len(g.unstable), expectedBody)
 	}
 }
 
-func TestSnapshotOmitsPayloadsOfUncommittedEntries(t *testing.T) {
+func TestSnapshotOmitsBodiesOfUncommittedEntries(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.commitCommands(0, 3, 1000, false)
 	leader := c.findLeader()
 	leader.isIsolated = true
 	c.proposeCommand(0, 1000, false)
 	g := leader.host.groups[0]
-	c.waitUntil("an uncommitted payload", time.Second, func() bool { return g.storage.Payloads.CountLocations() == 4 })
+	c.waitUntil("an uncommitted body", time.Second, func() bool { return g.storage.Bodies.CountLocations() == 4 })
 
 	follower := c.nodes[(slices.Index(c.nodes, leader)+1)%len(c.nodes)]
 	started := g.startUpload(computeRaftID(follower.name), g.writtenVote.Term)
@@ -91,7 +91,7 @@ func TestSnapshotOmitsPayloadsOfUncommittedEntries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if imageCount, leaderCount := decoded.Storage.Payloads.CountLocations(), g.storage.Payloads.CountLocations(); imageCount != 3 || leaderCount != 4 {
-		c.failTest("the image has %d payloads and the leader has %d, expected 3 and 4", imageCount, leaderCount)
+	if imageCount, leaderCount := decoded.Storage.Bodies.CountLocations(), g.storage.Bodies.CountLocations(); imageCount != 3 || leaderCount != 4 {
+		c.failTest("the image has %d bodies and the leader has %d, expected 3 and 4", imageCount, leaderCount)
 	}
 }

@@ -50,7 +50,7 @@ type peer struct {
 	needsProbe, needsAck, isTickDue, hasAppends  bool
 }
 
-// appendQueue keeps one group's appends and snapshot parts to one peer in order. Their payloads are attached only when they are sent.
+// appendQueue keeps one group's appends and snapshot parts to one peer in order. Their bodies are attached only when they are sent.
 type appendQueue struct {
 	messages  []*message
 	isLoading bool
@@ -59,7 +59,7 @@ type appendQueue struct {
 }
 
 // removeRepeatedAppends drops the appends whose entries Raft sends again from next on, as it does
-// after a rejection and with each probe. The first stays, because its payloads may be loading.
+// after a rejection and with each probe. The first stays, because its bodies may be loading.
 func (q *appendQueue) removeRepeatedAppends(next *message) {
 	for last := len(q.messages) - 1; last > 0 && next.Raft != nil && len(next.Raft.Entries) > 0; last-- {
 		if queued := q.messages[last].Raft; queued == nil || queued.Index < next.Raft.Index {
@@ -106,7 +106,7 @@ func (g *group) sendMessage(to uint64, next *message) {
 	switch next.Group = g.id; {
 	case remote == nil || to == g.host.id:
 		return
-	case next.Backfill != nil && next.payloads != nil:
+	case next.Backfill != nil && next.bodies != nil:
 		remote.backfills.messages, remote.hasAppends = append(remote.backfills.messages, next), true
 	case next.Part != nil || next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
 		if remote.appends[g.id] == nil {
@@ -124,7 +124,7 @@ func (g *group) sendMessage(to uint64, next *message) {
 	g.scheduleFlush()
 }
 
-// sendRaftMessage splits a long append, because Raft limits its size without seeing payloads.
+// sendRaftMessage splits a long append, because Raft limits its size without seeing bodies.
 func (g *group) sendRaftMessage(output *raftpb.Message) {
 	if output.GetType() == raftpb.MsgSnap {
 		g.startUpload(output.GetTo(), output.GetTerm())
@@ -155,36 +155,36 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 			part.LogTerm, part.Index, part.Entries, partBytes = last.Term, last.Index, nil, 0
 		}
 		entry := raftlog.ConvertEntry(raftEntry)
-		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.CountPayloadBytes()
+		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.CountBodyBytes()
 	}
 	g.sendMessage(output.GetTo(), &message{Raft: &part})
 }
 
 // writeStreak tells whether a group logs an entry in at least every maxStreakGap ticks of its host.
 type writeStreak struct {
-	firstTick, lastTick   int
-	lastLargePayloadIndex uint64
+	firstTick, lastTick int
+	lastLargeBodyIndex  uint64
 }
 
 // minStreakTicks is the length of a writeStreak from which another entry is expected within maxStreakGap ticks.
 const minStreakTicks, maxStreakGap = 10, heartbeatTicks
 
-func (s *writeStreak) addEntry(tick int, index uint64, payloadBytes int) {
+func (s *writeStreak) addEntry(tick int, index uint64, bodyBytes int) {
 	if tick > s.lastTick+maxStreakGap {
 		s.firstTick = tick
 	}
-	if s.lastTick = tick; payloadBytes > maxUrgentBytes {
-		s.lastLargePayloadIndex = index
+	if s.lastTick = tick; bodyBytes > maxUrgentBytes {
+		s.lastLargeBodyIndex = index
 	}
 }
 
 // omitCommit reports whether an append without entries only has a new commit index, which the next append or heartbeat
 // of a busy shard will carry. Such appends and their responses are half of a shard's messages. A follower needs the
-// index at once only to serve large payloads. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
+// index at once only to serve large bodies. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
 func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 	previous, streak := g.reportedIndexes[to], &g.streak
 	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index && sent.Index >= sent.Commit &&
-		previous.Index >= streak.lastLargePayloadIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
+		previous.Index >= streak.lastLargeBodyIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
 	if isOmitted {
 		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Commit}
 	}
@@ -192,7 +192,7 @@ func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 }
 
 // isDeferrable records a message without entries. It reports true for a repeated acknowledgement,
-// and for a commit index that covers no new payload: a shard's followers serve only payload reads.
+// and for a commit index that covers no new body: a shard's followers serve only body reads.
 func (g *group) isDeferrable(to uint64, sent *raftMessage) bool {
 	previous := g.reportedIndexes[to]
 	switch {
@@ -201,13 +201,13 @@ func (g *group) isDeferrable(to uint64, sent *raftMessage) bool {
 		return g.reportedIndexes[to] == previous
 	case sent.Type == raftpb.MsgApp:
 		g.reportedIndexes[to] = raftlog.Position{Term: sent.Term, Index: sent.Commit}
-		return g.id != fleet.ControlGroup && previous.Term == sent.Term && previous.Index >= g.lastPayloadIndex
+		return g.id != fleet.ControlGroup && previous.Term == sent.Term && previous.Index >= g.lastBodyIndex
 	default:
 		return false
 	}
 }
 
-// advanceQueue moves a queue's first append to an envelope, if its payloads are in memory and the window allows.
+// advanceQueue moves a queue's first append to an envelope, if its bodies are in memory and the window allows.
 func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 	if len(queue.messages) == 0 || queue.isLoading {
 		return false
@@ -216,12 +216,12 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 	g := h.groups[next.Group]
 	if g != nil && g.isMessageCurrent(remote.id, next) {
 		if next.Raft != nil {
-			g.omitPayloads(remote, next)
+			g.omitBodies(remote, next)
 		}
 		switch isSmall := next.countBytes() <= maxUrgentBytes; {
 		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
 			!isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes,
-			next.payloads == nil && !g.attachPayloads(remote, queue):
+			next.bodies == nil && !g.attachBodies(remote, queue):
 			return false
 		case isSmall && queue.bulkMark <= remote.ackedBytes:
 			remote.urgent = append(remote.urgent, next)
@@ -248,30 +248,30 @@ func (g *group) isMessageCurrent(to uint64, queued *message) bool {
 	}
 }
 
-// attachPayloads reports whether all payloads of the queue's first append were in memory. It starts to read the others.
-func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
+// attachBodies reports whether all bodies of the queue's first append were in memory. It starts to read the others.
+func (g *group) attachBodies(remote *peer, queue *appendQueue) bool {
 	next := queue.messages[0]
-	next.payloads = make([][]byte, len(next.Raft.Entries))
+	next.bodies = make([][]byte, len(next.Raft.Entries))
 	var missing []uint64
 	for index, entry := range next.Raft.Entries {
 		if index < len(next.Raft.OmittedChecksums) {
 			continue
 		}
-		if next.payloads[index] = g.findUnstablePayload(entry.Position); next.payloads[index] == nil {
-			next.payloads[index] = g.host.cache.GetPayload(g.storage.Payloads.GetLocation(entry.Position.Index))
+		if next.bodies[index] = g.findUnstableBody(entry.Position); next.bodies[index] == nil {
+			next.bodies[index] = g.host.cache.GetBody(g.storage.Bodies.GetLocation(entry.Position.Index))
 		}
-		if len(next.payloads[index]) != entry.CountPayloadBytes() {
+		if len(next.bodies[index]) != entry.CountBodyBytes() {
 			missing = append(missing, entry.Position.Index)
 		}
 	}
 	if queue.isLoading = len(missing) > 0; !queue.isLoading {
 		return true
 	}
-	g.readPayloads(missing, func(payloads [][]byte) {
-		for index, payload := range payloads {
-			next.payloads[missing[index]-next.Raft.Index-1] = payload
+	g.readBodies(missing, func(bodies [][]byte) {
+		for index, body := range bodies {
+			next.bodies[missing[index]-next.Raft.Index-1] = body
 		}
-		if queue.isLoading = false; payloads == nil {
+		if queue.isLoading = false; bodies == nil {
 			if queue.messages = nil; g.node != nil {
 				g.node.ReportUnreachable(remote.id)
 			}
@@ -281,13 +281,13 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 	return false
 }
 
-// readPayloads passes done all the payloads, or nil if one cannot be read.
-func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
-	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
-		if slices.ContainsFunc(payloads, func(payload []byte) bool { return payload == nil }) {
-			payloads = nil
+// readBodies passes done all the bodies, or nil if one cannot be read.
+func (g *group) readBodies(indexes []uint64, done func([][]byte)) {
+	ReadBodies(g, indexes, func(bodies [][]byte, _ bool) {
+		if slices.ContainsFunc(bodies, func(body []byte) bool { return body == nil }) {
+			bodies = nil
 		}
-		done(payloads)
+		done(bodies)
 	})
 }
 
@@ -349,8 +349,8 @@ func (h *Host) flushPeer(remote *peer) {
 func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*message, sentBytes uint64) {
 	parts := [][]byte{nil}
 	for _, next := range messages {
-		for _, payload := range next.payloads {
-			next.PayloadLengths, parts = append(next.PayloadLengths, uint32(len(payload))), append(parts, payload)
+		for _, body := range next.bodies {
+			next.BodyLengths, parts = append(next.BodyLengths, uint32(len(body))), append(parts, body)
 		}
 	}
 	remote.sentDisk = h.getDisk(h.id)
@@ -405,18 +405,18 @@ func (g *group) receiveMessage(from uint64, received *message) {
 	case received.Answer != nil:
 		g.handleAnswer(from, received.Answer)
 	case received.Repair != nil:
-		g.handleRepair(from, received.Repair, received.payloads)
+		g.handleRepair(from, received.Repair, received.bodies)
 	case received.Backfill != nil:
-		g.handleBackfill(from, received.Backfill, received.payloads)
+		g.handleBackfill(from, received.Backfill, received.bodies)
 	case received.Relay != nil:
-		g.handleRelay(from, received.Relay, received.payloads)
+		g.handleRelay(from, received.Relay, received.bodies)
 	case g.node == nil:
 	case received.Manifest != nil:
 		g.handleManifest(from, received.Manifest)
 	case received.Pull != nil:
 		g.handlePull(from, received.Pull)
 	case received.Part != nil:
-		g.handlePart(received.Part, received.payloads)
+		g.handlePart(received.Part, received.bodies)
 	case input != nil && g.admitTerm(from, input.Term) && g.admitRaftMessage(from, input):
 		g.host.peers[from].completeGroups[g.id] = input.IsComplete
 		if g.markHeard(from); input.Type == raftpb.MsgHeartbeat {
@@ -424,11 +424,11 @@ func (g *group) receiveMessage(from uint64, received *message) {
 		} else if input.Type == raftpb.MsgHeartbeatResp {
 			g.refusesLeadership[from] = input.RefusesLeadership
 		}
-		g.stepRaft(from, input, received.payloads)
+		g.stepRaft(from, input, received.bodies)
 	}
 }
 
-func (g *group) stepRaft(from uint64, input *raftMessage, payloads [][]byte) {
+func (g *group) stepRaft(from uint64, input *raftMessage, bodies [][]byte) {
 	converted := &raftpb.Message{
 		Type: &input.Type, From: &from, To: new(g.host.id), Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,
 		Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,
@@ -437,7 +437,7 @@ func (g *group) stepRaft(from uint64, input *raftMessage, payloads [][]byte) {
 		if converted.Entries = append(converted.Entries, entry.ToRaft()); index < len(input.OmittedChecksums) {
 			g.omittedChecksums[entry.Position] = input.OmittedChecksums[index]
 		} else {
-			g.arrived[entry.Position] = payloads[index]
+			g.arrived[entry.Position] = bodies[index]
 		}
 	}
 	_ = g.node.Step(converted) // fails only for a response from a node that is not a member

@@ -24,7 +24,7 @@ const (
 type diskReport struct {
 	// FreeBytes includes the reserve, and excludes what the pending writes will take.
 	FreeBytes uint64
-	// IsStalled says that even a write without a payload does not complete.
+	// IsStalled says that even a write without a body does not complete.
 	IsStalled bool
 }
 
@@ -54,13 +54,13 @@ func (h *Host) ProbeDisk() {
 	})
 }
 
-// isReportUrgent reports whether leaders that know only previous would admit payloads that no longer fit.
+// isReportUrgent reports whether leaders that know only previous would admit bodies that no longer fit.
 func (h *Host) isReportUrgent(previous, current diskReport) bool {
 	return current.FreeBytes < h.countSegmentBytes(2*reservedSegmentCount) && previous.FreeBytes > h.countSegmentBytes(reservedSegmentCount) &&
 		previous.FreeBytes >= current.FreeBytes+h.countSegmentBytes(1)/reportStepDivisor
 }
 
-// isWritable reports whether the disk of member takes payloads.
+// isWritable reports whether the disk of member takes bodies.
 func (h *Host) isWritable(member uint64) bool {
 	return !h.getDisk(member).IsStalled && h.hasFreeSegments(member, fullSegmentCount)
 }
@@ -75,17 +75,17 @@ func (g *group) isBlocked(member uint64) bool {
 	return !g.host.isWritable(member) && !g.isCaughtUp(member)
 }
 
-// isComplete reports whether this replica has everything that it has acknowledged, except for payloads that no replica has.
+// isComplete reports whether this replica has everything that it has acknowledged, except for bodies that no replica has.
 func (g *group) isComplete() bool {
 	for _, damaged := range g.damaged {
 		if !damaged.isLost {
 			return false
 		}
 	}
-	return !g.recovery.hasLostEntries && g.download == nil && !g.storage.Payloads.HasMissing()
+	return !g.recovery.hasLostEntries && g.download == nil && !g.storage.Bodies.HasMissing()
 }
 
-// hasAllCommits reports, on a leader, whether member has every payload that was committed before the latest change of the members, and nearly all later ones.
+// hasAllCommits reports, on a leader, whether member has every body that was committed before the latest change of the members, and nearly all later ones.
 func (g *group) hasAllCommits(member uint64) bool {
 	if member == g.host.id {
 		return g.isComplete()
@@ -109,7 +109,7 @@ func (g *group) isAvailable(member uint64) bool {
 	return remote.completeGroups[g.id] && !hasJustCrashed && !remote.isRelayed && !wouldStopAdmission
 }
 
-// isStale reports whether this replica may have stopped applying what its group commits, or lacks payloads.
+// isStale reports whether this replica may have stopped applying what its group commits, or lacks bodies.
 func (g *group) isStale() bool {
 	return g.node == nil || !g.isComplete() || g.host.getDisk(g.host.id).IsStalled ||
 		g.leadingTerm == 0 && (g.maintenance.isBlocked || g.election.silentTicks >= leaderLeaseTicks || g.election.attemptCount > 0)
@@ -149,7 +149,7 @@ func (h *Host) GetGroupFreeBytes(id fleet.GroupID) uint64 {
 	return h.GetFreeBytes()
 }
 
-// IsReplicaStale reports whether this node's replica of group id has lost its leader, cannot follow it, or lacks payloads. It may be called from any goroutine.
+// IsReplicaStale reports whether this node's replica of group id has lost its leader, cannot follow it, or lacks bodies. It may be called from any goroutine.
 func (h *Host) IsReplicaStale(id fleet.GroupID) bool { return h.progress.Load().groups[id].isStale }
 
 // IsStalledAlone reports whether this node's disk completes no write, while that of a peer does. It may be called from any goroutine.
@@ -162,7 +162,7 @@ type DiskState uint8
 const (
 	DiskHealthy DiskState = iota
 	DiskLow               // it is close to its reserve, so the node leads only if no other replica has space
-	DiskFull              // it takes no payloads
+	DiskFull              // it takes no bodies
 	DiskStalled           // it completes no write
 )
 

@@ -76,9 +76,9 @@ func TestMemberThatReturnsEmptyIsLaggingFromItsCrashOn(t *testing.T) {
 	}
 }
 
-func TestMemberIsLaggingUntilItsPayloadsAreRepaired(t *testing.T) {
+func TestMemberIsLaggingUntilItsBodiesAreRepaired(t *testing.T) {
 	c := startCluster(t, 1, 1)
-	c.commitCommands(0, 10, bulkPayloadBytes, false)
+	c.commitCommands(0, 10, bulkBodyBytes, false)
 	c.RunFor(3 * checkpointDelay)
 	c.crashNodes(c.nodes...)
 	damaged := c.nodes[2]
@@ -92,7 +92,7 @@ func TestMemberIsLaggingUntilItsPayloadsAreRepaired(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestPayloadIsReadableAfterATransientErrorOnEveryReplica(t *testing.T) {
+func TestBodyIsReadableAfterATransientErrorOnEveryReplica(t *testing.T) {
 	for _, c := range []*testCluster{startCluster(t, 1, 1), startStandalone(t, 1)} {
 		c.commitCommands(0, 1, 1000, false)
 		c.RunFor(time.Second)
@@ -104,11 +104,11 @@ func TestPayloadIsReadableAfterATransientErrorOnEveryReplica(t *testing.T) {
 		}
 		var err error
 		machine := c.findLeader().machines[0]
-		for index := range machine.Payloads {
-			machine.group.ReadPayload(index, func(_ []byte, readErr error) { err = readErr })
+		for index := range machine.Bodies {
+			machine.group.ReadBody(index, func(_ []byte, readErr error) { err = readErr })
 		}
-		if c.RunFor(5 * time.Second); err == nil || errors.Is(err, ErrPayloadLost) {
-			c.failTest("ReadPayload gave %v, expected ErrPayloadUnavailable", err)
+		if c.RunFor(5 * time.Second); err == nil || errors.Is(err, ErrBodyLost) {
+			c.failTest("ReadBody gave %v, expected ErrBodyUnavailable", err)
 		}
 		for _, node := range c.nodes {
 			node.openError = nil

@@ -35,21 +35,21 @@ func (c *testCluster) requireNoLeader() {
 	}
 }
 
-// damagePayload flips a bit in every copy of a command's payload on one disk.
-func (c *testCluster) damagePayload(node *testNode, id uint64) {
+// damageBody flips a bit in every copy of a command's body on one disk.
+func (c *testCluster) damageBody(node *testNode, id uint64) {
 	c.t.Helper()
 	names, _ := node.disk.ListFiles()
 	isFound := false
 	for _, name := range names {
 		node.disk.ModifyFile(name, func(data []byte) []byte {
-			if offset := bytes.Index(data, buildPayload(id, 16)); offset >= 0 {
+			if offset := bytes.Index(data, buildBody(id, 16)); offset >= 0 {
 				data[offset], isFound = data[offset]^1, true
 			}
 			return data
 		})
 	}
 	if !isFound {
-		c.failTest("%s has no payload of command %d", node.name, id)
+		c.failTest("%s has no body of command %d", node.name, id)
 	}
 }
 
@@ -213,14 +213,14 @@ func TestWipedReplicaIsRebuiltAsALearnerWhileTheGroupCommits(t *testing.T) {
 	}
 }
 
-func TestDamageToDifferentPayloadsOnEveryDiskIsRepaired(t *testing.T) {
+func TestDamageToDifferentBodiesOnEveryDiskIsRepaired(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.commitCommands(0, 10, 1000, false)
 	c.requireConvergence()
 	for round := range uint64(3) {
 		c.crashNodes(c.nodes...)
 		for index, node := range c.nodes {
-			c.damagePayload(node, 1+(round+uint64(index))%3)
+			c.damageBody(node, 1+(round+uint64(index))%3)
 		}
 		c.startNodes(c.nodes...)
 		c.requireConvergence()
@@ -235,7 +235,7 @@ func TestDamagedOnlyCopyOfAnUncommittedEntryDoesNotStallTheGroup(t *testing.T) {
 		c.RunFor(10 * time.Millisecond)
 	}
 	c.crashNodes(c.nodes[0])
-	c.damagePayload(c.nodes[0], 1)
+	c.damageBody(c.nodes[0], 1)
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 }
@@ -252,19 +252,19 @@ func TestTruncatedSegmentIsRepairedWithoutBeingRead(t *testing.T) {
 	if c.RunFor(2 * time.Second); !strings.Contains(c.logOutput.String(), "missing or truncated") {
 		c.failTest("the truncation of %s was not reported", names[0])
 	}
-	for index, location := range damaged.host.groups[0].storage.Payloads.IterateLocations() {
-		if _, err := wal.ReadPayload(damaged.disk, location); err != nil {
-			c.failTest("payload %d: %v", index, err)
+	for index, location := range damaged.host.groups[0].storage.Bodies.IterateLocations() {
+		if _, err := wal.ReadBody(damaged.disk, location); err != nil {
+			c.failTest("body %d: %v", index, err)
 		}
 	}
 }
 
-func TestScrubbingRepairsPayloadsThatNobodyReads(t *testing.T) {
+func TestScrubbingRepairsBodiesThatNobodyReads(t *testing.T) {
 	c := startCluster(t, 1, 2)
 	c.commitCommands(1, 30, 10_000, false)
 	// Without a repair in between, this would damage every copy.
 	for _, node := range c.nodes {
-		c.damagePayload(node, 7)
+		c.damageBody(node, 7)
 		node.host.scrub.pausedTicks = scrubPauseTicks
 		c.RunFor(5 * time.Second)
 	}
@@ -310,7 +310,7 @@ func TestLogIsBoundedDuringALongRebuild(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestNewLeaderDoesNotWaitForTheSnapshotsPayloads(t *testing.T) {
+func TestNewLeaderDoesNotWaitForTheSnapshotsBodies(t *testing.T) {
 	const partCount, delay = 32, 50 * time.Millisecond
 	c := startCluster(t, 1, 1)
 	leader, current, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -322,14 +322,14 @@ func TestNewLeaderDoesNotWaitForTheSnapshotsPayloads(t *testing.T) {
 	c.waitUntil("the new leader commits", partCount*2*delay, func() bool { return current.isLeading(0) })
 }
 
-func TestPayloadIsLostOnlyIfEveryMemberReportsDamage(t *testing.T) {
+func TestBodyIsLostOnlyIfEveryMemberReportsDamage(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.commitCommands(0, 1, 1000, false)
 	c.commitCommands(0, 5, 0, false)
 	c.RunFor(2 * checkpointDelay)
 	c.crashNodes(c.nodes...)
 	for _, node := range c.nodes {
-		c.damagePayload(node, 1)
+		c.damageBody(node, 1)
 	}
 	c.startNodes(c.nodes...)
 	for _, isIsolated := range []bool{true, false} {
@@ -337,11 +337,11 @@ func TestPayloadIsLostOnlyIfEveryMemberReportsDamage(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		var err error
 		reader := c.nodes[0].host.groups[0]
-		for index := range reader.storage.Payloads.IterateLocations() {
-			reader.ReadPayload(index, func(_ []byte, readErr error) { err = readErr })
+		for index := range reader.storage.Bodies.IterateLocations() {
+			reader.ReadBody(index, func(_ []byte, readErr error) { err = readErr })
 		}
-		if c.RunFor(10 * time.Second); !errors.Is(err, ErrPayloadUnavailable) || errors.Is(err, ErrPayloadLost) == isIsolated {
-			c.failTest("with isIsolated %t, ReadPayload gave %v", isIsolated, err)
+		if c.RunFor(10 * time.Second); !errors.Is(err, ErrBodyUnavailable) || errors.Is(err, ErrBodyLost) == isIsolated {
+			c.failTest("with isIsolated %t, ReadBody gave %v", isIsolated, err)
 		}
 	}
 }

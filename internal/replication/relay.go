@@ -60,15 +60,15 @@ func (g *group) answerRelay(to uint64, request *relay) {
 		reply.Entries, indexes = append(reply.Entries, raftlog.ConvertEntry(entry)), append(indexes, entry.GetIndex())
 	}
 	reply.OmittedChecksums = g.listOmittedChecksums(reply.Entries, 0)
-	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
-		clear(payloads[:len(reply.OmittedChecksums)])
+	ReadBodies(g, indexes, func(bodies [][]byte, _ bool) {
+		clear(bodies[:len(reply.OmittedChecksums)])
 		if stored.GetLast() == reply.Last {
-			g.sendMessage(to, &message{Relay: reply, payloads: payloads})
+			g.sendMessage(to, &message{Relay: reply, bodies: bodies})
 		}
 	})
 }
 
-func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
+func (g *group) appendRelayedEntries(received *relay, bodies [][]byte) {
 	input := &raftMessage{
 		Type: raftpb.MsgApp, Term: g.writtenVote.Term, LogTerm: received.Previous.Term, Index: received.Previous.Index,
 		Entries: received.Entries, OmittedChecksums: received.OmittedChecksums,
@@ -76,7 +76,7 @@ func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
 	if count := len(input.OmittedChecksums); count > 0 {
 		input.Commit = input.Index + uint64(count)
 	}
-	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !input.hasPayloads(payloads) {
+	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !input.hasBodies(bodies) {
 		return
 	}
 	if g.storage.GetPosition(received.Previous.Index) != received.Previous {
@@ -85,18 +85,18 @@ func (g *group) appendRelayedEntries(received *relay, payloads [][]byte) {
 	}
 	// Raft sees an append from a leader of its current term. No node has that ID, so the acknowledgement goes nowhere.
 	const senderID = 1<<63 + 1
-	g.stepRaft(senderID, input, payloads)
+	g.stepRaft(senderID, input, bodies)
 	_ = g.node.ForgetLeader() // fails only on a leader
 	g.recovery.relayedIndex = received.Previous.Index + uint64(len(received.Entries))
 }
 
-func (g *group) handleRelay(from uint64, received *relay, payloads [][]byte) {
+func (g *group) handleRelay(from uint64, received *relay, bodies [][]byte) {
 	if len(received.Entries) == 0 {
 		g.answerRelay(from, received)
 		return
 	}
 	// This makes writtenLast and writtenVote current.
 	if g.processReady(); received.Last.Term <= g.writtenVote.Term {
-		g.appendRelayedEntries(received, payloads)
+		g.appendRelayedEntries(received, bodies)
 	}
 }

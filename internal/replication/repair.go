@@ -6,27 +6,27 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
-// A payload that cannot be read is replaced by a peer's copy. The replica keeps
-// its vote and its other payloads, so damage on several disks loses nothing
-// unless it hits every copy of one payload. A read can also fail for lack of file
+// A body that cannot be read is replaced by a peer's copy. The replica keeps
+// its vote and its other bodies, so damage on several disks loses nothing
+// unless it hits every copy of one body. A read can also fail for lack of file
 // descriptors or memory, so each request to the peers is accompanied by another local read.
 
 const (
 	repairRetryTicks = 10
 	// A reader fails after this many ticks. The repair goes on.
 	repairTimeoutTicks = 40
-	// repairWindowBytes bounds what a group has requested for payloads that nobody is reading.
+	// repairWindowBytes bounds what a group has requested for bodies that nobody is reading.
 	repairWindowBytes = 1 << 20
 )
 
-// ErrPayloadLost is an ErrPayloadUnavailable for which every member has reported a damaged copy, or none.
-var ErrPayloadLost = fmt.Errorf("%w: it is damaged on every replica", ErrPayloadUnavailable)
+// ErrBodyLost is an ErrBodyUnavailable for which every member has reported a damaged copy, or none.
+var ErrBodyLost = fmt.Errorf("%w: it is damaged on every replica", ErrBodyUnavailable)
 
-// repair is a request for one damaged payload, or the answer to it. An answer without a payload says that the sender's copy is damaged too, or that it lacks the entry.
+// repair is a request for one damaged body, or the answer to it. An answer without a body says that the sender's copy is damaged too, or that it lacks the entry.
 type repair struct {
 	Index    uint64
 	IsAnswer bool
@@ -36,7 +36,7 @@ type repair struct {
 
 type repairKey struct{ peer, index uint64 }
 
-type damagedPayload struct {
+type damagedBody struct {
 	location wal.Location
 	// ageTicks counts from the first request of an attempt, and is 0 between attempts.
 	ageTicks             int
@@ -48,17 +48,17 @@ type damagedPayload struct {
 	damagedPeers []uint64
 }
 
-func (d *damagedPayload) finishReads(payload []byte, err error) {
+func (d *damagedBody) finishReads(body []byte, err error) {
 	readers := d.readers
 	d.readers = nil
 	for _, done := range readers {
-		done(payload, err)
+		done(body, err)
 	}
 }
 
 func (g *group) hasPeers() bool { return len(g.storage.Members.ListAll()) > 1 }
 
-// isPermanentDamage reports whether a read's error counts towards ErrPayloadLost, which makes the reader discard the payload.
+// isPermanentDamage reports whether a read's error counts towards ErrBodyLost, which makes the reader discard the body.
 // An I/O error may end, so it does not count.
 func isPermanentDamage(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, wal.ErrUnreadable)
@@ -69,25 +69,25 @@ func (g *group) lacksEntry(index uint64) bool {
 	return index > g.storage.GetLast().Index
 }
 
-// checkStoredPayloads runs at start, and blocks. It finds the payloads of missing and
+// checkStoredBodies runs at start, and blocks. It finds the bodies of missing and
 // truncated segments. It also cuts the log at a damaged entry that is not known to be
 // committed, which no peer may have; recovery then treats the disk as an old one.
-func (g *group) checkStoredPayloads() {
+func (g *group) checkStoredBodies() {
 	stored := g.storage
 	if !g.hasPeers() {
 		return
 	}
 	for index := stored.GetCommit() + 1; index <= stored.GetLast().Index; index++ {
-		if location := stored.Payloads.GetLocation(index); location.Length > 0 {
-			if _, err := wal.ReadPayload(g.host.config.FS, location); errors.Is(err, wal.ErrCorrupt) {
+		if location := stored.Bodies.GetLocation(index); location.Length > 0 {
+			if _, err := wal.ReadBody(g.host.config.FS, location); errors.Is(err, wal.ErrCorrupt) {
 				g.host.config.Logger.Error("cutting the log at a damaged payload", "group", g.id, "index", index, "error", err)
 				stored.TruncateLog(index)
 			}
 		}
 	}
-	for index, location := range stored.Payloads.IterateLocations() {
-		if !payloadstore.IsMissing(location) && !g.host.log.ContainsLocation(location) {
-			g.damaged[index] = &damagedPayload{location: location, isCorrupt: true}
+	for index, location := range stored.Bodies.IterateLocations() {
+		if !bodystore.IsMissing(location) && !g.host.log.ContainsLocation(location) {
+			g.damaged[index] = &damagedBody{location: location, isCorrupt: true}
 		}
 	}
 	if len(g.damaged) > 0 {
@@ -95,22 +95,22 @@ func (g *group) checkStoredPayloads() {
 	}
 }
 
-// repairPayload passes done a peer's copy of a payload that cannot be read here. cause is the error of the read, or nil if none was tried.
-func (g *group) repairPayload(index uint64, cause error, done func([]byte, error)) {
+// repairBody passes done a peer's copy of a body that cannot be read here. cause is the error of the read, or nil if none was tried.
+func (g *group) repairBody(index uint64, cause error, done func([]byte, error)) {
 	isCorrupt := isPermanentDamage(cause)
 	if !g.hasPeers() {
-		err := ErrPayloadUnavailable
+		err := ErrBodyUnavailable
 		if isCorrupt {
-			err = ErrPayloadLost
+			err = ErrBodyLost
 		}
 		g.host.config.Loop.Post(func() { done(nil, err) })
 		return
 	}
 	if g.damaged[index] == nil {
-		g.damaged[index] = &damagedPayload{isCorrupt: isCorrupt}
+		g.damaged[index] = &damagedBody{isCorrupt: isCorrupt}
 	}
 	damaged := g.damaged[index]
-	if damaged.location, damaged.readers = g.storage.Payloads.GetLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
+	if damaged.location, damaged.readers = g.storage.Bodies.GetLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
 		damaged.ageTicks = 1
 		g.requestRepair(index)
 	}
@@ -135,36 +135,36 @@ func (h *Host) answerRepairWithoutReplica(from *peer, request *message) {
 	}
 }
 
-// retryLocalRead ends the repair of a payload that has become readable.
-func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
+// retryLocalRead ends the repair of a body that has become readable.
+func (g *group) retryLocalRead(index uint64, damaged *damagedBody) {
 	if damaged.isReading {
 		return
 	}
 	damaged.isReading = true
 	location := damaged.location
-	g.host.reads.AddRead(location, func(payload []byte, err error) {
+	g.host.reads.AddRead(location, func(body []byte, err error) {
 		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
 			return
 		}
 		if damaged.isCorrupt = isPermanentDamage(err); err == nil {
 			delete(g.damaged, index)
-			damaged.finishReads(payload, nil)
+			damaged.finishReads(body, nil)
 		}
 	})
 }
 
 func (g *group) tickRepairs() {
 	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *message) bool {
-		return sent.payloads != nil && !g.host.peers[key.peer].isInTransit(sent)
+		return sent.bodies != nil && !g.host.peers[key.peer].isInTransit(sent)
 	})
 	windowBytes := repairWindowBytes
 	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
 		damaged := g.damaged[index]
 		switch {
-		case g.isDropped || g.storage.Payloads.GetLocation(index) != damaged.location:
+		case g.isDropped || g.storage.Bodies.GetLocation(index) != damaged.location:
 			delete(g.damaged, index)
 			for _, done := range damaged.readers {
-				g.ReadPayload(index, done)
+				g.ReadBody(index, done)
 			}
 			damaged.readers = nil
 		case damaged.isWriting || damaged.ageTicks == 0 && windowBytes <= 0:
@@ -173,9 +173,9 @@ func (g *group) tickRepairs() {
 			if index > g.storage.Base.Index {
 				g.storage.TrimLog(index)
 			}
-			err := ErrPayloadUnavailable
+			err := ErrBodyUnavailable
 			if damaged.isLost = g.isDamagedOnAllMembers(damaged); damaged.isLost {
-				err = ErrPayloadLost
+				err = ErrBodyLost
 			}
 			damaged.ageTicks, damaged.damagedPeers = 0, nil
 			damaged.finishReads(nil, err)
@@ -190,7 +190,7 @@ func (g *group) tickRepairs() {
 	}
 }
 
-func (g *group) isDamagedOnAllMembers(damaged *damagedPayload) bool {
+func (g *group) isDamagedOnAllMembers(damaged *damagedBody) bool {
 	return damaged.isCorrupt && !slices.ContainsFunc(g.listPossibleHolders(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
 }
 
@@ -201,45 +201,45 @@ func (g *group) sendRepairCopy(to, index uint64) {
 		return
 	}
 	g.repairAnswers[key] = reply
-	g.ReadPayload(index, func(payload []byte, err error) {
+	g.ReadBody(index, func(body []byte, err error) {
 		if err != nil {
 			delete(g.repairAnswers, key)
 			return
 		}
-		reply.payloads = [][]byte{payload}
+		reply.bodies = [][]byte{body}
 		g.sendMessage(to, reply)
 	})
 }
 
-func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
+func (g *group) handleRepair(from uint64, request *repair, bodies [][]byte) {
 	index, damaged := request.Index, g.damaged[request.Index]
 	switch {
 	case !request.IsAnswer && damaged == nil && !g.lacksEntry(index):
 		g.sendRepairCopy(from, index)
 	case !request.IsAnswer && (damaged == nil || !damaged.isWriting && damaged.isCorrupt):
 		g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}})
-	case request.IsAnswer && damaged != nil && len(payloads) == 0:
+	case request.IsAnswer && damaged != nil && len(bodies) == 0:
 		damaged.damagedPeers = append(damaged.damagedPeers, from)
-	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(payloads) == 1 && damaged.location.Matches(payloads[0]):
-		g.storeRepairCopy(index, damaged, payloads[0])
+	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(bodies) == 1 && damaged.location.Matches(bodies[0]):
+		g.storeRepairCopy(index, damaged, bodies[0])
 	}
 }
 
-// storeRepairCopy leaves a missing payload to backfill.go while the disk is full, because reads could otherwise copy the whole backlog.
-func (g *group) storeRepairCopy(index uint64, damaged *damagedPayload, payload []byte) {
+// storeRepairCopy leaves a missing body to backfill.go while the disk is full, because reads could otherwise copy the whole backlog.
+func (g *group) storeRepairCopy(index uint64, damaged *damagedBody, body []byte) {
 	source := damaged.location
 	setLocation := func(target wal.Location) {
-		if damaged.isWriting = false; g.storage.Payloads.GetLocation(index) == source {
-			g.storage.Payloads.SetLocation(index, target)
+		if damaged.isWriting = false; g.storage.Bodies.GetLocation(index) == source {
+			g.storage.Bodies.SetLocation(index, target)
 			if g.damaged[index] == damaged {
 				delete(g.damaged, index)
 			}
-			damaged.finishReads(payload, nil)
+			damaged.finishReads(body, nil)
 		}
 	}
-	if damaged.isWriting = true; payloadstore.IsMissing(source) && !g.host.mayStorePayloads(false) {
+	if damaged.isWriting = true; bodystore.IsMissing(source) && !g.host.mayStoreBodies(false) {
 		setLocation(source)
 	} else {
-		g.writeRecord(record{Repaired: index}, payload, setLocation)
+		g.writeRecord(record{Repaired: index}, body, setLocation)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
+func TestBodyIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
 	spacecraft := startStandalone(t, 1)
 	spacecraft.mayRollBack = true
 	for _, c := range []*testCluster{startCluster(t, 1, 1), startStandalone(t, 1), spacecraft} {
@@ -22,11 +22,11 @@ func TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
 		machine := c.findLeader().machines[0]
 		for range 3 {
 			var err error
-			for index := range machine.Payloads {
-				machine.group.ReadPayload(index, func(_ []byte, readErr error) { err = readErr })
+			for index := range machine.Bodies {
+				machine.group.ReadBody(index, func(_ []byte, readErr error) { err = readErr })
 			}
-			if c.RunFor(5 * time.Second); err == nil || errors.Is(err, ErrPayloadLost) {
-				c.failTest("ReadPayload gave %v, expected ErrPayloadUnavailable", err)
+			if c.RunFor(5 * time.Second); err == nil || errors.Is(err, ErrBodyLost) {
+				c.failTest("ReadBody gave %v, expected ErrBodyUnavailable", err)
 			}
 		}
 		for _, node := range c.nodes {
@@ -37,7 +37,7 @@ func TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
 	}
 }
 
-func TestSnapshotTransfersALostPayloadAsDamaged(t *testing.T) {
+func TestSnapshotTransfersALostBodyAsDamaged(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	lagging := c.nodes[2]
 	lagging.isIsolated = true
@@ -46,24 +46,24 @@ func TestSnapshotTransfersALostPayloadAsDamaged(t *testing.T) {
 	c.RunFor(2 * checkpointDelay)
 	c.crashNodes(c.nodes...)
 	for _, node := range c.nodes[:2] {
-		c.damagePayload(node, 2)
+		c.damageBody(node, 2)
 	}
 	lagging.isIsolated = false
 	c.startNodes(c.nodes...)
 	for range 2 { // The second iteration reads after a restart.
 		c.RunFor(40 * time.Second)
 		intactCount, lostCount, reader := 0, 0, lagging.host.groups[0]
-		for index := range reader.storage.Payloads.IterateLocations() {
-			reader.ReadPayload(index, func(_ []byte, err error) {
+		for index := range reader.storage.Bodies.IterateLocations() {
+			reader.ReadBody(index, func(_ []byte, err error) {
 				if err == nil {
 					intactCount++
-				} else if errors.Is(err, ErrPayloadLost) {
+				} else if errors.Is(err, ErrBodyLost) {
 					lostCount++
 				}
 			})
 		}
 		if c.RunFor(10 * time.Second); intactCount != 2 || lostCount != 1 {
-			c.failTest("%s has %d intact and %d lost payloads, expected 2 and 1", lagging.name, intactCount, lostCount)
+			c.failTest("%s has %d intact and %d lost bodies, expected 2 and 1", lagging.name, intactCount, lostCount)
 		}
 		c.crashNodes(lagging)
 		c.startNodes(lagging)

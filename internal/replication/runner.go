@@ -12,7 +12,7 @@ import (
 const (
 	// A follower ignores appends while its state machine has this many bytes of commands to apply, and Raft repeats them.
 	maxUnappliedBytes = 4 << 20
-	// Freed payloads are reported together, because nothing waits for them.
+	// Freed bodies are reported together, because nothing waits for them.
 	freeReportDelay = 100 * time.Millisecond
 )
 
@@ -41,7 +41,7 @@ func startMachineRunner(g *group) *machineRunner {
 	config := &g.host.config
 	r := &machineRunner{group: g, hostLoop: config.Loop, machineLoop: config.GetMachineLoop(g.id)}
 	r.runOnMachineLoop(func() {
-		r.freeTimer = r.machineLoop.NewTimer(r.reportFreedPayloads)
+		r.freeTimer = r.machineLoop.NewTimer(r.reportFreedBodies)
 		r.machine = config.NewStateMachine(g.id, r)
 	})
 	return r
@@ -119,14 +119,14 @@ func (r *machineRunner) restoreInBackground(decoder SnapshotDecoder, snapshot []
 }
 
 // captureState passes done the snapshot that follows the entries applied so far, after it has added
-// the payloads that they free to saved. It never calls done if one of them halts the host.
+// the bodies that they free to saved. It never calls done if one of them halts the host.
 func (r *machineRunner) captureState(saved *raftlog.Storage, done func(encode func() []byte)) {
 	r.captures = append(r.captures, saved)
 	r.runOnMachineLoop(func() {
 		if r.group.host.isHalted.Load() {
 			return
 		}
-		r.reportFreedPayloads()
+		r.reportFreedBodies()
 		encode := r.machine.Snapshot()
 		r.runOnHostLoop(func() {
 			r.captures[0], r.captures = nil, r.captures[1:]
@@ -155,8 +155,8 @@ func (r *machineRunner) stopLeading(failed []proposal) {
 }
 
 // Propose implements Group. The leadership that the machine knows of may have ended, and another begun.
-func (r *machineRunner) Propose(command, payload []byte, done func(any, error)) {
-	term, next := r.leadingTerm, newProposal(command, payload, done)
+func (r *machineRunner) Propose(command, body []byte, done func(any, error)) {
+	term, next := r.leadingTerm, newProposal(command, body, done)
 	r.runOnHostLoop(func() {
 		if g := r.group; term != 0 && term == g.leadingTerm {
 			g.proposals, g.unsentCount = append(g.proposals, next), g.unsentCount+1
@@ -172,25 +172,25 @@ func (r *machineRunner) IsThrottled(isPreferred bool) bool {
 	return r.isPreferredThrottled.Load() || !isPreferred && r.isThrottled.Load()
 }
 
-// ReadPayload implements Group.
-func (r *machineRunner) ReadPayload(index uint64, done func([]byte, error)) {
+// ReadBody implements Group.
+func (r *machineRunner) ReadBody(index uint64, done func([]byte, error)) {
 	r.runOnHostLoop(func() {
-		r.group.ReadPayload(index, func(payload []byte, err error) {
-			r.runOnMachineLoop(func() { done(payload, err) })
+		r.group.ReadBody(index, func(body []byte, err error) {
+			r.runOnMachineLoop(func() { done(body, err) })
 		})
 	})
 }
 
-// FreePayload implements Group.
-func (r *machineRunner) FreePayload(index uint64) {
+// FreeBody implements Group.
+func (r *machineRunner) FreeBody(index uint64) {
 	if r.freed = append(r.freed, index); r.machineLoop == r.hostLoop {
-		r.reportFreedPayloads()
+		r.reportFreedBodies()
 	} else if !r.freeTimer.IsArmed() {
 		r.freeTimer.Reset(freeReportDelay)
 	}
 }
 
-func (r *machineRunner) reportFreedPayloads() {
+func (r *machineRunner) reportFreedBodies() {
 	freed := r.freed
 	r.freed = nil
 	r.runOnHostLoop(func() {

@@ -35,8 +35,8 @@ func TestCheckpointWaitsForLateMachine(t *testing.T) {
 	c.crashNodes(follower)
 	c.startNodes(follower)
 	c.requireConvergence()
-	if c.RunFor(15 * time.Second); follower.getStatus(0).PayloadCount != 5 {
-		t.Errorf("the restarted follower retains %d payloads, expected 5", follower.getStatus(0).PayloadCount)
+	if c.RunFor(15 * time.Second); follower.getStatus(0).BodyCount != 5 {
+		t.Errorf("the restarted follower retains %d bodies, expected 5", follower.getStatus(0).BodyCount)
 	}
 }
 

@@ -3,10 +3,10 @@ package replication
 import (
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 )
 
-// A follower never reads its payloads, so damage would stay unnoticed until the
+// A follower never reads its bodies, so damage would stay unnoticed until the
 // other copies are needed. Scrubbing reads them all, and a failed read starts a repair.
 
 const (
@@ -14,12 +14,12 @@ const (
 	scrubBytesPerTick = 128 << 10
 	// A read counts as at least this many bytes, which bounds the reads per second.
 	minScrubReadBytes = 32 << 10
-	// scrubPauseTicks precedes each pass over the payloads.
+	// scrubPauseTicks precedes each pass over the bodies.
 	scrubPauseTicks = int(30 * time.Minute / tickInterval)
 )
 
 type scrubState struct {
-	// indexes lists the payloads of groups[0] that this pass has not read.
+	// indexes lists the bodies of groups[0] that this pass has not read.
 	groups  []*group
 	indexes []uint64
 	// chargedBytes have been read and are not yet covered by the rate.
@@ -28,7 +28,7 @@ type scrubState struct {
 
 func (s *scrubState) setGroups(groups []*group) {
 	if s.groups, s.indexes, s.pausedTicks = groups, nil, 0; len(groups) > 0 {
-		for index := range groups[0].storage.Payloads.IterateLocations() {
+		for index := range groups[0].storage.Bodies.IterateLocations() {
 			s.indexes = append(s.indexes, index)
 		}
 	}
@@ -47,9 +47,9 @@ func (h *Host) tickScrub() {
 		return
 	}
 	for g := state.groups[0]; len(state.indexes) > 0 && state.chargedBytes < scrubBytesPerTick; state.indexes = state.indexes[1:] {
-		if location := g.storage.Payloads.GetLocation(state.indexes[0]); location.Length > 0 && !payloadstore.IsMissing(location) && state.indexes[0] <= g.storage.GetAppliedIndex() {
+		if location := g.storage.Bodies.GetLocation(state.indexes[0]); location.Length > 0 && !bodystore.IsMissing(location) && state.indexes[0] <= g.storage.GetAppliedIndex() {
 			state.chargedBytes, state.pendingCount = state.chargedBytes+max(int(location.Length), minScrubReadBytes), state.pendingCount+1
-			g.ReadPayload(state.indexes[0], func([]byte, error) { state.pendingCount-- })
+			g.ReadBody(state.indexes[0], func([]byte, error) { state.pendingCount-- })
 		}
 	}
 	if len(state.indexes) == 0 {

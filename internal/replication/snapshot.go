@@ -9,13 +9,13 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // A replica that is behind the leader's log pulls the leader's image, one part at a time. Only then does Raft
-// see the snapshot. The group commits meanwhile, and the payloads that the replica lacks follow later (backfill.go).
+// see the snapshot. The group commits meanwhile, and the bodies that the replica lacks follow later (backfill.go).
 //
 // Parts share the peer's window with the appends of all groups, so one can wait for any time. Meanwhile
 // the two ends repeat the pull and the manifest, and a transfer times out only if one of them is silent.
@@ -94,7 +94,7 @@ func (g *group) encodeUpload(to uint64, started *upload, buildImage func() *imag
 	g.host.encodingCount++
 	g.host.config.Loop.RunInBackground(func() {
 		captured := buildImage()
-		// A later leader may replace the entries after Base, so the receiver must not store their payloads.
+		// A later leader may replace the entries after Base, so the receiver must not store their bodies.
 		captured.Storage.TruncateLog(captured.Storage.Base.Index + 1)
 		captured.Storage.Log = nil
 		encoded = wire.Encode(captured)
@@ -151,7 +151,7 @@ func (g *group) handlePull(from uint64, request *pull) {
 	case current.part != nil && *current.part.Part == *request && g.host.peers[from].isInTransit(current.part):
 		g.sendMessage(from, &message{Manifest: &current.manifest})
 	default:
-		current.part = &message{Part: request, payloads: [][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]}}
+		current.part = &message{Part: request, bodies: [][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]}}
 		g.sendMessage(from, current.part)
 	}
 }
@@ -176,12 +176,12 @@ func (g *group) requestPart(request *pull) {
 	g.sendMessage(current.from, &message{Pull: request})
 }
 
-func (g *group) handlePart(part *pull, payloads [][]byte) {
+func (g *group) handlePart(part *pull, bodies [][]byte) {
 	current := g.download
-	if current == nil || current.isInstalling || *part != *current.request || len(payloads) != 1 {
+	if current == nil || current.isInstalling || *part != *current.request || len(bodies) != 1 {
 		return
 	}
-	if current.encoded = append(current.encoded, payloads[0]...); len(current.encoded) < current.manifest.ImageBytes {
+	if current.encoded = append(current.encoded, bodies[0]...); len(current.encoded) < current.manifest.ImageBytes {
 		g.requestPart(&pull{Offset: len(current.encoded)})
 		return
 	}
@@ -195,8 +195,8 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 		return
 	}
 	received := current.image.Storage
-	if !g.host.mayStorePayloads(false) {
-		g.discardFreedPayloads(received)
+	if !g.host.mayStoreBodies(false) {
+		g.discardFreedBodies(received)
 	}
 	_ = g.node.Step(&raftpb.Message{ // Raft ignores a snapshot that it no longer needs
 		Type: raftpb.MsgSnap.Enum(), From: new(current.from), To: new(g.host.id), Term: new(current.manifest.Term),
@@ -209,16 +209,16 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 
 // installDownload runs when Raft has accepted the downloaded snapshot.
 func (g *group) installDownload() {
-	current, payloads := g.download, payloadstore.NewIndex()
-	for index, expected := range current.image.Storage.Payloads.IterateLocations() {
-		// After an override or a change of leader, the index may be that of another payload.
-		own := g.storage.Payloads.GetLocation(index)
+	current, bodies := g.download, bodystore.NewIndex()
+	for index, expected := range current.image.Storage.Bodies.IterateLocations() {
+		// After an override or a change of leader, the index may be that of another body.
+		own := g.storage.Bodies.GetLocation(index)
 		if own.Length != expected.Length || own.Checksum != expected.Checksum {
-			own = payloadstore.BuildMissingLocation(expected.Length, expected.Checksum)
+			own = bodystore.BuildMissingLocation(expected.Length, expected.Checksum)
 		}
-		payloads.SetLocation(index, own)
+		bodies.SetLocation(index, own)
 	}
-	current.image.Storage.Payloads = payloads
+	current.image.Storage.Bodies = bodies
 	current.isInstalling, g.writtenLast = true, current.image.Storage.Base
 	g.host.config.Logger.Info("installing a snapshot", "group", g.id, "index", g.writtenLast.Index)
 	g.writeImage(current.image)

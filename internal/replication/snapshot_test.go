@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	backlogGroupCount, backlogPayloadCount, backlogPayloadBytes = 18, 8, 256 << 10
-	backlogBytes                                                = backlogGroupCount * backlogPayloadCount * backlogPayloadBytes
+	backlogGroupCount, backlogBodyCount, backlogBodyBytes = 18, 8, 256 << 10
+	backlogBytes                                          = backlogGroupCount * backlogBodyCount * backlogBodyBytes
 )
 
 // limitInboundRate slows each path to node. The result counts the bytes that are sent on them.
@@ -45,7 +45,7 @@ func startClusterWithBacklog(t *testing.T, seed uint64) (*testCluster, *testNode
 	c.crashNodes(c.nodes[2])
 	c.RunFor(5 * time.Second)
 	for group := range fleet.GroupID(backlogGroupCount) {
-		c.commitCommands(group, backlogPayloadCount, backlogPayloadBytes, false)
+		c.commitCommands(group, backlogBodyCount, backlogBodyBytes, false)
 	}
 	c.RunFor(15 * time.Second)
 	c.nodes[2].disk = vfs.NewMemory()
@@ -118,18 +118,18 @@ func (l countingLoop) RunInBackground(work, done func()) {
 }
 
 func TestRepairOnASlowPathSendsEachCopyOnce(t *testing.T) {
-	const payloadBytes = 500_000
+	const bodyBytes = 500_000
 	c := startCluster(t, 1, 1)
-	c.commitCommands(0, 1, payloadBytes, false)
+	c.commitCommands(0, 1, bodyBytes, false)
 	c.requireConvergence()
 	repaired := c.nodes[2]
-	sentBytes, g := c.limitInboundRate(repaired, payloadBytes/5), repaired.host.groups[0]
+	sentBytes, g := c.limitInboundRate(repaired, bodyBytes/5), repaired.host.groups[0]
 	repaired.openError = syscall.EMFILE
-	for index, location := range g.storage.Payloads.IterateLocations() {
-		g.damaged[index] = &damagedPayload{location: location}
+	for index, location := range g.storage.Bodies.IterateLocations() {
+		g.damaged[index] = &damagedBody{location: location}
 	}
 	c.waitUntil("the repair", 10*time.Second, g.isComplete)
-	if limitBytes := 5 * payloadBytes / 2; *sentBytes > limitBytes {
+	if limitBytes := 5 * bodyBytes / 2; *sentBytes > limitBytes {
 		c.failTest("%d bytes were sent, expected at most %d", *sentBytes, limitBytes)
 	}
 }

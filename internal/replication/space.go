@@ -8,14 +8,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// Freeing space needs space: for the commands, for copies out of sparse segments, and for a checkpoint. So payloads
+// Freeing space needs space: for the commands, for copies out of sparse segments, and for a checkpoint. So bodies
 // stop at two levels. A leader admits them while a quorum has more than its reserve. The other replicas
 // receive them anyway, also from several leaders, so each refuses them at a lower level, and copies them later.
 
 const (
 	// This many segments of disk are kept for checkpoints, copying, deletions and events.
 	reservedSegmentCount = 8
-	// A disk with fewer free segments is full: it takes a payload only if the group cannot commit without that.
+	// A disk with fewer free segments is full: it takes a body only if the group cannot commit without that.
 	fullSegmentCount = 4
 	// Even then it leaves this many segments to small messages.
 	minFreeSegmentCount = 1
@@ -62,7 +62,7 @@ func (h *Host) subtractReserve(freeBytes uint64) uint64 {
 	return freeBytes - min(freeBytes, h.countSegmentBytes(reservedSegmentCount))
 }
 
-// GetFreeBytes returns the space on this node's disk that new payloads may use. It may be called from any goroutine.
+// GetFreeBytes returns the space on this node's disk that new bodies may use. It may be called from any goroutine.
 func (h *Host) GetFreeBytes() uint64 { return h.subtractReserve(h.sampleFreeBytes()) }
 
 // GetTotalFreeBytes is GetFreeBytes with the reserve.
@@ -72,16 +72,16 @@ func (h *Host) hasFreeSegments(member, segmentCount uint64) bool {
 	return h.getDisk(member).FreeBytes >= h.countSegmentBytes(segmentCount)
 }
 
-// mayStorePayloads reports whether this node takes payloads from a peer. isRequired says that their group cannot commit otherwise.
-func (h *Host) mayStorePayloads(isRequired bool) bool {
+// mayStoreBodies reports whether this node takes bodies from a peer. isRequired says that their group cannot commit otherwise.
+func (h *Host) mayStoreBodies(isRequired bool) bool {
 	return h.hasFreeSegments(h.id, fullSegmentCount) || isRequired && h.hasFreeSegments(h.id, minFreeSegmentCount)
 }
 
 // mayStoreEntries reports whether this node's disk takes the entries of an append. Raft repeats the others.
 func (h *Host) mayStoreEntries(received *raftMessage) bool {
-	payloadBytes := received.countPayloadBytes()
+	bodyBytes := received.countBodyBytes()
 	return h.log.GetStallTime() < maxQueueingStall &&
-		(payloadBytes == 0 || received.IsRequired && payloadBytes <= maxUrgentBytes || h.mayStorePayloads(received.IsRequired))
+		(bodyBytes == 0 || received.IsRequired && bodyBytes <= maxUrgentBytes || h.mayStoreBodies(received.IsRequired))
 }
 
 // isFullMemberRequired reports whether member is a voter with a full disk, without which this leader has no quorum.
@@ -98,13 +98,13 @@ func (g *group) isFullMemberRequired(member uint64) bool {
 	return 2*writableCount <= len(voters)
 }
 
-// isAppendWithheld reports whether member would refuse the payloads of sent. It then gets the entries once they are committed.
+// isAppendWithheld reports whether member would refuse the bodies of sent. It then gets the entries once they are committed.
 func (g *group) isAppendWithheld(member uint64, sent *raftMessage) bool {
 	sent.IsRequired = g.isFullMemberRequired(member)
-	return !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countPayloadBytes() > 0
+	return !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countBodyBytes() > 0
 }
 
-// computeQuorumFreeBytes returns, on a leader, the space for new payloads that enough followers have for a commit.
+// computeQuorumFreeBytes returns, on a leader, the space for new bodies that enough followers have for a commit.
 // If too few followers write, it is the least among those, because the lack of a quorum is not a full disk.
 func (g *group) computeQuorumFreeBytes() uint64 {
 	voters, sizes := g.storage.Members.Voters, []uint64{unlimitedBytes}
@@ -117,28 +117,28 @@ func (g *group) computeQuorumFreeBytes() uint64 {
 	return sizes[max(len(sizes)-1-len(voters)/2, 0)]
 }
 
-// isRetentionTooLarge reports whether the freed payloads that this node keeps for lagging members exceed its free space.
+// isRetentionTooLarge reports whether the freed bodies that this node keeps for lagging members exceed its free space.
 func (h *Host) isRetentionTooLarge() bool {
 	var retainedBytes uint64
 	for _, g := range h.groups {
 		for _, index := range g.storage.ListFreed() {
 			if index <= g.maintenance.trimIndex {
-				retainedBytes += uint64(g.storage.Payloads.GetLocation(index).Length)
+				retainedBytes += uint64(g.storage.Bodies.GetLocation(index).Length)
 			}
 		}
 	}
 	return retainedBytes > max(h.GetFreeBytes(), h.countSegmentBytes(1))
 }
 
-// discardFreedPayloads frees the payloads that a later committed state no longer has, without waiting for its installation.
+// discardFreedBodies frees the bodies that a later committed state no longer has, without waiting for its installation.
 // A replica that lacks the entries that freed them cannot be elected, and its readers fall back to the leader.
-func (g *group) discardFreedPayloads(later *raftlog.Storage) {
+func (g *group) discardFreedBodies(later *raftlog.Storage) {
 	stored := g.storage
 	if later.Base.Index < stored.GetAppliedIndex() {
 		return
 	}
-	for index := range stored.Payloads.IterateLocations() {
-		if index <= stored.GetAppliedIndex() && later.Payloads.GetLocation(index).Length == 0 {
+	for index := range stored.Bodies.IterateLocations() {
+		if index <= stored.GetAppliedIndex() && later.Bodies.GetLocation(index).Length == 0 {
 			stored.AddFreed(index)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-const bulkPayloadBytes = 30_000
+const bulkBodyBytes = 30_000
 
 func (n *testNode) countUsedBytes() (usedBytes uint64) {
 	names, _ := n.disk.ListFiles()
@@ -35,14 +35,14 @@ func (c *testCluster) requireFreeSegments(segmentCount uint64, nodes ...*testNod
 	}
 }
 
-// commitAdmittedPayloads commits up to maxCount payloads, for as long as the leader reports space, and returns their number.
-func (c *testCluster) commitAdmittedPayloads(group fleet.GroupID, maxCount int, isRelease bool) (count int) {
+// commitAdmittedBodies commits up to maxCount bodies, for as long as the leader reports space, and returns their number.
+func (c *testCluster) commitAdmittedBodies(group fleet.GroupID, maxCount int, isRelease bool) (count int) {
 	for ; count < maxCount; count++ {
 		c.RunFor(250 * time.Millisecond)
 		if !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.isLeading(group) && node.host.GetGroupFreeBytes(group) > 0 }) {
 			break
 		}
-		c.commitCommands(group, 1, bulkPayloadBytes, isRelease)
+		c.commitCommands(group, 1, bulkBodyBytes, isRelease)
 	}
 	return count
 }
@@ -53,12 +53,12 @@ func TestTwoLeadersDoNotFillTheirCommonFollowers(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	c.limitFreeSegments(30, c.nodes...)
-	count := c.commitAdmittedPayloads(0, 30, false)
-	c.commitAdmittedPayloads(1, 100, false)
+	count := c.commitAdmittedBodies(0, 30, false)
+	c.commitAdmittedBodies(1, 100, false)
 	c.requireFreeSegments(reservedSegmentCount-1, c.nodes...)
 	c.commitCommands(0, count, 0, true)
-	if c.RunFor(15 * time.Second); c.commitAdmittedPayloads(1, 10, false) < 10 {
-		c.failTest("group 1 has no space after group 0 has freed %d payloads", count)
+	if c.RunFor(15 * time.Second); c.commitAdmittedBodies(1, 10, false) < 10 {
+		c.failTest("group 1 has no space after group 0 has freed %d bodies", count)
 	}
 	c.requireConvergence()
 }
@@ -68,37 +68,37 @@ func TestFullFollowerNeitherStopsAdmissionNorFillsOtherDisks(t *testing.T) {
 		c := startCluster(t, 1, 1)
 		c.limitFreeSegments(80, c.nodes...)
 		c.limitFreeSegments(freeSegmentCount, c.nodes[2])
-		if count := c.commitAdmittedPayloads(0, 400, true); count < 400 {
-			c.failTest("admission stopped after %d payloads, all but one of which were freed", count)
+		if count := c.commitAdmittedBodies(0, 400, true); count < 400 {
+			c.failTest("admission stopped after %d bodies, all but one of which were freed", count)
 		}
 		c.nodes[2].disk.SetCapacity(1 << 30)
 		c.requireConvergence()
 	}
 }
 
-// In each segment, one small payload of group 1 outlives the first backlog.
+// In each segment, one small body of group 1 outlives the first backlog.
 func TestReturningReplicaFreesTheOldBacklogToStoreTheNewOne(t *testing.T) {
 	c := startCluster(t, 1, 2)
 	for range 100 {
-		c.commitCommands(0, 1, bulkPayloadBytes, false)
+		c.commitCommands(0, 1, bulkBodyBytes, false)
 		c.commitCommands(1, 1, 20, false)
 	}
 	c.RunFor(2 * checkpointDelay)
 	c.crashNodes(c.nodes[2])
 	c.limitFreeSegments(2*reservedSegmentCount, c.nodes[2])
 	c.commitCommands(0, 100, 0, true)
-	c.commitCommands(0, 100, bulkPayloadBytes, false)
+	c.commitCommands(0, 100, bulkBodyBytes, false)
 	c.RunFor(15 * time.Second)
 	c.startNodes(c.nodes[2])
 	c.RunFor(time.Minute)
 	c.requireConvergence()
 }
 
-func TestFollowerThatIsFullOfLivePayloadsRecoversOnceTheyAreFreed(t *testing.T) {
+func TestFollowerThatIsFullOfLiveBodiesRecoversOnceTheyAreFreed(t *testing.T) {
 	c := startCluster(t, 1, 2)
 	full := c.nodes[2]
 	c.limitFreeSegments(20, full)
-	c.commitAdmittedPayloads(0, 100, false)
+	c.commitAdmittedBodies(0, 100, false)
 	c.RunFor(time.Minute)
 	c.requireFreeSegments(fullSegmentCount-1, full)
 	c.commitCommands(1, 3, 0, false)
@@ -121,7 +121,7 @@ func TestLeaderWithLowDiskHandsOverUntilItHasSpace(t *testing.T) {
 	c.waitUntil("the return of the leadership", convergenceTimeout, func() bool { return c.nodes[0].isLeading(0) })
 }
 
-func TestStandaloneHostFreesPayloadsWithoutAFreeByte(t *testing.T) {
+func TestStandaloneHostFreesBodiesWithoutAFreeByte(t *testing.T) {
 	c := startStandalone(t, 1)
 	c.commitCommands(0, 6, 9000, false)
 	c.RunFor(2 * checkpointDelay)

@@ -12,7 +12,7 @@ import (
 
 func TestBusyShardSendsItsCommitIndexWithItsNextEntry(t *testing.T) {
 	const entryCount, interval = 100, 40 * time.Millisecond
-	for payloadBytes, isOmitted := range map[int]bool{100: true, 2 * maxUrgentBytes: false} {
+	for bodyBytes, isOmitted := range map[int]bool{100: true, 2 * maxUrgentBytes: false} {
 		c := newCluster(t, 1, 3, 3, 2)
 		c.startNodes(c.nodes...)
 		c.requireConvergence()
@@ -28,11 +28,11 @@ func TestBusyShardSendsItsCommitIndexWithItsNextEntry(t *testing.T) {
 			return route(from, to, protocol, data)
 		}
 		for range entryCount {
-			c.proposeCommand(1, payloadBytes, false)
+			c.proposeCommand(1, bodyBytes, false)
 			c.RunFor(interval)
 		}
 		if (emptyCount < entryCount) != isOmitted {
-			t.Errorf("%d entries of %d bytes caused %d appends without entries", entryCount, payloadBytes, emptyCount)
+			t.Errorf("%d entries of %d bytes caused %d appends without entries", entryCount, bodyBytes, emptyCount)
 		}
 		c.waitUntil("the last commit index", 2*heartbeatTicks*tickInterval, func() bool { return c.hasAppliedAll(c.histories) })
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
-// Payloads above this size travel in the bulk or uplink class.
-const maxUrgentPayloadBytes = 16 << 10
+// Bodies above this size travel in the bulk or uplink class.
+const maxUrgentBodyBytes = 16 << 10
 
 const (
 	longPollBatchCount    = 128
@@ -24,9 +24,9 @@ type Method[Request, Response any] string
 
 // Options are the optional parts of a call.
 type Options struct {
-	// Payload is passed to the handler without being encoded.
-	Payload []byte
-	// IsUplink lets a large Payload overtake downlink data.
+	// Body is passed to the handler without being encoded.
+	Body []byte
+	// IsUplink lets a large Body overtake downlink data.
 	IsUplink bool
 	// Timeout fails the call with ErrUnavailable. Each page of a reply restarts it. Zero waits indefinitely.
 	Timeout time.Duration
@@ -43,11 +43,11 @@ type Options struct {
 	OnSend func()
 }
 
-// body is a request or response: a value and its payload, or their encoding.
-type body struct {
-	value   any
-	payload []byte
-	// optionalParts follow payload on the network only.
+// messageContent is a request or response: a value and its body, or their encoding.
+type messageContent struct {
+	value any
+	body  []byte
+	// optionalParts follow body on the network only.
 	optionalParts [][]byte
 	encoded       []byte
 	// pages replace encoded in a paged reply. They are joined by the goroutine that decodes them.
@@ -55,9 +55,9 @@ type body struct {
 	isUplink bool
 }
 
-func (b body) selectClass() transport.Class {
+func (b messageContent) selectClass() transport.Class {
 	switch {
-	case b.countPayloadBytes() <= maxUrgentPayloadBytes:
+	case b.countBodyBytes() <= maxUrgentBodyBytes:
 		return transport.ClassUrgent
 	case b.isUplink:
 		return transport.ClassUplink
@@ -66,24 +66,24 @@ func (b body) selectClass() transport.Class {
 	}
 }
 
-func (b body) countPayloadBytes() int {
-	byteCount := len(b.payload)
+func (b messageContent) countBodyBytes() int {
+	byteCount := len(b.body)
 	for _, part := range b.optionalParts {
 		byteCount += len(part)
 	}
 	return byteCount
 }
 
-func decodeBody[T any](content body) (T, []byte, error) {
+func decodeContent[T any](content messageContent) (T, []byte, error) {
 	if value, isLocal := content.value.(*T); isLocal {
-		return *value, content.payload, nil
+		return *value, content.body, nil
 	}
 	if content.pages != nil {
 		content.encoded = slices.Concat(content.pages...)
 	}
 	var value T
-	payload, err := decodeValue(content.encoded, &value)
-	return value, payload, err
+	body, err := decodeValue(content.encoded, &value)
+	return value, body, err
 }
 
 type outgoing struct {
@@ -92,14 +92,14 @@ type outgoing struct {
 	method     string
 	credential Credential
 	cost       uint32
-	request    body
+	request    messageContent
 	leader     leader
 	timer      loop.Timer
 	timeout    time.Duration
 	// pages are those received of the reply with replyID.
 	replyID uint64
 	pages   [][]byte
-	done    func(body, error)
+	done    func(messageContent, error)
 	onSend  func()
 
 	isLongPoll, isRepeatDue bool
@@ -109,14 +109,14 @@ type outgoing struct {
 // unless the returned function cancels the call first.
 func (m Method[Request, Response]) Call(
 	router *Router, group fleet.GroupID, request Request, options Options,
-	done func(response Response, payload []byte, err error),
+	done func(response Response, body []byte, err error),
 ) (cancel func()) {
-	return router.startCall(string(m), group, &request, &options, func(content body, err error) {
+	return router.startCall(string(m), group, &request, &options, func(content messageContent, err error) {
 		if err != nil {
 			done(*new(Response), nil, err)
 			return
 		}
-		done(decodeBody[Response](content))
+		done(decodeContent[Response](content))
 	})
 }
 
@@ -124,21 +124,21 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) CallUndecoded(
 	router *Router, group fleet.GroupID, request Request, options Options, done func(decode func() (Response, error)),
 ) (cancel func()) {
-	return router.startCall(string(m), group, &request, &options, func(content body, err error) {
+	return router.startCall(string(m), group, &request, &options, func(content messageContent, err error) {
 		done(func() (response Response, _ error) {
 			if err == nil {
-				response, _, err = decodeBody[Response](content)
+				response, _, err = decodeContent[Response](content)
 			}
 			return response, err
 		})
 	})
 }
 
-func (r *Router) startCall(method string, group fleet.GroupID, request any, options *Options, done func(body, error)) (cancel func()) {
+func (r *Router) startCall(method string, group fleet.GroupID, request any, options *Options, done func(messageContent, error)) (cancel func()) {
 	r.lastCallID++
 	call := &outgoing{
 		id: r.lastCallID, method: method, isLongPoll: options.IsLongPoll, credential: options.Credential, cost: options.Cost, timeout: options.Timeout,
-		request: body{value: request, payload: options.Payload, isUplink: options.IsUplink}, onSend: options.OnSend, done: done,
+		request: messageContent{value: request, body: options.Body, isUplink: options.IsUplink}, onSend: options.OnSend, done: done,
 	}
 	if options.Timeout > 0 {
 		deadline := r.config.Loop.Now() + options.SlowLeaderTimeout
@@ -148,7 +148,7 @@ func (r *Router) startCall(method string, group fleet.GroupID, request any, opti
 				return
 			}
 			r.sendCancel(call)
-			r.finishCall(call.id, body{}, ErrUnavailable)
+			r.finishCall(call.id, messageContent{}, ErrUnavailable)
 		})
 		call.timer.Reset(options.Timeout)
 	}
@@ -196,7 +196,7 @@ func (r *Router) sendCancel(call *outgoing) {
 	case r.config.Name:
 		r.config.Loop.Post(func() { r.incoming[callKey{r.config.Name, call.id}].cancelCall() })
 	default:
-		r.sendMessage(call.leader.name, header{Kind: kindCancel, CallID: call.id}, body{})
+		r.sendMessage(call.leader.name, header{Kind: kindCancel, CallID: call.id}, messageContent{})
 	}
 }
 
@@ -260,7 +260,7 @@ func (r *Router) removeCall(id uint64) *outgoing {
 	return call
 }
 
-func (r *Router) finishCall(id uint64, response body, err error) {
+func (r *Router) finishCall(id uint64, response messageContent, err error) {
 	if call := r.removeCall(id); call != nil {
 		call.done(response, err)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// header precedes the encoded request or response, and then the payload. Its fields are encoded in this order.
+// header precedes the encoded request or response, and then the body. Its fields are encoded in this order.
 type header struct {
 	Kind        messageKind
 	Incarnation uint64

@@ -5,7 +5,7 @@ type Notification[Message any] string
 
 // Send sends message to the gateway, which may be this node.
 func (n Notification[Message]) Send(router *Router, to string, message Message) {
-	content := body{value: &message}
+	content := messageContent{value: &message}
 	if to == router.config.Name {
 		router.config.Loop.Post(func() { router.acceptNotification(string(n), content) })
 	} else {
@@ -15,8 +15,8 @@ func (n Notification[Message]) Send(router *Router, to string, message Message) 
 
 // Handle sets the receiver of the notification.
 func (n Notification[Message]) Handle(router *Router, handler func(Message)) {
-	router.handlers[string(n)] = func(call *incoming, content body) {
-		message, _, err := decodeBody[Message](content)
+	router.handlers[string(n)] = func(call *incoming, content messageContent) {
+		message, _, err := decodeContent[Message](content)
 		if err != nil || call != nil {
 			router.MalformedCount.Add(1)
 			call.cancelCall()
@@ -26,7 +26,7 @@ func (n Notification[Message]) Handle(router *Router, handler func(Message)) {
 	}
 }
 
-func (r *Router) acceptNotification(name string, content body) {
+func (r *Router) acceptNotification(name string, content messageContent) {
 	if handler := r.handlers[name]; handler != nil {
 		handler(nil, content)
 	} else {

@@ -13,7 +13,7 @@ import (
 // A transport message is a sequence of messages, each after its length as a varint. The urgent ones of one turn share one.
 
 // maxCallBytes leaves room for the other messages of an outbox.
-const maxCallBytes = transport.MaxMessageBytes - 2*maxUrgentPayloadBytes
+const maxCallBytes = transport.MaxMessageBytes - 2*maxUrgentBodyBytes
 
 // Compact is implemented by the pointer to a frequent request or response, which is then not encoded as CBOR.
 type Compact interface {
@@ -33,7 +33,7 @@ func appendValue(buffer []byte, value any) []byte {
 	return slices.Insert(buffer, start, wire.AppendVarints(length[:0], uint64(len(buffer)-start))...)
 }
 
-func decodeValue(encoded []byte, value any) (payload []byte, err error) {
+func decodeValue(encoded []byte, value any) (body []byte, err error) {
 	compact, isCompact := value.(Compact)
 	if !isCompact {
 		return wire.Decode(encoded, value)
@@ -45,7 +45,7 @@ func decodeValue(encoded []byte, value any) (payload []byte, err error) {
 	return reader.GetRemainder()
 }
 
-func (r *Router) sendMessage(to string, head header, content body) {
+func (r *Router) sendMessage(to string, head header, content messageContent) {
 	remote := r.getPeer(to)
 	if !head.isAnnouncement() && head.Kind != kindProbe {
 		head.Class = content.selectClass()
@@ -57,30 +57,30 @@ func (r *Router) sendMessage(to string, head header, content body) {
 	if content.value != nil {
 		r.scratch = appendValue(r.scratch, content.value)
 	}
-	length := uint64(len(r.scratch) + content.countPayloadBytes())
+	length := uint64(len(r.scratch) + content.countBodyBytes())
 	switch {
 	case head.Kind == kindReply && length > pageBytes:
 		r.startPagedReply(callKey{to, head.CallID}, r.scratch[headerBytes:], content)
 		return
 	case head.Kind == kindCall && length > maxCallBytes:
 		err := fmt.Errorf("%w: %s has %d bytes, expected at most %d", ErrTooLarge, head.Method, length, maxCallBytes)
-		r.config.Loop.Post(func() { r.finishCall(head.CallID, body{}, err) })
+		r.config.Loop.Post(func() { r.finishCall(head.CallID, messageContent{}, err) })
 		return
 	}
 	remote.sent[head.Class]++
 	if head.Class != transport.ClassUrgent {
 		prefix := append(wire.AppendVarints(nil, length), r.scratch...)
-		r.config.Network.Send(to, transport.ProtocolRPC, head.Class, append([][]byte{prefix, content.payload}, content.optionalParts...)...)
+		r.config.Network.Send(to, transport.ProtocolRPC, head.Class, append([][]byte{prefix, content.body}, content.optionalParts...)...)
 		return
 	}
 	if len(remote.outbox) == 0 {
 		r.dirtyPeers = append(r.dirtyPeers, remote)
 	}
-	remote.outbox = append(append(wire.AppendVarints(remote.outbox, length), r.scratch...), content.payload...)
+	remote.outbox = append(append(wire.AppendVarints(remote.outbox, length), r.scratch...), content.body...)
 	for _, part := range content.optionalParts {
 		remote.outbox = append(remote.outbox, part...)
 	}
-	if len(remote.outbox) >= maxUrgentPayloadBytes {
+	if len(remote.outbox) >= maxUrgentBodyBytes {
 		r.flushOutbox(remote)
 	}
 	if !r.flushTimer.IsArmed() {

@@ -24,10 +24,10 @@ type pagedReply struct {
 	timer   loop.Timer
 }
 
-func (r *Router) startPagedReply(key callKey, encodedValue []byte, content body) {
-	reply := &pagedReply{id: r.config.Random.Uint64(), encoded: content.payload}
+func (r *Router) startPagedReply(key callKey, encodedValue []byte, content messageContent) {
+	reply := &pagedReply{id: r.config.Random.Uint64(), encoded: content.body}
 	if len(encodedValue)+len(content.optionalParts) > 0 { // Otherwise ReplyInBackground has done the copying, off the loop.
-		reply.encoded = slices.Concat(append([][]byte{encodedValue, content.payload}, content.optionalParts...)...)
+		reply.encoded = slices.Concat(append([][]byte{encodedValue, content.body}, content.optionalParts...)...)
 	}
 	reply.timer, r.pagedReplies[key] = r.config.Loop.NewTimer(func() { r.dropPagedReply(key) }), reply
 	r.sendPage(key, pageID{})
@@ -44,7 +44,7 @@ func (r *Router) sendPage(key callKey, page pageID) {
 		head.Kind = kindLastPage
 		r.dropPagedReply(key)
 	}
-	r.sendMessage(key.from, head, body{payload: rest[:min(len(rest), pageBytes)]})
+	r.sendMessage(key.from, head, messageContent{body: rest[:min(len(rest), pageBytes)]})
 }
 
 func (r *Router) dropPagedReply(key callKey) {
@@ -65,7 +65,7 @@ func (r *Router) receivePage(head *header, page []byte) {
 		return
 	}
 	if call.pages = append(call.pages, page); head.Kind == kindLastPage {
-		r.finishCall(call.id, body{pages: call.pages}, nil)
+		r.finishCall(call.id, messageContent{pages: call.pages}, nil)
 		return
 	}
 	if call.timer != nil {

@@ -75,7 +75,7 @@ func TestOversizedCallFailsAtItsSender(t *testing.T) {
 	cluster := newTestCluster(1, 0)
 	cluster.routers["b"].Serve(1, fleet.Fence{Term: 1})
 	var actual error
-	methodDouble.Call(cluster.routers["a"], 1, 1, Options{Payload: make([]byte, transport.MaxMessageBytes)}, func(_ int, _ []byte, err error) { actual = err })
+	methodDouble.Call(cluster.routers["a"], 1, 1, Options{Body: make([]byte, transport.MaxMessageBytes)}, func(_ int, _ []byte, err error) { actual = err })
 	if cluster.RunFor(time.Second); !errors.Is(actual, ErrTooLarge) {
 		t.Fatalf("the call returned %v, expected %v", actual, ErrTooLarge)
 	}

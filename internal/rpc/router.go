@@ -60,7 +60,7 @@ type Router struct {
 	served               map[fleet.GroupID]fleet.Fence
 	peers                map[string]*peer
 	leaders              map[fleet.GroupID]leader
-	handlers             map[string]func(*incoming, body)
+	handlers             map[string]func(*incoming, messageContent)
 	outgoing             map[uint64]*outgoing
 	incoming             map[callKey]*incoming
 	pagedReplies         map[callKey]*pagedReply
@@ -128,7 +128,7 @@ func NewRouter(config Config) *Router {
 		incarnation:     config.Random.Uint64(),
 		served:          map[fleet.GroupID]fleet.Fence{},
 		peers:           map[string]*peer{},
-		handlers:        map[string]func(*incoming, body){},
+		handlers:        map[string]func(*incoming, messageContent){},
 		outgoing:        map[uint64]*outgoing{},
 		incoming:        map[callKey]*incoming{},
 		pagedReplies:    map[callKey]*pagedReply{},
@@ -219,7 +219,7 @@ func (r *Router) announceGroups() {
 			if !r.getPeer(gateway.Name).isLive {
 				kind = kindAnnounceOneWay
 			}
-			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, body{})
+			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, messageContent{})
 		}
 	}
 }
@@ -237,7 +237,7 @@ func (r *Router) runTick() {
 		}
 		r.probeIdleClasses(remote)
 		if remote.hasLostCalls {
-			r.sendMessage(name, header{Kind: kindResync}, body{})
+			r.sendMessage(name, header{Kind: kindResync}, messageContent{})
 		}
 		if remote.hasLostReplies {
 			r.repeatCalls(func(group fleet.GroupID) bool { return r.leaders[group].name == name })
@@ -251,7 +251,7 @@ func (r *Router) probeIdleClasses(remote *peer) {
 		class := transport.Class(index)
 		isDue := idle > 0 && (idle < probeTicks || r.tickCount%probeTicks == 0)
 		if isDue && class != transport.ClassUrgent && remote.sent[class] > 0 && r.config.GetRegistry().GetGateway(remote.name) != nil {
-			r.sendMessage(remote.name, header{Kind: kindProbe, Class: class}, body{})
+			r.sendMessage(remote.name, header{Kind: kindProbe, Class: class}, messageContent{})
 		}
 		remote.idleTicks[class]++
 	}
@@ -328,7 +328,7 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	}
 	remote := r.getPeer(from.Name)
 	r.trackPeer(remote, &head)
-	key, content := callKey{from.Name, head.CallID}, body{encoded: rest}
+	key, content := callKey{from.Name, head.CallID}, messageContent{encoded: rest}
 	switch head.Kind {
 	case kindAnnounce, kindAnnounceOneWay:
 		if isOneWay := head.Kind == kindAnnounceOneWay; isOneWay != remote.isOneWay {
@@ -344,7 +344,7 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	case kindCall:
 		r.acceptCall(from.Name, head, content)
 	case kindRevoked, kindOutdated:
-		r.finishCall(head.CallID, body{}, rejectionErrors[head.Kind])
+		r.finishCall(head.CallID, messageContent{}, rejectionErrors[head.Kind])
 	case kindReply:
 		r.finishCall(head.CallID, content, nil)
 	case kindPage, kindLastPage:

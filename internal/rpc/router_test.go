@@ -32,7 +32,7 @@ func newTestCluster(seed uint64, replyDelay time.Duration) *testCluster {
 			Network: cluster.network.AddNode(transport.Peer{Name: gateway.Name, Role: fleet.RoleGateway}, nodeLoop),
 		})
 		methodDouble.Handle(router, func(call *Incoming[int, int]) {
-			nodeLoop.NewTimer(func() { call.Reply(2*call.Request, call.Payload) }).Reset(replyDelay)
+			nodeLoop.NewTimer(func() { call.Reply(2*call.Request, call.Body) }).Reset(replyDelay)
 		})
 		cluster.routers[gateway.Name], cluster.loops[gateway.Name] = router, nodeLoop
 	}
@@ -54,9 +54,9 @@ func TestEveryCallCompletesOnceDespiteLossAndAPausedLeader(t *testing.T) {
 		}
 		var replyCounts [40]int
 		for index := range replyCounts {
-			methodDouble.Call(cluster.routers["a"], 1, index, Options{Payload: make([]byte, index<<10), IsUplink: index%2 == 1}, func(response int, payload []byte, err error) {
-				if replyCounts[index]++; err != nil || response != 2*index || len(payload) != index<<10 {
-					t.Errorf("seed %d: call %d returned %d, %d bytes, %v", seed, index, response, len(payload), err)
+			methodDouble.Call(cluster.routers["a"], 1, index, Options{Body: make([]byte, index<<10), IsUplink: index%2 == 1}, func(response int, body []byte, err error) {
+				if replyCounts[index]++; err != nil || response != 2*index || len(body) != index<<10 {
+					t.Errorf("seed %d: call %d returned %d, %d bytes, %v", seed, index, response, len(body), err)
 				}
 			})
 			cluster.RunFor(50 * time.Millisecond)
@@ -211,7 +211,7 @@ func TestCallsShareMessagesAndOvertakeAnotherCustomers(t *testing.T) {
 	}
 }
 
-func TestUplinkPayloadOvertakesBulkPayloads(t *testing.T) {
+func TestUplinkBodyOvertakesBulkBodies(t *testing.T) {
 	cluster := newTestCluster(1, 0)
 	cluster.network.GetConditions = func(transport.Peer, transport.Peer) transport.Conditions {
 		return transport.Conditions{RateBytesPerSecond: 1e6}
@@ -222,7 +222,7 @@ func TestUplinkPayloadOvertakesBulkPayloads(t *testing.T) {
 	cluster.RunFor(time.Second)
 	const uplinkIndex = 10
 	for index := range uplinkIndex + 1 {
-		methodDouble.Call(cluster.routers["a"], 1, index, Options{Payload: make([]byte, 100<<10), IsUplink: index == uplinkIndex}, func(int, []byte, error) {})
+		methodDouble.Call(cluster.routers["a"], 1, index, Options{Body: make([]byte, 100<<10), IsUplink: index == uplinkIndex}, func(int, []byte, error) {})
 	}
 	if cluster.RunFor(2 * time.Second); len(order) != uplinkIndex+1 || slices.Index(order, uplinkIndex) > 1 {
 		t.Errorf("the calls arrived in the order %v, expected %d among the first two", order, uplinkIndex)

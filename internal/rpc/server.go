@@ -26,7 +26,7 @@ type incoming struct {
 type Incoming[Request, Response any] struct {
 	Group   fleet.GroupID
 	Request Request
-	Payload []byte
+	Body    []byte
 
 	call *incoming
 }
@@ -34,40 +34,40 @@ type Incoming[Request, Response any] struct {
 // Handle sets the method's handler. It runs only for groups that this node
 // serves. A handler that loses leadership resigns instead of replying.
 func (m Method[Request, Response]) Handle(router *Router, handler func(*Incoming[Request, Response])) {
-	router.handlers[string(m)] = func(call *incoming, content body) {
-		request, payload, err := decodeBody[Request](content)
+	router.handlers[string(m)] = func(call *incoming, content messageContent) {
+		request, body, err := decodeContent[Request](content)
 		if err != nil || call == nil {
 			router.MalformedCount.Add(1)
 			call.cancelCall()
 			return
 		}
-		handler(&Incoming[Request, Response]{Group: call.group, Request: request, Payload: payload, call: call})
+		handler(&Incoming[Request, Response]{Group: call.group, Request: request, Body: body, call: call})
 	}
 }
 
 // Reply answers the call. It does nothing after an earlier reply or a cancellation.
-func (i *Incoming[Request, Response]) Reply(response Response, payload []byte) {
-	i.sendReply(body{value: &response, payload: payload})
+func (i *Incoming[Request, Response]) Reply(response Response, body []byte) {
+	i.sendReply(messageContent{value: &response, body: body})
 }
 
-// ReplyWithPrefix is Reply for a caller that accepts any prefix of the payload, which is the concatenation
+// ReplyWithPrefix is Reply for a caller that accepts any prefix of the body, which is the concatenation
 // of one or more parts. No part is copied: a caller on this node gets only the first.
 func (i *Incoming[Request, Response]) ReplyWithPrefix(response Response, parts [][]byte) {
-	i.sendReply(body{value: &response, payload: parts[0], optionalParts: parts[1:]})
+	i.sendReply(messageContent{value: &response, body: parts[0], optionalParts: parts[1:]})
 }
 
 // ReplyInBackground is Reply for a large response. It calls build, and encodes the result, off the loop.
 func (i *Incoming[Request, Response]) ReplyInBackground(build func() Response) {
-	var content body
+	var content messageContent
 	router := i.call.router
 	router.config.Loop.RunInBackground(func() {
 		if content.value = new(build()); i.call.key.from != router.config.Name {
-			content = body{payload: appendValue(nil, content.value)}
+			content = messageContent{body: appendValue(nil, content.value)}
 		}
 	}, func() { i.sendReply(content) })
 }
 
-func (i *Incoming[Request, Response]) sendReply(content body) {
+func (i *Incoming[Request, Response]) sendReply(content messageContent) {
 	if !i.call.removeCall() {
 		return
 	}
@@ -103,7 +103,7 @@ func (c *incoming) cancelCall() {
 	}
 }
 
-func (r *Router) acceptCall(from string, head header, request body) {
+func (r *Router) acceptCall(from string, head header, request messageContent) {
 	key, group := callKey{from, head.CallID}, head.Group
 	if _, isServed := r.served[group]; !isServed || r.incoming[key] != nil {
 		return
@@ -137,9 +137,9 @@ func (r *Router) acceptCall(from string, head header, request body) {
 
 func (r *Router) rejectCall(key callKey, rejection messageKind) {
 	if key.from == r.config.Name {
-		r.finishCall(key.id, body{}, rejectionErrors[rejection])
+		r.finishCall(key.id, messageContent{}, rejectionErrors[rejection])
 	} else {
-		r.sendMessage(key.from, header{Kind: rejection, CallID: key.id}, body{})
+		r.sendMessage(key.from, header{Kind: rejection, CallID: key.id}, messageContent{})
 	}
 }
 

@@ -16,9 +16,9 @@ type BlobLocation struct {
 
 // BlobShards takes the calls of package blob to the shard of each customer's store. It is safe for concurrent use.
 type BlobShards interface {
-	// StartBlobCommand takes ownership of payload, and returns at once. wait must be called. Calls with full chunks usually keep their order.
+	// StartBlobCommand takes ownership of body, and returns at once. wait must be called. Calls with full chunks usually keep their order.
 	// A disk without space gives a *RefusalError.
-	StartBlobCommand(ctx context.Context, command blobtable.Command, payload []byte) (wait func() (blobtable.Result, error))
+	StartBlobCommand(ctx context.Context, command blobtable.Command, body []byte) (wait func() (blobtable.Result, error))
 	// QueryBlobs is linearizable.
 	QueryBlobs(ctx context.Context, query blobtable.Query) (blobtable.Answer, error)
 	// ReadBlobChunk returns, read-only, the bytes from location to the end of its chunk, or ErrNotFound.

@@ -10,11 +10,11 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
-const fullPayloadBytes = tunnelMTU - minHeaderBytes - timestampOptionBytes
+const fullDataBytes = tunnelMTU - minHeaderBytes - timestampOptionBytes
 
 // buildBatch returns full packets, whose sequence numbers setBatchOffset supplies.
 func (s *script) buildBatch() [][]byte {
-	inbound := s.buildSegment(flagACK, 0, 0, strings.Repeat("x", fullPayloadBytes))
+	inbound := s.buildSegment(flagACK, 0, 0, strings.Repeat("x", fullDataBytes))
 	inbound.hasTimestamp = true
 	packets := make([][]byte, maxRunSegments-2)
 	for index := range packets {
@@ -25,7 +25,7 @@ func (s *script) buildBatch() [][]byte {
 
 func (s *script) setBatchOffset(packets [][]byte, offset int64) {
 	for index, packet := range packets {
-		header.TCP(header.IPv4(packet).Payload()).SetSequenceNumber(toSequence(s.record.PeerISN, offset+int64(index*fullPayloadBytes)))
+		header.TCP(header.IPv4(packet).Payload()).SetSequenceNumber(toSequence(s.record.PeerISN, offset+int64(index*fullDataBytes)))
 	}
 }
 
@@ -34,12 +34,12 @@ func BenchmarkReceive(b *testing.B) {
 	const credit = 1 << 60
 	s := newScript(b, Config{IsInputAuthenticated: true, Output: func([][]byte) {}})
 	conn, packets := s.openConn(Progress{Credit: credit}), s.buildBatch()
-	b.SetBytes(int64(len(packets) * fullPayloadBytes))
+	b.SetBytes(int64(len(packets) * fullDataBytes))
 	for saved := uint64(0); b.Loop(); {
 		s.setBatchOffset(packets, int64(saved))
 		s.stack.Input(packets)
 		_, data, err := conn.Read(b.Context())
-		if err != nil || len(data) != len(packets)*fullPayloadBytes {
+		if err != nil || len(data) != len(packets)*fullDataBytes {
 			b.Fatalf("Read returned %d bytes and error %v", len(data), err)
 		}
 		saved += uint64(len(data))
@@ -52,8 +52,8 @@ func BenchmarkSend(b *testing.B) {
 	acks := make(chan uint32, 1<<14)
 	s := newScript(b, Config{IsInputAuthenticated: true, Output: func(packets [][]byte) {
 		var last segment
-		if last.parsePacket(packets[len(packets)-1], false) && len(last.payload) > 1 {
-			acks <- last.sequence + uint32(len(last.payload))
+		if last.parsePacket(packets[len(packets)-1], false) && len(last.data) > 1 {
+			acks <- last.sequence + uint32(len(last.data))
 		}
 	}})
 	conn, data := s.openConn(Progress{}), make([]byte, 1<<20)

@@ -95,7 +95,7 @@ func TestRebuildContinuesFromThePeersACKAndTimestamp(t *testing.T) {
 	requireNoError(t, err)
 	probe := s.waitForSegment()
 	expectEqual(t, "probe sequence number", probe.sequence, toSequence(s.record.LocalISN, 1))
-	expectEqual(t, "probe length", len(probe.payload), 1)
+	expectEqual(t, "probe length", len(probe.data), 1)
 	expectEqual(t, "probe timestamp echo", probe.timestampEcho, 0)
 
 	answer := s.buildSegment(flagACK, 50, 7, "")
@@ -105,7 +105,7 @@ func TestRebuildContinuesFromThePeersACKAndTimestamp(t *testing.T) {
 	_, err = conn.Write(t.Context(), []byte("23456789"))
 	requireNoError(t, err)
 	data := s.waitForFlags(flagACK | flagPSH)
-	expectEqual(t, "payload", string(data.payload), "789")
+	expectEqual(t, "data", string(data.data), "789")
 	expectEqual(t, "sequence number", data.sequence, toSequence(s.record.LocalISN, 7))
 	if data.timestamp < echo {
 		t.Fatalf("timestamp %d is below the peer's echo %d", data.timestamp, echo)
@@ -274,7 +274,7 @@ func TestOnlyASilentPeerTimesOut(t *testing.T) {
 }
 
 func TestRunOfACKsOpensTheCongestionWindow(t *testing.T) {
-	const initialSegments, segmentBytes = 10, fullPayloadBytes
+	const initialSegments, segmentBytes = 10, fullDataBytes
 	s := newScript(t, Config{})
 	conn := s.openConn(Progress{})
 	_, err := conn.Write(t.Context(), make([]byte, 30*segmentBytes))

@@ -73,7 +73,7 @@ func (m *machine) buildSocketACK() segment {
 	if m.mayMatchCookie(s.getNextOffset()) {
 		start := m.getPaddedOffset(s.peerAck)
 		padded := m.buildSegment(start)
-		padded.payload = make([]byte, s.peerAck-start)
+		padded.data = make([]byte, s.peerAck-start)
 		return padded
 	}
 	return m.buildSegment(s.getNextOffset())

@@ -116,7 +116,7 @@ func TestLinuxListenerGetsNoByteBeforeItHasASocket(t *testing.T) {
 	conn, _ := f.startHandshake(1)
 	var hasSentByte atomic.Bool
 	f.setLoss(func(outbound *segment) bool {
-		hasSentByte.CompareAndSwap(false, len(outbound.payload) > 0)
+		hasSentByte.CompareAndSwap(false, len(outbound.data) > 0)
 		return true
 	})
 	conn.Establish()

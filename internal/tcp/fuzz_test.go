@@ -12,7 +12,7 @@ import (
 
 func TestMalformedPacketsAreCounted(t *testing.T) {
 	s := newScript(t, Config{})
-	syn := s.buildSegment(flagSYN, -1, 0, "payload")
+	syn := s.buildSegment(flagSYN, -1, 0, "data")
 	packet := syn.encodePacket()
 	for index := range packet {
 		corrupted := slices.Clone(packet)
@@ -25,7 +25,7 @@ func TestMalformedPacketsAreCounted(t *testing.T) {
 func FuzzParsePacket(f *testing.F) {
 	for _, seed := range []segment{
 		{flags: flagSYN, mss: 1380, hasWindowScale: true, windowScale: 7, isSACKPermitted: true, hasTimestamp: true},
-		{flags: flagACK, hasTimestamp: true, sack: sackList{[maxSACKBlocks]sackBlock{{1, 2}, {3, 4}}, 2}, payload: []byte("data")},
+		{flags: flagACK, hasTimestamp: true, sack: sackList{[maxSACKBlocks]sackBlock{{1, 2}, {3, 4}}, 2}, data: []byte("data")},
 	} {
 		seed.source, seed.destination = peerAddress, localAddress
 		f.Add(seed.encodePacket())
@@ -35,7 +35,7 @@ func FuzzParsePacket(f *testing.F) {
 		var first, second segment
 		first.parsePacket(packet, true)
 		parseUnreachable(packet)
-		if !first.parsePacket(packet, false) || len(first.payload) > maxMSS {
+		if !first.parsePacket(packet, false) || len(first.data) > maxMSS {
 			return
 		}
 		encoded := first.encodePacket()

@@ -59,7 +59,7 @@ func (h *host) logTrace() {
 			direction, sourceISN, destinationISN = "in ", destinationISN, sourceISN
 		}
 		h.t.Logf("%s %s [%v] offset %d length %d ack %d window %d sack blocks %d timestamp %d echo %d",
-			traced.time.Format("05.000"), direction, s.flags, toOffset(sourceISN, s.sequence, 0), len(s.payload),
+			traced.time.Format("05.000"), direction, s.flags, toOffset(sourceISN, s.sequence, 0), len(s.data),
 			toOffset(destinationISN, s.ack, 0), s.window, s.sack.count, s.timestamp, s.timestampEcho)
 	}
 }

@@ -84,8 +84,8 @@ func buildHostUnreachable(flow Flow, sequence uint32) []byte {
 }
 
 // BuildICMP returns an ICMP packet. parameters is the header's second word: an MTU, or a ping's identifier and sequence number.
-func BuildICMP(source, destination tcpip.Address, kind header.ICMPv4Type, code header.ICMPv4Code, parameters uint32, payload []byte) []byte {
-	ip := append(make(header.IPv4, header.IPv4MinimumSize+header.ICMPv4MinimumSize), payload...)
+func BuildICMP(source, destination tcpip.Address, kind header.ICMPv4Type, code header.ICMPv4Code, parameters uint32, data []byte) []byte {
+	ip := append(make(header.IPv4, header.IPv4MinimumSize+header.ICMPv4MinimumSize), data...)
 	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: packetTTL, Protocol: uint8(header.ICMPv4ProtocolNumber), SrcAddr: source, DstAddr: destination})
 	ip.SetChecksum(^ip.CalculateChecksum())
 	message := header.ICMPv4(ip.Payload())

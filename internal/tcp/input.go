@@ -48,7 +48,7 @@ func (m *machine) handleRun(run []segment) bool {
 func (m *machine) handleSegments(run []segment) {
 	remainingBytes, isPeerAlive := 0, false
 	for index := range run {
-		remainingBytes += len(run[index].payload)
+		remainingBytes += len(run[index].data)
 	}
 	for index := range run {
 		inbound := &run[index]
@@ -70,14 +70,14 @@ func (m *machine) handleSegments(run []segment) {
 		m.handleACK(inbound, ack)
 		// A peer in SYN-RECEIVED sends no segment but a SYN-ACK, and an empty one without a D-SACK block in answer to an old byte.
 		mayBeSYNReceived := m.isProbeAnOldByte && (m.hasRepeatedSYNACK || m.phase == phaseSynchronizing)
-		if !mayBeSYNReceived || inbound.sack.count > 0 || ack > 0 || offset > 0 || len(inbound.payload) > 0 || inbound.hasFlag(flagFIN) {
+		if !mayBeSYNReceived || inbound.sack.count > 0 || ack > 0 || offset > 0 || len(inbound.data) > 0 || inbound.hasFlag(flagFIN) {
 			m.awaitsAcceptance = false
 		}
 		if m.phase == phaseSynchronizing {
 			m.finishSynchronizing(inbound)
 		}
 		m.receiveSegment(inbound, offset, remainingBytes, index+1 < len(run) && inbound.isContinuedBy(&run[index+1]))
-		remainingBytes, isPeerAlive = remainingBytes-len(inbound.payload), true
+		remainingBytes, isPeerAlive = remainingBytes-len(inbound.data), true
 	}
 	if isPeerAlive {
 		m.markPeerAlive()
@@ -182,7 +182,7 @@ func (m *machine) handleInTimeWait(inbound *segment) bool {
 	case m.state.Err != nil:
 		reset := inbound.buildReset()
 		m.sendSegment(&reset)
-	case inbound.hasFlag(flagFIN) || len(inbound.payload) > 0:
+	case inbound.hasFlag(flagFIN) || len(inbound.data) > 0:
 		m.followTimestampEcho(inbound)
 		m.sendACK(sackList{})
 	}

@@ -3,8 +3,8 @@ package tcp
 import "time"
 
 const (
-	// basePayloadBytes fits the smallest MTU that every IPv4 host must accept.
-	basePayloadBytes = minMTU - minHeaderBytes - timestampOptionBytes
+	// baseDataBytes fits the smallest MTU that every IPv4 host must accept.
+	baseDataBytes = minMTU - minHeaderBytes - timestampOptionBytes
 	// After blackHoleLossCount losses of one range, its size is suspected. An outage looks the same, but one probe then restores the size.
 	blackHoleLossCount = 3
 	// A size fails after maxProbeLossCount lost probes, and is tried again after searchRetryInterval.
@@ -14,11 +14,11 @@ const (
 	searchPrecisionBytes = 16
 )
 
-// pathMTU finds the largest payload that reaches the peer, from ICMP errors (RFC 1191),
+// pathMTU finds the largest segment data size that reaches the peer, from ICMP errors (RFC 1191),
 // and where those are dropped by a binary search with ordinary data (RFC 4821).
 type pathMTU struct {
-	// payloadBytes is the size of a full segment. limitBytes follows from the MSS options.
-	payloadBytes, limitBytes int64
+	// dataBytes is the size of a full segment. limitBytes follows from the MSS options.
+	dataBytes, limitBytes int64
 	// failedBytes is the smallest size that has failed. It applies until retryAt.
 	failedBytes int64
 	retryAt     time.Duration
@@ -29,33 +29,33 @@ type pathMTU struct {
 // getProbeBytes returns the size of the next probe, or 0 if none is due.
 func (p *pathMTU) getProbeBytes(now time.Duration) int64 {
 	switch {
-	case p.isProbing || p.payloadBytes == p.limitBytes:
+	case p.isProbing || p.dataBytes == p.limitBytes:
 		return 0
 	case now >= p.retryAt || p.failedBytes > p.limitBytes:
 		return p.limitBytes
-	case p.failedBytes-p.payloadBytes <= searchPrecisionBytes:
+	case p.failedBytes-p.dataBytes <= searchPrecisionBytes:
 		return 0
 	}
-	return (p.payloadBytes + p.failedBytes) / 2
+	return (p.dataBytes + p.failedBytes) / 2
 }
 
-// choosePayloadBytes returns the size limit of a new segment, when availableBytes could be sent.
-func (p *pathMTU) choosePayloadBytes(now time.Duration, availableBytes int64) int64 {
+// chooseDataBytes returns the size limit of a new segment, when availableBytes could be sent.
+func (p *pathMTU) chooseDataBytes(now time.Duration, availableBytes int64) int64 {
 	if probeBytes := p.getProbeBytes(now); probeBytes <= availableBytes {
-		return max(probeBytes, p.payloadBytes)
+		return max(probeBytes, p.dataBytes)
 	}
-	return p.payloadBytes
+	return p.dataBytes
 }
 
 // startProbe reports whether a segment of byteCount bytes is to be sent as the next probe.
 func (p *pathMTU) startProbe(now time.Duration, byteCount int64) bool {
-	isProbe := byteCount > p.payloadBytes && byteCount == p.getProbeBytes(now)
+	isProbe := byteCount > p.dataBytes && byteCount == p.getProbeBytes(now)
 	p.isProbing = p.isProbing || isProbe
 	return isProbe
 }
 
 func (p *pathMTU) recordDelivery(byteCount int64, isProbe bool) {
-	if p.payloadBytes = min(max(p.payloadBytes, byteCount), p.limitBytes); isProbe {
+	if p.dataBytes = min(max(p.dataBytes, byteCount), p.limitBytes); isProbe {
 		p.isProbing, p.lossCount = false, 0
 	}
 }
@@ -70,29 +70,29 @@ func (p *pathMTU) recordProbeLoss(now time.Duration, byteCount int64, isIsolated
 	}
 }
 
-// suspectBlackHole falls back to basePayloadBytes and restarts the search, if the lost byteCount exceeds that.
+// suspectBlackHole falls back to baseDataBytes and restarts the search, if the lost byteCount exceeds that.
 func (p *pathMTU) suspectBlackHole(byteCount int64) {
-	if byteCount > basePayloadBytes {
-		p.payloadBytes, p.retryAt, p.lossCount = basePayloadBytes, 0, 0
+	if byteCount > baseDataBytes {
+		p.dataBytes, p.retryAt, p.lossCount = baseDataBytes, 0, 0
 	}
 }
 
 // handleFragmentationNeeded applies an ICMP error that quotes the segment at sequence, if that is in flight (RFC 5927).
 func (m *machine) handleFragmentationNeeded(sequence uint32, mtu int) {
 	s, f := &m.sender, m.sender.flight
-	offset, payloadBytes := toOffset(m.record.LocalISN, sequence, s.peerAck), m.toPayloadBytes(mtu-minHeaderBytes)
+	offset, dataBytes := toOffset(m.record.LocalISN, sequence, s.peerAck), m.toDataBytes(mtu-minHeaderBytes)
 	if f == nil || offset < s.peerAck || offset >= s.sent || mtu < minHeaderBytes+minMSS {
 		return
 	}
-	if payloadBytes >= f.pathMTU.payloadBytes && !f.pathMTU.isProbing {
+	if dataBytes >= f.pathMTU.dataBytes && !f.pathMTU.isProbing {
 		return
 	}
-	f.pathMTU.payloadBytes = min(f.pathMTU.payloadBytes, payloadBytes)
+	f.pathMTU.dataBytes = min(f.pathMTU.dataBytes, dataBytes)
 	for index := f.scoreboard.ranges.first; index < f.scoreboard.ranges.end; index++ {
-		if sent := f.scoreboard.ranges.getItem(index); sent.packetBytes > payloadBytes {
+		if sent := f.scoreboard.ranges.getItem(index); sent.packetBytes > dataBytes {
 			m.markLost(index, false)
-			sent.packetBytes = payloadBytes // If the packet arrives after all, that must not raise the size.
+			sent.packetBytes = dataBytes // If the packet arrives after all, that must not raise the size.
 		}
 	}
-	f.pathMTU.failedBytes, f.pathMTU.retryAt = payloadBytes+1, m.now+searchRetryInterval
+	f.pathMTU.failedBytes, f.pathMTU.retryAt = dataBytes+1, m.now+searchRetryInterval
 }

@@ -96,7 +96,7 @@ func expectStream(t *testing.T, source io.Reader, expected string) {
 func TestLinuxListenerDoesNotAcceptAProbeAsData(t *testing.T) {
 	f := newCookieFixture(t)
 	conn, _ := f.startHandshake(1)
-	f.setLoss(func(outbound *segment) bool { return len(outbound.payload) == 0 })
+	f.setLoss(func(outbound *segment) bool { return len(outbound.data) == 0 })
 	conn.Establish()
 	conn.RepeatHandshake()
 	f.dropsSegment.Store(nil)
@@ -110,7 +110,7 @@ func TestLinuxListenerDoesNotSkipALostFirstByte(t *testing.T) {
 			f := newCookieFixture(t)
 			conn, _ := f.startHandshake(1)
 			var isFirstByteLost atomic.Bool
-			f.setLoss(func(outbound *segment) bool { return isFirstByteLost.CompareAndSwap(false, len(outbound.payload) > 0) })
+			f.setLoss(func(outbound *segment) bool { return isFirstByteLost.CompareAndSwap(false, len(outbound.data) > 0) })
 			conn.Establish()
 			f.writeAndClose(conn, writes...)
 			expectStream(t, f.acceptConnection(), writes[0]+writes[1])

@@ -110,6 +110,6 @@ func (m *machine) sendProbe() {
 // Linux does not reliably answer an empty segment with an old timestamp.
 func (m *machine) sendOldByte() {
 	probe := m.buildSegment(m.getPaddedOffset(m.sender.peerAck - 1))
-	probe.payload, m.isProbeAnOldByte = []byte{0}, true
+	probe.data, m.isProbeAnOldByte = []byte{0}, true
 	m.sendSegment(&probe)
 }

@@ -118,8 +118,8 @@ func (m *machine) commitBytes(saved, credit int64) {
 	}
 }
 
-// receiveSegment takes the payload and FIN of a segment at offset. runBytes is
-// the payload size of this and the following segments of the run. If isContinued, the next one's SACK block will cover this one.
+// receiveSegment takes the data and FIN of a segment at offset. runBytes is
+// the data size of this and the following segments of the run. If isContinued, the next one's SACK block will cover this one.
 func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, isContinued bool) {
 	r := &m.receiver
 	if inbound.hasTimestamp && !r.isACKDue && offset <= r.next && int32(inbound.timestamp-r.recentTimestamp) > 0 {
@@ -128,12 +128,12 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if m.config.IsEndHost && len(r.heldACKs) > 0 && offset < r.acked {
 		m.sendACK(sackList{}) // An application may withhold ACKs for any time, and the answer to a probe must not wait for them.
 	}
-	end := offset + int64(len(inbound.payload))
+	end := offset + int64(len(inbound.data))
 	if isNewFIN := inbound.hasFlag(flagFIN) && r.finOffset == noFIN; r.isPaused && offset < r.next && end <= r.next && !isNewFIN {
 		m.repeatZeroWindow() // The answer to a retransmission or a probe must not wait for the commit.
 		return
 	}
-	if len(inbound.payload) == 0 && !inbound.hasFlag(flagFIN) {
+	if len(inbound.data) == 0 && !inbound.hasFlag(flagFIN) {
 		// Keepalives and window probes are one below SND.UNA. Other old ACKs are just reordered.
 		if offset < r.acked {
 			m.holdACK(sackList{})
@@ -148,12 +148,12 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if inbound.hasFlag(flagFIN) && r.finOffset == noFIN && r.next <= end && end <= limit {
 		r.finOffset = end
 	}
-	if m.isRecovered && offset == r.next && offset == r.windowEnd && len(inbound.payload) > 1 { // One byte is a window probe.
-		r.inheritedSegment, r.hasInheritedFIN = append(r.inheritedSegment[:0], inbound.payload...), inbound.hasFlag(flagFIN)
+	if m.isRecovered && offset == r.next && offset == r.windowEnd && len(inbound.data) > 1 { // One byte is a window probe.
+		r.inheritedSegment, r.hasInheritedFIN = append(r.inheritedSegment[:0], inbound.data...), inbound.hasFlag(flagFIN)
 	}
 	previousNext, hadHole := r.next, r.outOfOrder.byteCount > 0
 	if start := max(offset, r.next); start < min(end, limit) {
-		data := inbound.payload[start-offset : min(end, limit)-offset]
+		data := inbound.data[start-offset : min(end, limit)-offset]
 		if start == r.next {
 			m.appendData(data, int(min(int64(runBytes), limit-start)))
 		} else if !r.outOfOrder.insertData(&m.chunks, start, data) {

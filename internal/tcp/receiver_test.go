@@ -46,7 +46,7 @@ func TestDataIsSentAtOnceWithTheCommittedACK(t *testing.T) {
 	_, err := conn.Write(t.Context(), []byte("reply"))
 	requireNoError(t, err)
 	outbound := s.waitForSegment()
-	expectEqual(t, "payload", string(outbound.payload), "reply")
+	expectEqual(t, "data", string(outbound.data), "reply")
 	expectEqual(t, "ACK number", outbound.ack, toSequence(s.record.PeerISN, 0))
 }
 

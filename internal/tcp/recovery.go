@@ -100,7 +100,7 @@ func (m *machine) handleACK(inbound *segment, ack int64) {
 		for echoAge := m.getEchoAge(inbound); ranges.getCount() > 0 && ranges.getItem(ranges.first).end <= ack; ranges.popItem() {
 			m.markDelivered(ranges.first, previousACK, echoAge)
 		}
-	} else if ranges.getCount() > 0 && len(inbound.payload) == 0 && inbound.sack.count == 0 && s.peerWindowEnd == previousWindowEnd {
+	} else if ranges.getCount() > 0 && len(inbound.data) == 0 && inbound.sack.count == 0 && s.peerWindowEnd == previousWindowEnd {
 		if f.recovery.duplicateACKCount++; f.recovery.duplicateACKCount == duplicateACKThreshold && !ranges.getItem(ranges.first).isRetransmitted {
 			m.markLost(ranges.first, true)
 		}
@@ -168,7 +168,7 @@ func (m *machine) markLost(index int64, mayBeCongestion bool) {
 		sent.isMTUProbe = false
 		f.pathMTU.recordProbeLoss(m.now, sent.packetBytes, f.scoreboard.lostCount <= maxSparseLossCount)
 	}
-	if sent.end > m.sender.peerWindowEnd || sent.packetBytes > f.pathMTU.payloadBytes {
+	if sent.end > m.sender.peerWindowEnd || sent.packetBytes > f.pathMTU.dataBytes {
 		return
 	}
 	if sent.lossCount++; sent.lossCount >= blackHoleLossCount {
@@ -213,7 +213,7 @@ func (m *machine) getRetransmissionTimeout() time.Duration {
 	timeout := smoothed + max(margin, minRetransmissionTimeout)
 	if smoothed == 0 {
 		timeout = min(timeout+2*m.sender.handshakeDuration, maxInitialTimeout)
-	} else if f.recovery.timeoutCount == 0 && m.sender.sent-m.sender.peerAck > f.pathMTU.payloadBytes { // The peer delays no ACK.
+	} else if f.recovery.timeoutCount == 0 && m.sender.sent-m.sender.peerAck > f.pathMTU.dataBytes { // The peer delays no ACK.
 		timeout = min(timeout, smoothed+max(margin, smoothed, minTailProbeTimeout))
 	}
 	return min(timeout<<min(max(f.recovery.timeoutCount-1, 0), maxBackoffCount), max(maxRetransmissionTimeout, 2*min(f.controller.GetMinRoundTrip(), maxRoundTrip)))

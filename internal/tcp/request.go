@@ -22,7 +22,7 @@ type Request struct {
 	OnRepeat func()
 
 	stack *Stack
-	// first is the segment that raised the request, without its payload.
+	// first is the segment that raised the request, without its data.
 	first segment
 	// rejectsCopies is set by RefuseOnce.
 	rejectsCopies bool
@@ -139,7 +139,7 @@ func (s *Stack) addRequest(inbound *segment) *Request {
 		return nil
 	}
 	request := &Request{Flow: flow, stack: s, first: *inbound}
-	request.first.payload = nil
+	request.first.data = nil
 	s.requests[flow] = request
 	delete(s.refusals, flow)
 	s.requestCountByPeer[flow.Peer.Addr()]++

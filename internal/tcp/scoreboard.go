@@ -18,7 +18,7 @@ const (
 type sentRange struct {
 	start, end int64
 	packet     congestion.Packet
-	// serial is the index of the transmission, and packetBytes the payload size of its largest packet.
+	// serial is the index of the transmission, and packetBytes the data size of its largest packet.
 	serial, packetBytes int64
 	// nextIndex, in a delivered range, is an index up to which all ranges are delivered.
 	nextIndex int64

@@ -67,10 +67,10 @@ func (s *script) discardOutput() {
 	}
 }
 
-func (s *script) buildSegment(flags header.TCPFlags, offset, ack int64, payload string) segment {
+func (s *script) buildSegment(flags header.TCPFlags, offset, ack int64, data string) segment {
 	return segment{
 		source: s.record.Flow.Peer, destination: s.record.Flow.Local, flags: flags, window: math.MaxUint16,
-		sequence: toSequence(s.record.PeerISN, offset), ack: toSequence(s.record.LocalISN, ack), payload: []byte(payload),
+		sequence: toSequence(s.record.PeerISN, offset), ack: toSequence(s.record.LocalISN, ack), data: []byte(data),
 	}
 }
 
@@ -82,8 +82,8 @@ func (s *script) sendSegments(segments ...segment) {
 	s.stack.Input(packets)
 }
 
-func (s *script) sendData(offset int64, payload string) {
-	s.sendSegments(s.buildSegment(flagACK, offset, 0, payload))
+func (s *script) sendData(offset int64, data string) {
+	s.sendSegments(s.buildSegment(flagACK, offset, 0, data))
 }
 
 func (s *script) waitForSegment() segment {

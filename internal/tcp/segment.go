@@ -58,7 +58,7 @@ type segment struct {
 	windowScale                     uint8
 	hasWindowScale, isSACKPermitted bool
 
-	payload []byte
+	data []byte
 }
 
 func (s *segment) hasFlag(flags header.TCPFlags) bool {
@@ -72,7 +72,7 @@ func (s *segment) getInboundFlow() Flow {
 
 // isContinuedBy reports whether next has the bytes that follow those of s.
 func (s *segment) isContinuedBy(next *segment) bool {
-	return len(next.payload) > 0 && next.sequence == s.sequence+uint32(len(s.payload))
+	return len(next.data) > 0 && next.sequence == s.sequence+uint32(len(s.data))
 }
 
 func getAddresses(ip header.IPv4, tcp header.TCP) (source, destination netip.AddrPort) {
@@ -80,7 +80,7 @@ func getAddresses(ip header.IPv4, tcp header.TCP) (source, destination netip.Add
 		netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.DestinationAddressSlice())), tcp.DestinationPort())
 }
 
-// parsePacket decodes packet into s, whose payload then aliases it. It returns
+// parsePacket decodes packet into s, whose data then aliases it. It returns
 // false unless packet is a well-formed, unfragmented IPv4 TCP packet.
 func (s *segment) parsePacket(packet []byte, verifiesChecksums bool) bool {
 	ip := header.IPv4(packet)
@@ -99,7 +99,7 @@ func (s *segment) parsePacket(packet []byte, verifiesChecksums bool) bool {
 		ack:      tcp.AckNumber(),
 		flags:    tcp.Flags(),
 		window:   tcp.WindowSize(),
-		payload:  tcp.Payload(),
+		data:     tcp.Payload(),
 	}
 	s.source, s.destination = getAddresses(ip, tcp)
 	if s.hasFlag(flagSYN) {
@@ -130,13 +130,13 @@ func computeTCPChecksum(ip header.IPv4) uint16 {
 
 // encodePacket returns the segment as a new packet.
 func (s *segment) encodePacket() []byte {
-	return s.appendPacket(make([]byte, 0, minHeaderBytes+header.TCPOptionsMaximumSize+len(s.payload)))
+	return s.appendPacket(make([]byte, 0, minHeaderBytes+header.TCPOptionsMaximumSize+len(s.data)))
 }
 
 // appendPacket appends the segment to buffer as a packet with valid checksums.
 func (s *segment) appendPacket(buffer []byte) []byte {
 	start := len(buffer)
-	buffer = append(s.appendHeaders(buffer, len(s.payload)), s.payload...)
+	buffer = append(s.appendHeaders(buffer, len(s.data)), s.data...)
 	setTCPChecksum(buffer[start:])
 	return buffer
 }
@@ -145,15 +145,15 @@ func setTCPChecksum(ip header.IPv4) {
 	header.TCP(ip.Payload()).SetChecksum(^computeTCPChecksum(ip))
 }
 
-// appendHeaders appends the IP and TCP headers. The caller appends payloadBytes, and calls setTCPChecksum.
-func (s *segment) appendHeaders(buffer []byte, payloadBytes int) []byte {
+// appendHeaders appends the IP and TCP headers. The caller appends dataBytes, and calls setTCPChecksum.
+func (s *segment) appendHeaders(buffer []byte, dataBytes int) []byte {
 	start := len(buffer)
 	buffer = s.appendOptions(append(buffer, make([]byte, minHeaderBytes)...))
 	tcpHeaderBytes := len(buffer) - start - header.IPv4MinimumSize
 
 	ip := header.IPv4(buffer[start:])
 	ip.Encode(&header.IPv4Fields{
-		TotalLength: uint16(len(ip) + payloadBytes),
+		TotalLength: uint16(len(ip) + dataBytes),
 		Flags:       header.IPv4FlagDontFragment,
 		TTL:         packetTTL,
 		Protocol:    uint8(header.TCPProtocolNumber),

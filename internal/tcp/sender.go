@@ -66,10 +66,10 @@ func newSender(progress Progress) sender {
 
 func (m *machine) getFlight() *flight {
 	if m.sender.flight == nil {
-		payloadBytes := m.toPayloadBytes(min(int(m.record.PeerMSS), m.config.getMSS()))
+		dataBytes := m.toDataBytes(min(int(m.record.PeerMSS), m.config.getMSS()))
 		m.sender.flight = &flight{
-			controller:     congestion.New(congestion.Config{PacketBytes: int(payloadBytes)}),
-			pathMTU:        pathMTU{payloadBytes: payloadBytes, limitBytes: payloadBytes},
+			controller:     congestion.New(congestion.Config{PacketBytes: int(dataBytes)}),
+			pathMTU:        pathMTU{dataBytes: dataBytes, limitBytes: dataBytes},
 			recovery:       recovery{retransmissionDeadline: noDeadline, reorderDeadline: noDeadline},
 			pacingDeadline: noDeadline,
 		}
@@ -77,8 +77,8 @@ func (m *machine) getFlight() *flight {
 	return m.sender.flight
 }
 
-// toPayloadBytes returns the payload size of a full segment.
-func (m *machine) toPayloadBytes(mss int) int64 {
+// toDataBytes returns the data size of a full segment.
+func (m *machine) toDataBytes(mss int) int64 {
 	if m.record.HasTimestamps {
 		mss -= timestampOptionBytes
 	}
@@ -137,7 +137,7 @@ func (m *machine) writeData(data []byte) (int, error) {
 	if data = data[skippedBytes:]; len(data) > 0 {
 		f := m.getFlight()
 		if space := m.getWritableBytes(); space < int64(len(data)) {
-			data = data[:space-space%f.pathMTU.payloadBytes]
+			data = data[:space-space%f.pathMTU.dataBytes]
 		}
 		f.buffer.writeData(s.written, data)
 		s.written += int64(len(data))
@@ -195,7 +195,7 @@ func (s *sender) hasExpiredBytes() bool {
 // it has unacknowledged bytes that SetSendExpiry suspends, or whose connection has ended.
 func (s *Stack) IsPacketExpired(packet []byte) bool {
 	var outbound segment
-	if !outbound.parsePacket(packet, false) || len(outbound.payload) == 0 {
+	if !outbound.parsePacket(packet, false) || len(outbound.data) == 0 {
 		return false
 	}
 	conn := s.conns[Flow{Local: outbound.source, Peer: outbound.destination}]
@@ -203,7 +203,7 @@ func (s *Stack) IsPacketExpired(packet []byte) bool {
 		return true
 	}
 	m := &conn.machine
-	end := toOffset(m.record.LocalISN, outbound.sequence, m.sender.peerAck) + int64(len(outbound.payload))
+	end := toOffset(m.record.LocalISN, outbound.sequence, m.sender.peerAck) + int64(len(outbound.data))
 	return end > m.sender.peerAck && (m.phase >= phaseTimeWait || m.sender.hasExpiredBytes())
 }
 
@@ -243,7 +243,7 @@ func (m *machine) sendData() {
 		f.recovery.retransmissionDeadline = m.now + m.getRetransmissionTimeout()
 	}
 	// The writer is woken once it can double the unsent bytes.
-	if m.getWritableBytes() >= max(s.written-s.sent, f.pathMTU.payloadBytes) {
+	if m.getWritableBytes() >= max(s.written-s.sent, f.pathMTU.dataBytes) {
 		m.events |= EventWritable
 	}
 }
@@ -258,7 +258,7 @@ func (m *machine) getNewRangeEnd() int64 {
 		return s.sent
 	}
 	dataEnd := min(s.written, s.finOffset)
-	end := min(dataEnd, s.sent+f.pathMTU.choosePayloadBytes(m.now, min(dataEnd, s.peerWindowEnd)-s.sent))
+	end := min(dataEnd, s.sent+f.pathMTU.chooseDataBytes(m.now, min(dataEnd, s.peerWindowEnd)-s.sent))
 	if end > max(s.peerWindowEnd, s.sent) {
 		if hasUnackedRange { // This avoids the silly window syndrome.
 			return s.sent
@@ -278,7 +278,7 @@ func (m *machine) transmitRange(index int64, mayProbeMTU bool) {
 	start, dataEnd := max(sent.start, s.peerAck), min(sent.end, s.finOffset)
 	sent.isMTUProbe = mayProbeMTU && f.pathMTU.startProbe(m.now, dataEnd-start)
 	if sent.packetBytes = dataEnd - start; !sent.isMTUProbe {
-		sent.packetBytes = min(sent.packetBytes, f.pathMTU.payloadBytes)
+		sent.packetBytes = min(sent.packetBytes, f.pathMTU.dataBytes)
 	}
 	f.scoreboard.recordTransmission(index, f.controller.RecordSend(m.now, sent.getLength(), f.scoreboard.inFlightBytes))
 	if start == s.finOffset && m.mayMatchCookie(start) {
@@ -287,7 +287,7 @@ func (m *machine) transmitRange(index int64, mayProbeMTU bool) {
 		return
 	}
 
-	packetBytes := max(sent.packetBytes, f.pathMTU.payloadBytes)
+	packetBytes := max(sent.packetBytes, f.pathMTU.dataBytes)
 	outbound, output := m.buildSegment(start), m.getOutput()
 	for isLast := false; !isLast; {
 		if start < dataEnd {

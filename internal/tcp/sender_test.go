@@ -65,7 +65,7 @@ func TestSenderResumesAtFullRateAndSizeAfterAnOutage(t *testing.T) {
 			s.lossRate = 0.01
 			endOutage(s)
 			expectRange(t, "utilization in the first second", s.measureUtilization(time.Second), 0.7, 1.2)
-			expectEqual(t, "payloadBytes", s.sender.machine.sender.flight.pathMTU.payloadBytes, fullPayloadBytes)
+			expectEqual(t, "dataBytes", s.sender.machine.sender.flight.pathMTU.dataBytes, fullDataBytes)
 		})
 	}
 }
@@ -76,7 +76,7 @@ func TestLateACKsCauseOnlyProbes(t *testing.T) {
 	s.scheduler.RunFor(300 * ms)
 	s.receiver.linkFreeAt = s.scheduler.Now() + 95*ms
 	s.expectCompletion(time.Minute)
-	expectRange(t, "retransmitted bytes", float64(s.sender.sentBytes-s.sender.streamBytes), fullPayloadBytes, 3*fullPayloadBytes)
+	expectRange(t, "retransmitted bytes", float64(s.sender.sentBytes-s.sender.streamBytes), fullDataBytes, 3*fullDataBytes)
 }
 
 func TestSenderFindsThePathMTUWithoutICMP(t *testing.T) {
@@ -86,13 +86,13 @@ func TestSenderFindsThePathMTUWithoutICMP(t *testing.T) {
 
 		s := startSimulation(t, path, 1, unlimitedBytes)
 		s.scheduler.RunFor(5 * time.Second)
-		discovery, payloadBytes := &s.sender.machine.sender.flight.pathMTU, float64(fullPayloadBytes-tunnelMTU+mtu)
-		expectRange(t, "payloadBytes", float64(discovery.payloadBytes), payloadBytes-searchPrecisionBytes, payloadBytes)
+		discovery, dataBytes := &s.sender.machine.sender.flight.pathMTU, float64(fullDataBytes-tunnelMTU+mtu)
+		expectRange(t, "dataBytes", float64(discovery.dataBytes), dataBytes-searchPrecisionBytes, dataBytes)
 		s.mtu, s.receiver.windowBytes = 0, 0
 		s.scheduler.RunFor(searchRetryInterval)
 		s.receiver.windowBytes = maxBufferBytes
 		s.scheduler.RunFor(5 * time.Second)
-		expectEqual(t, "payloadBytes after the path has changed", discovery.payloadBytes, fullPayloadBytes)
+		expectEqual(t, "dataBytes after the path has changed", discovery.dataBytes, fullDataBytes)
 	}
 }
 
@@ -103,9 +103,9 @@ func TestMTUFromAnICMPErrorExpires(t *testing.T) {
 	s.sender.runStep(func(m *machine) {
 		m.handleFragmentationNeeded(toSequence(m.record.LocalISN, m.sender.peerAck), tunnelMTU-100)
 	})
-	for _, expected := range []int64{fullPayloadBytes - 100, fullPayloadBytes} {
+	for _, expected := range []int64{fullDataBytes - 100, fullDataBytes} {
 		s.scheduler.RunFor(searchRetryInterval * 2 / 3)
-		expectEqual(t, "payloadBytes", s.sender.machine.sender.flight.pathMTU.payloadBytes, expected)
+		expectEqual(t, "dataBytes", s.sender.machine.sender.flight.pathMTU.dataBytes, expected)
 	}
 }
 
@@ -179,7 +179,7 @@ func FuzzSender(f *testing.F) {
 		for fields := range slices.Chunk(input[:len(input)-len(input)%6], 6) {
 			s.sender.runStep(func(m *machine) {
 				getSequence := func(field byte) uint32 {
-					return toSequence(m.record.LocalISN, min(m.sender.peerAck+int64(int8(field))*fullPayloadBytes/4, m.sender.written))
+					return toSequence(m.record.LocalISN, min(m.sender.peerAck+int64(int8(field))*fullDataBytes/4, m.sender.written))
 				}
 				ack := segment{flags: flagACK, sequence: toSequence(m.record.PeerISN, 1), ack: getSequence(fields[1]), window: uint16(fields[2])}
 				ack.hasTimestamp, ack.timestampEcho = true, m.getTimestamp()-uint32(fields[5])
@@ -221,7 +221,7 @@ func checkScoreboard(t *testing.T, s *sender) {
 
 func TestSlowFirstACKDoesNotSlowLaterRecovery(t *testing.T) {
 	for _, lacksOptions := range []bool{false, true} {
-		s := startSimulation(t, simulatedPath{roundTrip: 20 * time.Second, lacksOptions: lacksOptions}, 1, 20*fullPayloadBytes)
+		s := startSimulation(t, simulatedPath{roundTrip: 20 * time.Second, lacksOptions: lacksOptions}, 1, 20*fullDataBytes)
 		s.scheduler.RunFor(39 * time.Second)
 		s.lossRate = 1
 		s.scheduler.RunFor(20 * time.Second)

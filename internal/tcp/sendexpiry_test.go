@@ -21,7 +21,7 @@ func TestExpiredBytesAreReplacedByProbes(t *testing.T) {
 			})
 		}
 		for range 2 {
-			expectEqual(t, "payload after the expiry", string(s.waitForSegment().payload), "\x00")
+			expectEqual(t, "data after the expiry", string(s.waitForSegment().data), "\x00")
 		}
 		// An ACK shows that the bytes arrived in time, so the stream continues.
 		s.sendSegments(s.buildSegment(flagACK, 0, 4, ""))
@@ -29,7 +29,7 @@ func TestExpiredBytesAreReplacedByProbes(t *testing.T) {
 			s.discardOutput()
 			_, err = conn.Write(t.Context(), []byte("next"))
 			requireNoError(t, err)
-			expectEqual(t, "payload after the ACK", string(s.waitForSegment().payload), "next")
+			expectEqual(t, "data after the ACK", string(s.waitForSegment().data), "next")
 		}
 	}
 }
@@ -48,7 +48,7 @@ func TestOnlyPacketsWithUnacknowledgedBytesExpire(t *testing.T) {
 		s.discardOutput()
 	})
 	probe, ack := s.waitForSegment(), data
-	ack.payload = nil
+	ack.data = nil
 	expectEqual(t, "expiry of overdue bytes", s.stack.IsPacketExpired(data.encodePacket()), true)
 	expectEqual(t, "expiry of a probe", s.stack.IsPacketExpired(probe.encodePacket()), false)
 	conn.Abort()

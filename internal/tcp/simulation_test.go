@@ -124,7 +124,7 @@ func (h *simulatedHost) sendPackets(packets [][]byte) {
 		if !run[0].parsePacket(packet, true) {
 			continue // ICMP
 		}
-		h.sentBytes += int64(len(run[0].payload))
+		h.sentBytes += int64(len(run[0].data))
 		h.outputChecksum = crc32.Update(h.outputChecksum, crc32.IEEETable, packet)
 		if h.random.Float64() < h.lossRate || len(packet) > cmp.Or(h.mtu, tunnelMTU) || h.linkFreeAt > now+100*time.Millisecond {
 			continue
@@ -139,7 +139,7 @@ func (h *simulatedHost) sendPackets(packets [][]byte) {
 func (s *simulation) measureUtilization(duration time.Duration) float64 {
 	initialBytes := s.receiver.readBytes
 	s.scheduler.RunFor(duration)
-	return float64(s.receiver.readBytes-initialBytes) / duration.Seconds() / (s.rate * fullPayloadBytes / tunnelMTU)
+	return float64(s.receiver.readBytes-initialBytes) / duration.Seconds() / (s.rate * fullDataBytes / tunnelMTU)
 }
 
 func (s *simulation) expectCompletion(timeout time.Duration) {

@@ -77,7 +77,7 @@ func saveCheckpoint(config Config, encodePart func() []byte, position Position) 
 }
 
 // reserveName is a file of zeros, for a disk that another program has filled. Only a checkpoint frees segments, so it takes this
-// file's space. The file's last quarter of a segment is for the records that free payloads.
+// file's space. The file's last quarter of a segment is for the records that free bodies.
 const reserveName = "reserve"
 
 func (l *Log) countCheckpointReserveBytes(checkpointBytes int) int64 {

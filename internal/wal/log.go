@@ -1,6 +1,6 @@
 // Package wal is a node's one segment log, and the checkpoint that lets it be cut.
 //
-// A record has small metadata, which is replayed at start, and a payload, which
+// A record has small metadata, which is replayed at start, and a body, which
 // is written once and read back by Location. Records are group-committed: one
 // batch is written and synced while the next collects. Records of one stream
 // keep their order. Small records go first, with their predecessors, so a small
@@ -87,19 +87,19 @@ func (q *queue) popRecord() *record {
 }
 
 type record struct {
-	metadata, payload []byte
-	location          Location
-	done              func(Location)
+	metadata, body []byte
+	location       Location
+	done           func(Location)
 }
 
-func (r *record) countBytes() int { return headerBytes + len(r.metadata) + len(r.payload) }
+func (r *record) countBytes() int { return headerBytes + len(r.metadata) + len(r.body) }
 
 // Append calls done, later, once the record is durable.
-func (l *Log) Append(stream uint64, metadata, payload []byte, done func(Location)) {
+func (l *Log) Append(stream uint64, metadata, body []byte, done func(Location)) {
 	if l.queues[stream] == nil {
 		l.queues[stream] = &queue{stream: stream}
 	}
-	next, q := &record{metadata: metadata, payload: payload, done: done}, l.queues[stream]
+	next, q := &record{metadata: metadata, body: body, done: done}, l.queues[stream]
 	q.records, q.byteCount, l.pendingBytes = append(q.records, next), q.byteCount+next.countBytes(), l.pendingBytes+next.countBytes()
 	if next.countBytes() <= maxSmallRecordBytes {
 		q.urgentCount = len(q.records)
@@ -232,13 +232,13 @@ func (w *segmentWriter) writeBatch(directory vfs.FS, start Position, batch []*re
 	position := start
 	w.end = Position{}
 	for _, next := range batch {
-		head := header{uint32(len(next.metadata)), uint32(len(next.payload)), crc32.Checksum(next.payload, castagnoli), start.Offset}
-		for _, part := range [...][]byte{head.encode(position, next.metadata), next.metadata, next.payload} {
+		head := header{uint32(len(next.metadata)), uint32(len(next.body)), crc32.Checksum(next.body, castagnoli), start.Offset}
+		for _, part := range [...][]byte{head.encode(position, next.metadata), next.metadata, next.body} {
 			if _, err := w.file.Write(part); err != nil {
 				return err
 			}
 		}
-		next.location = head.locatePayload(position)
+		next.location = head.locateBody(position)
 		position.Offset += uint32(next.countBytes())
 	}
 	if err := w.file.Sync(); err != nil {

@@ -15,7 +15,7 @@ import (
 
 const testStreamCount = 3
 
-// testLog numbers each stream's records from 0, and derives their payloads from their metadata.
+// testLog numbers each stream's records from 0, and derives their bodies from their metadata.
 type testLog struct {
 	*Log
 	*loop.Scheduler
@@ -47,14 +47,14 @@ func (l *testLog) restartProcess() (recovered Recovered, err error) {
 	return recovered, err
 }
 
-func buildPayload(metadata []byte, byteCount int) []byte {
+func buildBody(metadata []byte, byteCount int) []byte {
 	return bytes.Repeat(append([]byte{0xff}, metadata...), byteCount/4+1)[:byteCount]
 }
 
-func (l *testLog) appendRecord(stream byte, payloadBytes int) {
+func (l *testLog) appendRecord(stream byte, bodyBytes int) {
 	metadata := binary.BigEndian.AppendUint16([]byte{stream}, l.appendedCounts[stream])
 	l.appendedCounts[stream]++
-	l.Append(uint64(stream), metadata, buildPayload(metadata, payloadBytes), func(Location) { l.completedCounts[stream]++ })
+	l.Append(uint64(stream), metadata, buildBody(metadata, bodyBytes), func(Location) { l.completedCounts[stream]++ })
 }
 
 // requirePrefix restarts, and checks that each stream is gapless and includes every completed record.
@@ -70,9 +70,9 @@ func (l *testLog) requirePrefix() {
 	}
 	for _, replayed := range recovered.Records {
 		stream, number := replayed.Metadata[0], binary.BigEndian.Uint16(replayed.Metadata[1:])
-		payload, err := ReadPayload(l.disk, replayed.Payload)
-		if err != nil || number != counts[stream] || !bytes.Equal(payload, buildPayload(replayed.Metadata, len(payload))) {
-			l.t.Fatalf("stream %d replayed record %d, expected %d with its payload: %v", stream, number, counts[stream], err)
+		body, err := ReadBody(l.disk, replayed.Body)
+		if err != nil || number != counts[stream] || !bytes.Equal(body, buildBody(replayed.Metadata, len(body))) {
+			l.t.Fatalf("stream %d replayed record %d, expected %d with its body: %v", stream, number, counts[stream], err)
 		}
 		counts[stream]++
 	}
@@ -106,11 +106,11 @@ func TestCrashKeepsEveryCompletedRecord(t *testing.T) {
 }
 
 func TestEveryBitFlipBeforeTheLastBatchIsDetected(t *testing.T) {
-	const payloadBytes, recordBytes = 20, headerBytes + 3 + 20
+	const bodyBytes, recordBytes = 20, headerBytes + 3 + 20
 	for bitIndex := range 2 * recordBytes * 8 {
 		l := newTestLog(t, 1)
 		for range 3 {
-			l.appendRecord(0, payloadBytes)
+			l.appendRecord(0, bodyBytes)
 			l.RunFor(time.Second)
 		}
 		l.disk.ModifyFile(formatSegmentName(1), func(data []byte) []byte {
@@ -119,7 +119,7 @@ func TestEveryBitFlipBeforeTheLastBatchIsDetected(t *testing.T) {
 		})
 		recovered, err := l.restartProcess()
 		for _, replayed := range recovered.Records {
-			_, readErr := ReadPayload(l.disk, replayed.Payload)
+			_, readErr := ReadBody(l.disk, replayed.Body)
 			err = errors.Join(err, readErr)
 		}
 		if !errors.Is(err, ErrCorrupt) {
@@ -213,7 +213,7 @@ func FuzzOpenIsRepeatable(f *testing.F) {
 		if err != nil {
 			return
 		}
-		isSame := func(a, b Record) bool { return a.Payload == b.Payload && bytes.Equal(a.Metadata, b.Metadata) }
+		isSame := func(a, b Record) bool { return a.Body == b.Body && bytes.Equal(a.Metadata, b.Metadata) }
 		if _, second, err := Open(config); err != nil || !slices.EqualFunc(first.Records, second.Records, isSame) {
 			t.Fatalf("a second Open returned %v and %v, expected %v", second.Records, err, first.Records)
 		}

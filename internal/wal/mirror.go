@@ -12,7 +12,7 @@ import (
 )
 
 // A record cannot be replayed without the metadata of all earlier ones. So a log that no peer can repair keeps
-// a mirror of each segment after the checkpoint, without the payloads, and damage to one file loses only the payloads in it.
+// a mirror of each segment after the checkpoint, without the bodies, and damage to one file loses only the bodies in it.
 // An entry of a mirror is a record's offset, header and metadata. It is written after the record is durable, so it is never that of a torn write.
 
 const (
@@ -25,12 +25,12 @@ func formatMirrorName(segment uint32) string { return fmt.Sprintf(mirrorNameForm
 func (c *Config) hasMirrors() bool { return c.IsOnlyCopy }
 
 func (r Record) getPosition() Position {
-	return Position{r.Payload.Segment, r.Payload.Offset - uint32(headerBytes+len(r.Metadata))}
+	return Position{r.Body.Segment, r.Body.Offset - uint32(headerBytes+len(r.Metadata))}
 }
 
 func appendMirrorEntry(buffer []byte, mirrored Record) []byte {
 	position := mirrored.getPosition()
-	head := header{metadataBytes: uint32(len(mirrored.Metadata)), payloadBytes: mirrored.Payload.Length, payloadChecksum: mirrored.Payload.Checksum}
+	head := header{metadataBytes: uint32(len(mirrored.Metadata)), bodyBytes: mirrored.Body.Length, bodyChecksum: mirrored.Body.Checksum}
 	return append(append(binary.LittleEndian.AppendUint32(buffer, position.Offset), head.encode(position, mirrored.Metadata)...), mirrored.Metadata...)
 }
 
@@ -61,8 +61,8 @@ func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
 			continue
 		}
 		if head, metadata, isValid := decodeHeader(encoded, position, recordVersion); isValid {
-			payload := head.locatePayload(position)
-			loaded.byOffset[position.Offset], loaded.endOffset = Record{metadata, payload}, payload.Offset+payload.Length
+			body := head.locateBody(position)
+			loaded.byOffset[position.Offset], loaded.endOffset = Record{metadata, body}, body.Offset+body.Length
 			data = encoded[headerBytes+len(metadata):]
 			validBytes += mirrorOffsetBytes + headerBytes + len(metadata)
 		}
@@ -78,7 +78,7 @@ func (l *Log) saveMirrors(firstSegment uint32, records []Record) error {
 	}
 	expected := map[uint32][]byte{}
 	for _, replayed := range records {
-		expected[replayed.Payload.Segment] = appendMirrorEntry(expected[replayed.Payload.Segment], replayed)
+		expected[replayed.Body.Segment] = appendMirrorEntry(expected[replayed.Body.Segment], replayed)
 	}
 	for segment := min(firstSegment, l.end.Segment); segment <= l.end.Segment; segment++ {
 		file := vfs.AtomicFile{FS: l.config.FS, Name: formatMirrorName(segment)}

@@ -28,8 +28,8 @@ func checkDamageToOneFile(t *testing.T, mayRollBack bool) {
 	l := newTestLog(t, 1)
 	l.isOnlyCopy, l.mayRollBack = true, mayRollBack
 	l.requirePrefix()
-	for index, payloadBytes := range []int{100, 0, 5000, 20, 0, 4500, 100, 0, 100} {
-		l.appendRecord(0, payloadBytes)
+	for index, bodyBytes := range []int{100, 0, 5000, 20, 0, 4500, 100, 0, 100} {
+		l.appendRecord(0, bodyBytes)
 		if l.RunFor(time.Second); index == 0 {
 			l.StartCheckpoint(func(uint32) bool { return true })(buildEncoders([]byte("state")), func(error) {})
 		}

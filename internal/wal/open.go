@@ -20,14 +20,14 @@ type Recovered struct {
 	Records []Record
 	// Damage, if not nil, is why the log was rolled back.
 	Damage error
-	// RestoredCount is the number of damaged Records that were taken from a mirror. Their payloads may be unreadable.
+	// RestoredCount is the number of damaged Records that were taken from a mirror. Their bodies may be unreadable.
 	RestoredCount int
 }
 
 // Record is a replayed record.
 type Record struct {
 	Metadata []byte
-	Payload  Location
+	Body     Location
 }
 
 // Open reads the checkpoint and the records after it, and cuts off a batch that
@@ -206,13 +206,13 @@ func (l *Log) scanSegment(position Position, isLast bool, mirrored mirror, recov
 	data = append(data, make([]byte, max(int(mirrored.endOffset)-len(data), 0))...)
 	for int(position.Offset) < len(data) {
 		head, metadata, isValid := decodeRecord(data, position)
-		payload := head.locatePayload(position)
-		isIntact := isValid && (!isLast || payload.Matches(data[payload.Offset:][:payload.Length]))
+		body := head.locateBody(position)
+		isIntact := isValid && (!isLast || body.Matches(data[body.Offset:][:body.Length]))
 		if err := checkRecordVersion(data, position); err != nil {
 			return position, err
 		}
 		if restored, isMirrored := mirrored.byOffset[position.Offset]; isMirrored && !isIntact {
-			metadata, payload, isValid, isIntact = restored.Metadata, restored.Payload, true, true
+			metadata, body, isValid, isIntact = restored.Metadata, restored.Body, true, true
 			recovered.RestoredCount++
 		}
 		if !isValid && mirrored.exists && (l.config.MayRollBack || !mirrored.isDamaged) && position.Offset >= mirrored.endOffset && !hasLaterRecord(data, position, position.Offset+1) {
@@ -227,9 +227,9 @@ func (l *Log) scanSegment(position Position, isLast bool, mirrored mirror, recov
 		if !isValid {
 			return position, fmt.Errorf("%w: invalid record in %s at offset %d", ErrCorrupt, name, position.Offset)
 		}
-		// A damaged payload is found when it is read, since most are never needed again.
-		recovered.Records = append(recovered.Records, Record{bytes.Clone(metadata), payload})
-		position.Offset = payload.Offset + payload.Length
+		// A damaged body is found when it is read, since most are never needed again.
+		recovered.Records = append(recovered.Records, Record{bytes.Clone(metadata), body})
+		position.Offset = body.Offset + body.Length
 	}
 	return position, nil
 }

@@ -37,25 +37,25 @@ var missingDataErrors = []error{fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF}
 // Position is a byte position in the log. Segments are numbered from 1.
 type Position struct{ Segment, Offset uint32 }
 
-// Location identifies a record's payload.
+// Location identifies a record's body.
 type Location struct {
 	_                                 struct{} `cbor:",toarray"`
 	Segment, Offset, Length, Checksum uint32
 }
 
-// Matches reports whether payload is the one that was written at the location.
-func (l Location) Matches(payload []byte) bool {
-	return len(payload) == int(l.Length) && crc32.Checksum(payload, castagnoli) == l.Checksum
+// Matches reports whether body is the one that was written at the location.
+func (l Location) Matches(body []byte) bool {
+	return len(body) == int(l.Length) && crc32.Checksum(body, castagnoli) == l.Checksum
 }
 
-// header follows the magic and its own checksum, and precedes the metadata and the payload.
+// header follows the magic and its own checksum, and precedes the metadata and the body.
 type header struct {
-	metadataBytes, payloadBytes, payloadChecksum uint32
+	metadataBytes, bodyBytes, bodyChecksum uint32
 	// syncedOffset is how much of the segment was durable when the record was written.
 	syncedOffset uint32
 }
 
-// computeChecksum covers the position, so that a log stored as a payload cannot pass for records.
+// computeChecksum covers the position, so that a log stored as a body cannot pass for records.
 func computeChecksum(version byte, position Position, fields, metadata []byte) uint32 {
 	seed := position.Segment*0x9e3779b1 ^ position.Offset ^ uint32(version-1)<<24
 	return crc32.Update(crc32.Update(seed, castagnoli, fields), castagnoli, metadata)
@@ -63,14 +63,14 @@ func computeChecksum(version byte, position Position, fields, metadata []byte) u
 
 func (h header) encode(position Position, metadata []byte) []byte {
 	encoded := append(make([]byte, 0, headerBytes), recordMagic...)
-	for _, field := range [...]uint32{0, h.metadataBytes, h.payloadBytes, h.payloadChecksum, h.syncedOffset} {
+	for _, field := range [...]uint32{0, h.metadataBytes, h.bodyBytes, h.bodyChecksum, h.syncedOffset} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
 	}
 	binary.LittleEndian.PutUint32(encoded[4:], computeChecksum(recordVersion, position, encoded[8:], metadata))
 	return encoded
 }
 
-// decodeRecord parses the record at position of a segment's data, without verifying its payload.
+// decodeRecord parses the record at position of a segment's data, without verifying its body.
 func decodeRecord(data []byte, position Position) (head header, metadata []byte, isValid bool) {
 	head, metadata, isValid = decodeRecordOfVersion(data, position, recordVersion)
 	return head, metadata, isValid && string(data[position.Offset:][:len(recordMagic)]) == recordMagic
@@ -80,7 +80,7 @@ func decodeRecord(data []byte, position Position) (head header, metadata []byte,
 func decodeRecordOfVersion(data []byte, position Position, version byte) (head header, metadata []byte, isValid bool) {
 	data = data[position.Offset:]
 	head, metadata, isValid = decodeHeader(data, position, version)
-	return head, metadata, isValid && uint64(head.payloadBytes) <= uint64(len(data)-headerBytes-len(metadata))
+	return head, metadata, isValid && uint64(head.bodyBytes) <= uint64(len(data)-headerBytes-len(metadata))
 }
 
 // decodeHeader parses the header and the metadata with which data starts.
@@ -97,26 +97,26 @@ func decodeHeader(data []byte, position Position, version byte) (head header, me
 	return head, metadata, readField(1) == computeChecksum(version, position, data[8:headerBytes], metadata)
 }
 
-func (h header) locatePayload(position Position) Location {
-	return Location{Segment: position.Segment, Offset: position.Offset + headerBytes + h.metadataBytes, Length: h.payloadBytes, Checksum: h.payloadChecksum}
+func (h header) locateBody(position Position) Location {
+	return Location{Segment: position.Segment, Offset: position.Offset + headerBytes + h.metadataBytes, Length: h.bodyBytes, Checksum: h.bodyChecksum}
 }
 
 const segmentNameFormat = "%010d.log"
 
 func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
 
-// ReadPayload returns a verified payload. It blocks. An error other than ErrCorrupt says nothing about the stored bytes.
-func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
-	name, payload := formatSegmentName(location.Segment), make([]byte, location.Length)
+// ReadBody returns a verified body. It blocks. An error other than ErrCorrupt says nothing about the stored bytes.
+func ReadBody(directory vfs.FS, location Location) ([]byte, error) {
+	name, body := formatSegmentName(location.Segment), make([]byte, location.Length)
 	reader, _, err := directory.OpenReader(name)
 	if err == nil {
-		_, err = io.ReadFull(io.NewSectionReader(reader, int64(location.Offset), int64(location.Length)), payload)
+		_, err = io.ReadFull(io.NewSectionReader(reader, int64(location.Offset), int64(location.Length)), body)
 		err = errors.Join(err, reader.Close())
 	}
 	isCause := func(target error) bool { return errors.Is(err, target) }
 	switch {
-	case err == nil && location.Matches(payload):
-		return payload, nil
+	case err == nil && location.Matches(body):
+		return body, nil
 	case err == nil:
 		err = errors.New("checksum mismatch")
 	case slices.ContainsFunc(transientErrors, isCause):

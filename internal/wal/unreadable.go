@@ -47,7 +47,7 @@ func (l *Log) endsInUnreadableBlock() bool {
 }
 
 // leaveUnreadableBlock moves l.end out of a block to which an append would fail. Without a mirror, it drops the record
-// whose payload ends there. If the checkpoint ends there, replay starts at the next segment from now on.
+// whose body ends there. If the checkpoint ends there, replay starts at the next segment from now on.
 func (l *Log) leaveUnreadableBlock(recovered *Recovered) error {
 	if !l.endsInUnreadableBlock() {
 		return nil

@@ -12,8 +12,8 @@ import (
 
 // TestUnreadableBlockIsRolledBack makes each block of each file unreadable in turn, for each position of the checkpoint.
 func TestUnreadableBlockIsRolledBack(t *testing.T) {
-	payloadSizes := []int{100, 9000, 3000, 100, 7000, 100, 100}
-	for checkpointCount := range len(payloadSizes) + 1 {
+	bodySizes := []int{100, 9000, 3000, 100, 7000, 100, 100}
+	for checkpointCount := range len(bodySizes) + 1 {
 		for _, name := range []string{checkpointName, checkpointCopyName, formatSegmentName(1), formatSegmentName(2), formatSegmentName(3)} {
 			for offset := 0; offset < 3*blockBytes; offset += blockBytes {
 				l := newTestLog(t, 1)
@@ -21,8 +21,8 @@ func TestUnreadableBlockIsRolledBack(t *testing.T) {
 				l.requirePrefix()
 				// readableCount is the number of records that precede the unreadable block, or the checkpoint.
 				readableCount := checkpointCount
-				for index, payloadBytes := range payloadSizes {
-					l.appendRecord(0, payloadBytes)
+				for index, bodyBytes := range bodySizes {
+					l.appendRecord(0, bodyBytes)
 					if l.RunFor(time.Second); index+1 == checkpointCount {
 						l.StartCheckpoint(func(uint32) bool { return true })(buildEncoders([]byte("state")), func(error) {})
 						l.RunFor(time.Second)

@@ -36,8 +36,8 @@ func isVersionConfirmed(data []byte, position Position) bool {
 		return true
 	}
 	if head, _, isValid := decodeRecordOfVersion(data, position, recordVersion); isValid {
-		payload := head.locatePayload(position)
-		rest = data[payload.Offset+payload.Length:] // A payload can contain any magic.
+		body := head.locateBody(position)
+		rest = data[body.Offset+body.Length:] // A body can contain any magic.
 	}
 	return bytes.Contains(rest, magic) && !hasLaterRecord(data, position, 0)
 }

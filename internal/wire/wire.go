@@ -79,28 +79,28 @@ func EncodeInto(buffer *bytes.Buffer, value any) {
 
 // Decode decodes the start of data into the pointer value, and returns the
 // bytes after it, which alias data.
-func Decode(data []byte, value any) (payload []byte, err error) {
+func Decode(data []byte, value any) (body []byte, err error) {
 	return decodeWithMode(decoder, data, value)
 }
 
 // DecodeStored is Decode for replicated commands and stored state, in which a
 // skipped field would make replicas diverge or lose data. An unknown field gives ErrUnknownFormat.
-func DecodeStored(data []byte, value any) (payload []byte, err error) {
-	payload, err = decodeWithMode(strictDecoder, data, value)
+func DecodeStored(data []byte, value any) (body []byte, err error) {
+	body, err = decodeWithMode(strictDecoder, data, value)
 	if _, isUnknown := errors.AsType[*cbor.UnknownFieldError](err); isUnknown {
 		return nil, fmt.Errorf("%w: %w: a field is not part of %T", ErrMalformed, ErrUnknownFormat, value)
 	}
-	return payload, err
+	return body, err
 }
 
-func decodeWithMode(mode cbor.DecMode, data []byte, value any) (payload []byte, err error) {
+func decodeWithMode(mode cbor.DecMode, data []byte, value any) (body []byte, err error) {
 	if data, err = cutVersion(data); err != nil {
 		return nil, err
 	}
-	if payload, err = mode.UnmarshalFirst(data, value); err != nil {
+	if body, err = mode.UnmarshalFirst(data, value); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return payload, nil
+	return body, nil
 }
 
 func cutVersion(data []byte) ([]byte, error) {

@@ -21,15 +21,15 @@ func TestOtherVersionIsRejected(t *testing.T) {
 }
 
 func FuzzDecodedValueSurvivesARoundTrip(f *testing.F) {
-	f.Add(append(Encode(sample{Name: "\xff", Counts: map[string]uint64{"a": 1, "b": 2}}), "payload"...))
+	f.Add(append(Encode(sample{Name: "\xff", Counts: map[string]uint64{"a": 1, "b": 2}}), "body"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second sample
-		payload, err := Decode(data, &first)
+		body, err := Decode(data, &first)
 		if err != nil {
 			return
 		}
-		rest, err := Decode(append(Encode(first), payload...), &second)
-		if err != nil || !bytes.Equal(rest, payload) || !reflect.DeepEqual(first, second) {
+		rest, err := Decode(append(Encode(first), body...), &second)
+		if err != nil || !bytes.Equal(rest, body) || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v became %+v, %v", first, second, err)
 		}
 	})

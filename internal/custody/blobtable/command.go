@@ -30,11 +30,11 @@ type Command struct {
 	Lose      *Lose    `cbor:",omitempty"`
 }
 
-// Append adds the command's payload, which may be empty, to an upload. At offset 0 it creates the upload.
+// Append adds the command's body, which may be empty, to an upload. At offset 0 it creates the upload.
 type Append struct {
 	UploadID string
 	Offset   uint64
-	// StartState and EndState are the Upload.HashState before and after the payload.
+	// StartState and EndState are the Upload.HashState before and after the body.
 	StartState, EndState []byte `cbor:",omitempty"`
 	// ExpectedBytes, if known, reserves the quota for the whole upload.
 	ExpectedBytes uint64 `cbor:",omitempty"`
@@ -99,12 +99,12 @@ type transaction struct {
 	freed []uint64
 }
 
-// Apply executes a command whose payload has reference and payloadBytes. It appends the references that are no longer needed, also that one, to freed.
-func (t *Table) Apply(command *Command, now fleet.Time, reference, payloadBytes uint64, freed []uint64) (Result, []uint64) {
-	change, isPayloadKept := transaction{Table: t, Command: command, now: now, freed: freed}, false
+// Apply executes a command whose body has reference and bodyBytes. It appends the references that are no longer needed, also that one, to freed.
+func (t *Table) Apply(command *Command, now fleet.Time, reference, bodyBytes uint64, freed []uint64) (Result, []uint64) {
+	change, isBodyKept := transaction{Table: t, Command: command, now: now, freed: freed}, false
 	switch {
 	case command.Append != nil:
-		isPayloadKept = change.appendChunk(reference, payloadBytes)
+		isBodyKept = change.appendChunk(reference, bodyBytes)
 	case command.Commit != nil:
 		change.commitUpload()
 	case command.Abort != "":
@@ -120,7 +120,7 @@ func (t *Table) Apply(command *Command, now fleet.Time, reference, payloadBytes 
 	case command.Lose != nil:
 		change.loseBlob()
 	}
-	if change.result.UsedBytes = t.usedBytes[command.Customer]; payloadBytes > 0 && !isPayloadKept {
+	if change.result.UsedBytes = t.usedBytes[command.Customer]; bodyBytes > 0 && !isBodyKept {
 		change.freed = append(change.freed, reference)
 	}
 	return change.result, change.freed
@@ -134,7 +134,7 @@ func (t *transaction) checkQuota(storedBytes, nextBytes uint64) bool {
 	return t.result.Failure == FailureNone
 }
 
-func (t *transaction) appendChunk(reference, payloadBytes uint64) (isPayloadKept bool) {
+func (t *transaction) appendChunk(reference, bodyBytes uint64) (isBodyKept bool) {
 	command, stored := t.Append, t.getUpload(t.Customer, t.Append.UploadID)
 	next, storedBytes := *cmp.Or(stored, &Upload{Customer: t.Customer, ID: command.UploadID}), uint64(0)
 	if t.result.Bytes = next.Chunks.CountBytes(); stored != nil {
@@ -144,22 +144,22 @@ func (t *transaction) appendChunk(reference, payloadBytes uint64) (isPayloadKept
 	case stored == nil && command.Offset > 0:
 		t.result.Failure = FailureNotFound
 		return false
-	case command.Offset+payloadBytes <= t.result.Bytes: // If these bytes differ from the stored ones, the next chunk or Commit fails.
+	case command.Offset+bodyBytes <= t.result.Bytes: // If these bytes differ from the stored ones, the next chunk or Commit fails.
 	case command.Offset != t.result.Bytes || !bytes.Equal(command.StartState, next.HashState):
 		t.result.Failure = FailureOffset
 		return false
 	default:
-		isPayloadKept, next.ChargedBytes = true, next.ChargedBytes+max(payloadBytes, MinChargeBytes)
+		isBodyKept, next.ChargedBytes = true, next.ChargedBytes+max(bodyBytes, MinChargeBytes)
 	}
 	if next.ReservedBytes, next.TouchedAt = max(next.ReservedBytes, command.ExpectedBytes), t.now; !t.checkQuota(storedBytes, next.countUsedBytes()) {
 		return false
 	}
-	if isPayloadKept {
-		t.result.Bytes += payloadBytes
+	if isBodyKept {
+		t.result.Bytes += bodyBytes
 		next.Chunks, next.HashState = append(next.Chunks, Chunk{Reference: reference, End: t.result.Bytes}), slices.Clone(command.EndState)
 	}
 	t.replaceUpload(stored, &next)
-	return isPayloadKept
+	return isBodyKept
 }
 
 // RestoreHash returns the hash with an Upload.HashState. An invalid state gives that of no content.

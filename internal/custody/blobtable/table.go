@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// MaxChunkBytes limits the payload of an Append.
+	// MaxChunkBytes limits the body of an Append.
 	MaxChunkBytes = 256 << 10
 	// MinChargeBytes is the least that a chunk, an upload or a pin counts towards the quota, which so bounds the index too.
 	MinChargeBytes = 32 << 10
@@ -33,7 +33,7 @@ const (
 	treeDegree      = 16
 )
 
-// Chunk maps the bytes from the previous chunk's End to End to a payload of the log.
+// Chunk maps the bytes from the previous chunk's End to End to a body of the log.
 type Chunk struct {
 	_              struct{} `cbor:",toarray"`
 	Reference, End uint64
@@ -214,8 +214,8 @@ func (v View) visitPins(customer fleet.CustomerID, prefix, start string, visit f
 	})
 }
 
-// IteratePayloads yields the Reference of each chunk.
-func (v View) IteratePayloads(yield func(uint64) bool) {
+// IterateBodies yields the Reference of each chunk.
+func (v View) IterateBodies(yield func(uint64) bool) {
 	isContinuing := true
 	yieldChunks := func(chunks Chunks) bool {
 		isContinuing = isContinuing && !slices.ContainsFunc(chunks, func(chunk Chunk) bool { return !yield(chunk.Reference) })

@@ -17,28 +17,28 @@ import (
 
 const testQuotaBytes = 12 * MinChargeBytes
 
-// testLog applies commands to a table, and keeps the payloads that it has not freed.
+// testLog applies commands to a table, and keeps the bodies that it has not freed.
 type testLog struct {
 	*Table
-	payloads map[uint64][]byte
-	now      fleet.Time
+	bodies map[uint64][]byte
+	now    fleet.Time
 }
 
 func newTestLog() *testLog {
-	return &testLog{Table: Snapshot{}.BuildTable(), payloads: map[uint64][]byte{}}
+	return &testLog{Table: Snapshot{}.BuildTable(), bodies: map[uint64][]byte{}}
 }
 
-func (l *testLog) applyCommand(t rapid.TB, command Command, payload []byte) Result {
+func (l *testLog) applyCommand(t rapid.TB, command Command, body []byte) Result {
 	l.now++
-	if command.QuotaBytes = testQuotaBytes; len(payload) > 0 {
-		l.payloads[uint64(l.now)] = payload
+	if command.QuotaBytes = testQuotaBytes; len(body) > 0 {
+		l.bodies[uint64(l.now)] = body
 	}
-	result, freed := l.Apply(&command, l.now, uint64(l.now), uint64(len(payload)), nil)
+	result, freed := l.Apply(&command, l.now, uint64(l.now), uint64(len(body)), nil)
 	for _, reference := range freed {
-		if l.payloads[reference] == nil {
-			t.Fatalf("payload %d was freed twice", reference)
+		if l.bodies[reference] == nil {
+			t.Fatalf("body %d was freed twice", reference)
 		}
-		delete(l.payloads, reference)
+		delete(l.bodies, reference)
 	}
 	return result
 }
@@ -115,14 +115,14 @@ func checkInvariants(t *rapid.T, log *testLog, before Snapshot, changed fleet.Cu
 	for _, blob := range log.BuildSnapshot().Blobs {
 		var content []byte
 		for _, chunk := range blob.Chunks {
-			content = append(content, log.payloads[chunk.Reference]...)
+			content = append(content, log.bodies[chunk.Reference]...)
 		}
 		if sha256.Sum256(content) != blob.Digest || uint64(len(content)) != blob.Chunks.CountBytes() {
 			t.Fatalf("blob %s has the content %q", blob.Digest, content)
 		}
 	}
-	if actual, expected := slices.Sorted(log.IteratePayloads), slices.Sorted(maps.Keys(log.payloads)); !slices.Equal(actual, expected) {
-		t.Fatalf("the table has the payloads %v, and the log %v", actual, expected)
+	if actual, expected := slices.Sorted(log.IterateBodies), slices.Sorted(maps.Keys(log.bodies)); !slices.Equal(actual, expected) {
+		t.Fatalf("the table has the bodies %v, and the log %v", actual, expected)
 	}
 	if usedBytes := log.usedBytes[changed]; usedBytes > testQuotaBytes {
 		t.Fatalf("the usage is %d, expected at most %d", usedBytes, testQuotaBytes)

@@ -43,18 +43,18 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, snapshot []byte) (*Mach
 	return &Machine{state, shard, isOnBoard}, nil
 }
 
-// ApplyEntry executes all commands of an entry, or none. It returns how many have a payload, and the references of the payloads that they free.
-func (m *Machine) ApplyEntry(index uint64, entry []byte, payloadBytes int) (payloadCount int, freedReferences []uint64, err error) {
-	return m.state.ApplyEntry(index, entry, payloadBytes)
+// ApplyEntry executes all commands of an entry, or none. It returns how many have a body, and the references of the bodies that they free.
+func (m *Machine) ApplyEntry(index uint64, entry []byte, bodyBytes int) (bodyCount int, freedReferences []uint64, err error) {
+	return m.state.ApplyEntry(index, entry, bodyBytes)
 }
 
 // Snapshot is as statemachine.Machine.Snapshot, in version 6.
 func (m *Machine) Snapshot() (encode func() []byte) { return m.state.Snapshot() }
 
-// IteratePayloads yields the reference of each retained payload.
-func (m *Machine) IteratePayloads(yield func(reference uint64) bool) { m.state.IteratePayloads(yield) }
+// IterateBodies yields the reference of each retained body.
+func (m *Machine) IterateBodies(yield func(reference uint64) bool) { m.state.IteratePayloads(yield) }
 
-// Convert returns the current form of the state, and the references of the payloads that it no longer retains, sorted.
+// Convert returns the current form of the state, and the references of the bodies that it no longer retains, sorted.
 // It reads only the state's snapshot, so all replicas get the same result, wherever their replay began.
 func (m *Machine) Convert() (_ *statemachine.Machine, freedReferences []uint64, _ error) {
 	reader := pairReader{rest: m.Snapshot()()}
@@ -75,8 +75,8 @@ func (m *Machine) Convert() (_ *statemachine.Machine, freedReferences []uint64, 
 	}
 	convertSnapshot(old, state, m.isOnBoard)
 	machine := state.BuildMachine(m.shard, m.isOnBoard)
-	retained := slices.Sorted(machine.IteratePayloads)
-	return machine, slices.DeleteFunc(slices.Sorted(m.IteratePayloads), func(reference uint64) bool {
+	retained := slices.Sorted(machine.IterateBodies)
+	return machine, slices.DeleteFunc(slices.Sorted(m.IterateBodies), func(reference uint64) bool {
 		_, isRetained := slices.BinarySearch(retained, reference)
 		return isRetained
 	}), nil

@@ -21,8 +21,8 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 	case *custody.Receive:
 		t.updateStream(stream, func() { t.receiveBytes(stream, o) })
 	case *custody.Merge:
-		merged := custody.Extent{Index: t.index, Offset: o.Offset, End: o.Offset + t.payloadBytes}
-		t.updateStream(stream, func() { t.isPayloadKept = mergeExtents(stream.GetBuffer(o.IsInbound), merged, t.result) })
+		merged := custody.Extent{Index: t.index, Offset: o.Offset, End: o.Offset + t.bodyBytes}
+		t.updateStream(stream, func() { t.isBodyKept = mergeExtents(stream.GetBuffer(o.IsInbound), merged, t.result) })
 	case *custody.MarkDelivered:
 		if t.admitEdge(stream) {
 			t.updateStream(stream, func() { t.markDelivered(stream, *o) })
@@ -61,7 +61,7 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 	case *custody.Lose:
 		t.updateStream(stream, func() { t.failLostStream(stream) })
 	case *custody.LosePayload:
-		t.updateStream(stream, func() { t.losePayload(stream, o.Index) })
+		t.updateStream(stream, func() { t.loseBody(stream, o.Index) })
 	case *custody.Forbid:
 		t.updateStream(stream, func() { t.forbidStream(stream) })
 	case *custody.ForbidDevice:

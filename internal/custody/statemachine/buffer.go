@@ -21,7 +21,7 @@ func freeBytesBelow(b *custody.Buffer, offset uint64, result *custody.Result) {
 	b.Start = max(b.Start, min(offset, b.Saved))
 	for len(b.Extents) > 0 && b.Extents[0].End <= b.Start {
 		if b.Extents[0].Index != custody.SourceIndex {
-			result.FreedPayloads = append(result.FreedPayloads, b.Extents[0].Index)
+			result.FreedBodies = append(result.FreedBodies, b.Extents[0].Index)
 		}
 		b.Extents = b.Extents[1:]
 	}
@@ -57,8 +57,8 @@ func anchorDeadline(deadline, latestStart fleet.Time) fleet.Time {
 	return deadline
 }
 
-// IteratePayloads yields the Index of each extent, datagram and chunk of a blob, in no order.
-func (m *Machine) IteratePayloads(yield func(uint64) bool) {
+// IterateBodies yields the Index of each extent, datagram and chunk of a blob, in no order.
+func (m *Machine) IterateBodies(yield func(uint64) bool) {
 	for _, queue := range m.queues {
 		for _, stream := range queue.streams {
 			for _, extents := range [...][]custody.Extent{stream.Out.Extents, stream.In.Extents} {
@@ -73,5 +73,5 @@ func (m *Machine) IteratePayloads(yield func(uint64) bool) {
 			}
 		}
 	}
-	m.blobs.IteratePayloads(yield)
+	m.blobs.IterateBodies(yield)
 }

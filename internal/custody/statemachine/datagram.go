@@ -102,7 +102,7 @@ func (t *transaction) saveDatagram(command *custody.SaveDatagram) {
 	if command.Counter <= mark.Counter {
 		return
 	}
-	if t.payloadBytes == 0 || command.Counter <= mark.RefusedCounter {
+	if t.bodyBytes == 0 || command.Counter <= mark.RefusedCounter {
 		if command.Refusal != nil && command.Counter > mark.RefusedCounter {
 			mark.RefusalReason, t.result.HasRefused = command.Refusal.Reason, true
 			if t.addEvent(*command.Refusal); command.BatchStart != 0 {
@@ -115,7 +115,7 @@ func (t *transaction) saveDatagram(command *custody.SaveDatagram) {
 	}
 	mark.Counter = command.Counter
 	datagram := command.Datagram
-	datagram.Index, datagram.Length, t.isPayloadKept = t.index, int(t.payloadBytes), true
+	datagram.Index, datagram.Length, t.isBodyKept = t.index, int(t.bodyBytes), true
 	t.queue.datagrams[command.Class] = append(t.queue.datagrams[command.Class], datagram)
 	t.queue.chargeDatagram(command.Class, &datagram, +1)
 	t.queue.trackDatagramOrder(command.Class, t.queue.datagrams[command.Class])
@@ -123,7 +123,7 @@ func (t *transaction) saveDatagram(command *custody.SaveDatagram) {
 
 func (t *transaction) removeDatagram(class custody.Class, datagram *custody.Datagram) {
 	t.queue.chargeDatagram(class, datagram, -1)
-	t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
+	t.result.FreedBodies = append(t.result.FreedBodies, datagram.Index)
 	if custody.IsDue(anchorDeadline(datagram.Deadline, t.latestStart), t.now) {
 		t.reportDiscardedDatagram(class, datagram, custody.ReasonLifetime)
 	} else {
@@ -170,7 +170,7 @@ func (t *transaction) cancelDatagrams(device fleet.DeviceID, reason string) {
 				continue
 			}
 			t.queue.chargeDatagram(class, &datagram, -1)
-			t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
+			t.result.FreedBodies = append(t.result.FreedBodies, datagram.Index)
 			t.reportDiscardedDatagram(class, &datagram, reason)
 		}
 		t.queue.setDatagrams(class, remaining)

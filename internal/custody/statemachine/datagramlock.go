@@ -26,7 +26,7 @@ func (t *transaction) discardDatagrams(reason string) {
 	for _, class := range t.queue.listDatagramClasses() {
 		for _, datagram := range t.queue.datagrams[class] {
 			t.queue.chargeDatagram(class, &datagram, -1)
-			t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
+			t.result.FreedBodies = append(t.result.FreedBodies, datagram.Index)
 			t.addDatagramEvent(class, &datagram, custody.EventOutcomeUnknown, reason)
 		}
 		t.queue.setDatagrams(class, nil)

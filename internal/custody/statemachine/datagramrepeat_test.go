@@ -9,11 +9,11 @@ import (
 func TestRepeatedBatchGetsTheFirstResultOfEachDatagram(t *testing.T) {
 	pair := newTestPair(t)
 	saveDatagram := func(batchStart, counter uint64, reason string) *custody.Result {
-		command, payloadBytes := &custody.SaveDatagram{Incarnation: 1, Counter: counter, BatchStart: batchStart, Class: custody.Class{Customer: 1}}, 1
+		command, bodyBytes := &custody.SaveDatagram{Incarnation: 1, Counter: counter, BatchStart: batchStart, Class: custody.Class{Customer: 1}}, 1
 		if reason != "" {
-			command.Refusal, payloadBytes = &custody.Event{Kind: custody.EventRefused, Reason: reason}, 0
+			command.Refusal, bodyBytes = &custody.Event{Kind: custody.EventRefused, Reason: reason}, 0
 		}
-		return pair.ground.apply(0, custody.Command{Operation: command}, payloadBytes)
+		return pair.ground.apply(0, custody.Command{Operation: command}, bodyBytes)
 	}
 	reasons := []string{"queue_full", "queue_full", "", "queue_full", custody.ReasonNotInContact, ""}
 	for index, reason := range reasons {

@@ -74,11 +74,11 @@ func (m *Machine) IsWriteCut(stream *custody.Stream) bool {
 
 func (t *transaction) appendBytes(stream *custody.Stream, command *custody.Append) {
 	out := &stream.Out
-	if out.IsHashed && !matchesContent(out, command, t.payloadBytes) {
+	if out.IsHashed && !matchesContent(out, command, t.bodyBytes) {
 		t.result.Failure = custody.FailureMismatch
 		return
 	}
-	isUnverified := out.IsHashed && command.Offset != out.Saved && command.Offset+t.payloadBytes != out.Saved
+	isUnverified := out.IsHashed && command.Offset != out.Saved && command.Offset+t.bodyBytes != out.Saved
 	if out.End != custody.EndNone || t.IsWriteCut(stream) || isUnverified {
 		return
 	}
@@ -86,30 +86,30 @@ func (t *transaction) appendBytes(stream *custody.Stream, command *custody.Appen
 		out.End, out.IsRefused = custody.EndReset, true
 		return
 	}
-	if out.DeferredStop != custody.StopNone && command.Offset+t.payloadBytes > out.Saved {
+	if out.DeferredStop != custody.StopNone && command.Offset+t.bodyBytes > out.Saved {
 		out.Stop = out.DeferredStop
 		return
 	}
 	stream.IsTentative = false
 	wasEmpty, wasDelivered := out.Saved == 0, out.Saved > 0 && out.Delivered == out.Saved
-	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {
+	if t.saveBody(stream, &out.Buffer, command.Offset); wasEmpty {
 		t.raiseConnectDeadline(stream)
 	}
-	if wasDelivered && t.isPayloadKept {
+	if wasDelivered && t.isBodyKept {
 		stream.EstimatedPassEnd = 0 // The estimate was for the delivered bytes, and its pass may have ended early.
 	}
 	out.Hash = command.EndHash
 	t.resumeUpload(stream)
-	if command.IsFIN && command.Offset+t.payloadBytes == out.Saved {
+	if command.IsFIN && command.Offset+t.bodyBytes == out.Saved {
 		out.End = custody.EndFIN
 	}
-	t.result.HasAppended = t.isPayloadKept || out.End == custody.EndFIN
+	t.result.HasAppended = t.isBodyKept || out.End == custody.EndFIN
 }
 
-func (t *transaction) savePayload(stream *custody.Stream, buffer *custody.Buffer, offset uint64) {
+func (t *transaction) saveBody(stream *custody.Stream, buffer *custody.Buffer, offset uint64) {
 	stream.ActiveAt = t.now
-	t.isPayloadKept = appendExtent(buffer, custody.Extent{
-		Index: t.index, Offset: offset, End: offset + t.payloadBytes, Deadline: t.latestNow.Add(stream.Spec.Lifetime),
+	t.isBodyKept = appendExtent(buffer, custody.Extent{
+		Index: t.index, Offset: offset, End: offset + t.bodyBytes, Deadline: t.latestNow.Add(stream.Spec.Lifetime),
 	})
 }
 

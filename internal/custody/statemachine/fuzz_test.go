@@ -25,7 +25,7 @@ func startFuzzPair(t testing.TB) (pair *testPair, numbers []uint64) {
 }
 
 // FuzzApply applies any commands, a peer's reports among them. Besides what testSide.apply
-// checks, an outcome must never change, and exactly the payloads that are indexed must be retained.
+// checks, an outcome must never change, and exactly the bodies that are indexed must be retained.
 func FuzzApply(f *testing.F) {
 	for seed := range uint64(8) {
 		f.Add(fuzzinput.GenerateSeed(seed, 200), seed%2 == 0)
@@ -54,12 +54,12 @@ func FuzzApply(f *testing.F) {
 					t.Fatalf("after %+v, the link's view is %+v, expected ascending send offsets", command, view)
 				}
 				outcomes[stream.Sequence], indexedCount = stream.State, indexedCount+len(stream.In.Extents)
-				if stream.Out.Source == nil { // The extent of a Source has no payload.
+				if stream.Out.Source == nil { // The extent of a Source has no body.
 					indexedCount += len(stream.Out.Extents)
 				}
 			}
 			if indexedCount != len(side.retained) {
-				t.Fatalf("after %+v, %d payloads are indexed and %d are retained", command, indexedCount, len(side.retained))
+				t.Fatalf("after %+v, %d bodies are indexed and %d are retained", command, indexedCount, len(side.retained))
 			}
 		}
 	})

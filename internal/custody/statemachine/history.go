@@ -13,7 +13,7 @@ import (
 )
 
 // Events and finished streams stay in memory only until the leader archives them: it logs a batch of them as an
-// entry's payload, which is then replicated, repaired and moved like stream bytes. Package history indexes the batches.
+// entry's body, which is then replicated, repaired and moved like stream bytes. Package history indexes the batches.
 
 // One tombstoneWord covers the odd numbers among 1<<tombstoneWordShift.
 const tombstoneWordShift = 7
@@ -187,7 +187,7 @@ func (t *transaction) recallStreams(streams []custody.Stream) {
 
 func (t *transaction) archiveHistory(command *custody.Archive) {
 	h := &t.history
-	if t.isPayloadKept = t.payloadBytes > 0; t.isPayloadKept {
+	if t.isBodyKept = t.bodyBytes > 0; t.isBodyKept {
 		h.Batches = append(h.Batches, custody.HistoryBatch{Index: t.index, ArchivedAt: t.now})
 		archivedCount := sort.Search(len(h.Events), func(index int) bool { return h.Events[index].Sequence > command.LastSequence })
 		if h.Events = h.Events[archivedCount:]; len(h.Events) <= archivedCount {
@@ -208,7 +208,7 @@ func (t *transaction) archiveHistory(command *custody.Archive) {
 func (t *transaction) expireHistory() {
 	h := &t.history
 	for ; len(h.Batches) > 0 && custody.IsDue(h.Batches[0].GetExpiry(), t.now); h.Batches = h.Batches[1:] {
-		t.result.FreedPayloads = append(t.result.FreedPayloads, h.Batches[0].Index)
+		t.result.FreedBodies = append(t.result.FreedBodies, h.Batches[0].Index)
 	}
 	maps.DeleteFunc(h.Tombstones, func(_ fleet.StreamID, word tombstoneWord) bool {
 		return custody.IsDue(word.ArchivedAt.Add(custody.Retention), t.now)

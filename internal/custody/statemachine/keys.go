@@ -9,9 +9,9 @@ import (
 // CountRestoredKeys returns the Offset of the next RestoreKeys command.
 func (m *Machine) CountRestoredKeys() int { return m.history.RestoredKeyCount }
 
-// matchesContent reports whether an append of payloadBytes agrees with the saved bytes, as far as their hash can tell.
-func matchesContent(o *custody.Outbound, command *custody.Append, payloadBytes uint64) bool {
-	return (command.Offset != o.Saved || command.StartHash == o.Hash) && (command.Offset+payloadBytes != o.Saved || command.EndHash == o.Hash)
+// matchesContent reports whether an append of bodyBytes agrees with the saved bytes, as far as their hash can tell.
+func matchesContent(o *custody.Outbound, command *custody.Append, bodyBytes uint64) bool {
+	return (command.Offset != o.Saved || command.StartHash == o.Hash) && (command.Offset+bodyBytes != o.Saved || command.EndHash == o.Hash)
 }
 
 // restoreKeys fails the streams that had no outcome in the backup, since it has neither their bytes nor their later progress.

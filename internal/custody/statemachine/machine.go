@@ -2,7 +2,7 @@
 // held for its spacecraft, their outcomes, the owners of devices, the records of jobs, and the index of blob stores.
 //
 // It is a deterministic state machine without I/O, the same on the ground and
-// on board. It holds no payload bytes, only the log indexes that do. Invariants:
+// on board. It holds no body bytes, only the log indexes that do. Invariants:
 //
 //   - Bytes are named by stream and offset, so a repeated command adds nothing.
 //   - The ground frees uplink bytes once they are delivered, unless they are retained; a spacecraft frees
@@ -72,9 +72,9 @@ type transaction struct {
 	// latestStart is an upper bound on the start of the process, or 0 without a clock.
 	latestStart           fleet.Time
 	index                 uint64
-	payloadBytes          uint64
+	bodyBytes             uint64
 	loadedNumbers         []uint64
-	isPayloadKept         bool
+	isBodyKept            bool
 	processID, ownerEpoch uint64
 	uptime                time.Duration
 	isInContact           bool
@@ -84,16 +84,16 @@ type transaction struct {
 	result                 *custody.Result
 }
 
-// Apply executes a command, and does not retain it. index names its payload of payloadBytes bytes, and ascends with each datagram.
-func (m *Machine) Apply(index uint64, command *custody.Command, payloadBytes int) *custody.Result {
+// Apply executes a command, and does not retain it. index names its body of bodyBytes bytes, and ascends with each datagram.
+func (m *Machine) Apply(index uint64, command *custody.Command, bodyBytes int) *custody.Result {
 	result := &custody.Result{}
-	m.ApplyInto(result, index, command, payloadBytes)
+	m.ApplyInto(result, index, command, bodyBytes)
 	return result
 }
 
 // ApplyInto is Apply that overwrites result, and reuses its arrays.
-func (m *Machine) ApplyInto(result *custody.Result, index uint64, command *custody.Command, payloadBytes int) {
-	t := m.beginTransaction(result, index, command, payloadBytes)
+func (m *Machine) ApplyInto(result *custody.Result, index uint64, command *custody.Command, bodyBytes int) {
+	t := m.beginTransaction(result, index, command, bodyBytes)
 	if command.Stream.Number == 0 {
 		t.applyQueueOperation(command.Operation)
 	} else if result.Stream = t.loadStream(command.Stream.Number); result.Stream != nil {
@@ -104,12 +104,12 @@ func (m *Machine) ApplyInto(result *custody.Result, index uint64, command *custo
 	t.endTransaction()
 }
 
-func (m *Machine) beginTransaction(result *custody.Result, index uint64, command *custody.Command, payloadBytes int) *transaction {
-	*result = custody.Result{Changed: result.Changed[:0], FreedPayloads: result.FreedPayloads[:0]}
+func (m *Machine) beginTransaction(result *custody.Result, index uint64, command *custody.Command, bodyBytes int) *transaction {
+	*result = custody.Result{Changed: result.Changed[:0], FreedBodies: result.FreedBodies[:0]}
 	t := &m.applying
 	*t = transaction{
 		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), ownerEpoch: command.OwnerEpoch, processID: command.ProcessID, uptime: command.Uptime,
-		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: result,
+		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, bodyBytes: uint64(bodyBytes), result: result,
 	}
 	if t.now != 0 {
 		t.latestStart = t.latestNow.Add(-command.Uptime)
@@ -127,8 +127,8 @@ func (t *transaction) endTransaction() {
 	if !t.result.IsPlainAppend {
 		t.storeFinishedStreams()
 	}
-	if t.payloadBytes > 0 && !t.isPayloadKept {
-		t.result.FreedPayloads = append(t.result.FreedPayloads, t.index)
+	if t.bodyBytes > 0 && !t.isBodyKept {
+		t.result.FreedBodies = append(t.result.FreedBodies, t.index)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestP1RepeatedAndOverlappingAppendsAddEachByteOnce(t *testing.T) {
 		}
 	}
 	if len(pair.ground.retained) != 2 {
-		t.Fatalf("%d payloads are retained, expected 2", len(pair.ground.retained))
+		t.Fatalf("%d bodies are retained, expected 2", len(pair.ground.retained))
 	}
 }
 
@@ -221,7 +221,7 @@ func requireTrueOutcomes(pair *testPair, seed uint64, numbers []uint64, received
 		}
 	}
 	if len(pair.ground.retained)+len(pair.space.retained) > 0 {
-		t.Fatalf("seed %d: payloads %v and %v were never released", seed, pair.ground.retained, pair.space.retained)
+		t.Fatalf("seed %d: bodies %v and %v were never released", seed, pair.ground.retained, pair.space.retained)
 	}
 }
 

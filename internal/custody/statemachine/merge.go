@@ -30,7 +30,7 @@ func mergeExtents(b *custody.Buffer, merged custody.Extent, result *custody.Resu
 		return false
 	}
 	for _, extent := range b.Extents[first:end] {
-		merged.Deadline, result.FreedPayloads = max(merged.Deadline, extent.Deadline), append(result.FreedPayloads, extent.Index)
+		merged.Deadline, result.FreedBodies = max(merged.Deadline, extent.Deadline), append(result.FreedBodies, extent.Index)
 	}
 	extents := make([]custody.Extent, 0, len(b.Extents)-(end-first)+1+min(end-first, maxSpareExtentCount))
 	b.Extents = append(append(append(extents, b.Extents[:first]...), merged), b.Extents[end:]...)

@@ -59,12 +59,12 @@ func TestLargeExtentsAreNotMerged(t *testing.T) {
 	}
 }
 
-func TestMergeOfFreedBytesFreesItsPayload(t *testing.T) {
+func TestMergeOfFreedBytesFreesItsBody(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveUpload(100)
 	pair.advanceTime(testLifetime)
 	if pair.ground.apply(number, custody.Command{Operation: &custody.Merge{}}, 100); len(pair.ground.retained) != 0 {
-		t.Fatalf("payloads %v are retained, expected none", pair.ground.retained)
+		t.Fatalf("bodies %v are retained, expected none", pair.ground.retained)
 	}
 }
 

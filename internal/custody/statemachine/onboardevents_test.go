@@ -50,9 +50,9 @@ func TestOnlyLockedDatagramsOfTheSameBootSurviveARestart(t *testing.T) {
 		"old disk":     {nil, bootID + 1, false},
 	} {
 		machine, class := NewMachine(1, true), custody.Class{Customer: 1}
-		applyCommand := func(command custody.Command, payloadBytes int) *custody.Result {
+		applyCommand := func(command custody.Command, bodyBytes int) *custody.Result {
 			command.Stream.Spacecraft, command.ProcessID = 1, 7
-			return machine.Apply(1, &command, payloadBytes)
+			return machine.Apply(1, &command, bodyBytes)
 		}
 		applyCommand(custody.Command{Operation: &custody.ResumeDatagrams{BootID: uint64(bootID)}}, 0)
 		applyCommand(custody.Command{Operation: &custody.SaveDatagram{Incarnation: 1, Counter: 1, Class: class}}, 100)

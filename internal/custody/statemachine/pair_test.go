@@ -57,7 +57,7 @@ func (p *testPair) rebootWithEmptyDisk() {
 	p.now++
 }
 
-func (s *testSide) apply(number uint64, command custody.Command, payloadBytes int) *custody.Result {
+func (s *testSide) apply(number uint64, command custody.Command, bodyBytes int) *custody.Result {
 	t := s.pair.t
 	t.Helper()
 	command.Now, command.Stream = s.pair.now, fleet.StreamID{Spacecraft: 1, Number: number}
@@ -70,10 +70,10 @@ func (s *testSide) apply(number uint64, command custody.Command, payloadBytes in
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s.index++; payloadBytes > 0 {
+	if s.index++; bodyBytes > 0 {
 		s.retained[s.index] = true
 	}
-	result := s.Apply(s.index, &decoded, payloadBytes)
+	result := s.Apply(s.index, &decoded, bodyBytes)
 	if !bytes.Equal(encodeLater(), before) {
 		t.Fatalf("%+v changed a snapshot that was captured before it", command)
 	}
@@ -82,7 +82,7 @@ func (s *testSide) apply(number uint64, command custody.Command, payloadBytes in
 	if result.IsPlainAppend {
 		applyToTwin = twin.applyGeneralAppend
 	}
-	twinResult := applyToTwin(s.index, &decoded, payloadBytes)
+	twinResult := applyToTwin(s.index, &decoded, bodyBytes)
 	if result.IsPlainAppend && (!slices.Equal(result.Changed, twinResult.Changed) || s.FindNextDeadline(s.GetQueue(1)) != twin.FindNextDeadline(twin.GetQueue(1))) {
 		t.Fatalf("the plain append %+v has result %+v, expected %+v and the same next deadline", command, result, twinResult)
 	}
@@ -92,9 +92,9 @@ func (s *testSide) apply(number uint64, command custody.Command, payloadBytes in
 	if actual, expected := *s.GetQueue(1).GetCustomerUsage(1), *twin.GetQueue(1).GetCustomerUsage(1); actual != expected {
 		t.Fatalf("usage is %+v, recomputed %+v", actual, expected)
 	}
-	for _, index := range result.FreedPayloads {
+	for _, index := range result.FreedBodies {
 		if !s.retained[index] {
-			t.Fatalf("payload %d was freed twice", index)
+			t.Fatalf("body %d was freed twice", index)
 		}
 		delete(s.retained, index)
 	}
@@ -179,8 +179,8 @@ func (p *testPair) requireState(number uint64, state custody.State, delivered, i
 }
 
 // applyGeneralAppend is Apply for an Append, which it never takes for a plain one.
-func (m *Machine) applyGeneralAppend(index uint64, command *custody.Command, payloadBytes int) *custody.Result {
-	t := m.beginTransaction(&custody.Result{}, index, command, payloadBytes)
+func (m *Machine) applyGeneralAppend(index uint64, command *custody.Command, bodyBytes int) *custody.Result {
+	t := m.beginTransaction(&custody.Result{}, index, command, bodyBytes)
 	t.applyAppend(t.loadStream(command.Stream.Number), custody.GetOperation[custody.Append](command))
 	t.endTransaction()
 	return t.result

@@ -96,7 +96,7 @@ func (t *transaction) applyRelease(stream *custody.Stream, limit uint64, command
 
 func (t *transaction) receiveBytes(stream *custody.Stream, command *custody.Receive) {
 	if stream.In.IsReceiving() {
-		t.savePayload(stream, &stream.In.Buffer, command.Offset)
+		t.saveBody(stream, &stream.In.Buffer, command.Offset)
 	}
 }
 

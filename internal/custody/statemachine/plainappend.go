@@ -10,7 +10,7 @@ import (
 // isPlainAppend reports whether write only extends the backlog of stream.
 func (t *transaction) isPlainAppend(stream *custody.Stream, write *custody.Append) bool {
 	out := &stream.Out
-	return !t.isOnBoard && t.payloadBytes > 0 && *write == custody.Append{Offset: out.Saved} && !stream.ID.IsFromSpace() && !stream.State.IsOutcome() &&
+	return !t.isOnBoard && t.bodyBytes > 0 && *write == custody.Append{Offset: out.Saved} && !stream.ID.IsFromSpace() && !stream.State.IsOutcome() &&
 		!stream.IsTentative && !stream.IsAbandoned && stream.DemotedFrom == nil && !stream.IsLinkDone &&
 		out.End == custody.EndNone && out.DeferredStop == custody.StopNone && !out.IsHashed && out.Hash == 0 && out.CountPendingBytes() > 0 && out.Delivered < out.Saved &&
 		// The first extent's deadline precedes the idle deadline, so the stream keeps its key in the index of deadlines.
@@ -18,9 +18,9 @@ func (t *transaction) isPlainAppend(stream *custody.Stream, write *custody.Appen
 }
 
 func (t *transaction) applyPlainAppend(stream *custody.Stream) {
-	t.savePayload(stream, &stream.Out.Buffer, stream.Out.Saved)
+	t.saveBody(stream, &stream.Out.Buffer, stream.Out.Saved)
 	usage := t.queue.GetCustomerUsage(stream.Spec.Customer)
-	usage.OutboundExtentCount, usage.OutboundBytes = usage.OutboundExtentCount+1, usage.OutboundBytes+int64(t.payloadBytes)
-	usage.AddPending(stream.Spec.Priority, int64(t.payloadBytes))
+	usage.OutboundExtentCount, usage.OutboundBytes = usage.OutboundExtentCount+1, usage.OutboundBytes+int64(t.bodyBytes)
+	usage.AddPending(stream.Spec.Priority, int64(t.bodyBytes))
 	t.result.HasAppended, t.result.IsPlainAppend, t.result.Changed = true, true, append(t.result.Changed, stream.ID.Number)
 }

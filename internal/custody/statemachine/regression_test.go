@@ -68,12 +68,12 @@ func TestP5CancelledDownlinkIsInDoubtOnlyWithAnEstablishedConnection(t *testing.
 func TestP3RepeatedDatagramKeepsItsFirstResult(t *testing.T) {
 	ground := newTestPair(t).ground
 	for _, step := range []struct {
-		counter      uint64
-		payloadBytes int
-		expected     custody.Failure
+		counter   uint64
+		bodyBytes int
+		expected  custody.Failure
 	}{{1, 50, custody.FailureNone}, {2, 0, custody.FailureConflict}, {1, 0, custody.FailureNone}, {2, 50, custody.FailureConflict}, {3, 50, custody.FailureNone}} {
 		command := custody.Command{Operation: &custody.SaveDatagram{Incarnation: 1, Counter: step.counter, Class: custody.Class{Customer: 1}}}
-		if actual := ground.apply(0, command, step.payloadBytes).Failure; actual != step.expected {
+		if actual := ground.apply(0, command, step.bodyBytes).Failure; actual != step.expected {
 			t.Fatalf("%+v gave failure %d", step, actual)
 		}
 	}

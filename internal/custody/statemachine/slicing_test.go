@@ -16,11 +16,11 @@ const (
 )
 
 // newLongQueue returns a machine with unreleased streams of one class and deadline, and a function that applies commands to it.
-func newLongQueue() (*Machine, func(elapsed time.Duration, number uint64, command custody.Command, payloadBytes int) *custody.Result) {
+func newLongQueue() (*Machine, func(elapsed time.Duration, number uint64, command custody.Command, bodyBytes int) *custody.Result) {
 	machine, index, start := NewMachine(1, false), uint64(0), fleet.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
-	apply := func(elapsed time.Duration, number uint64, command custody.Command, payloadBytes int) *custody.Result {
+	apply := func(elapsed time.Duration, number uint64, command custody.Command, bodyBytes int) *custody.Result {
 		command.Now, command.Stream, index = start.Add(elapsed), fleet.StreamID{Spacecraft: 1, Number: number}, index+1
-		return machine.Apply(index, &command, payloadBytes)
+		return machine.Apply(index, &command, bodyBytes)
 	}
 	for range longQueueStreamCount {
 		stream := apply(0, 0, custody.Command{Operation: &custody.Open{Spec: custody.Spec{Customer: 1, Lifetime: testLifetime}}}, 0).Stream

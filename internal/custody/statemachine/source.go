@@ -31,6 +31,6 @@ func (t *transaction) fillStream(stream *custody.Stream, command *custody.Fill) 
 func (m *Machine) GetBlobTable() *blobtable.Table { return m.blobs }
 
 func (t *transaction) changeBlobs(command *blobtable.Command) {
-	t.result.Blob, t.result.FreedPayloads = t.blobs.Apply(command, t.now, t.index, t.payloadBytes, t.result.FreedPayloads)
-	t.isPayloadKept = true // Apply has freed it otherwise.
+	t.result.Blob, t.result.FreedBodies = t.blobs.Apply(command, t.now, t.index, t.bodyBytes, t.result.FreedBodies)
+	t.isBodyKept = true // Apply has freed it otherwise.
 }

@@ -31,8 +31,8 @@ func (p *testPair) advanceBothSides(duration time.Duration) {
 
 func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
 	for expected, test := range map[custody.State]struct {
-		command      custody.Command
-		payloadBytes int
+		command   custody.Command
+		bodyBytes int
 	}{
 		custody.StateDelivered: {custody.Command{Operation: &custody.Append{Offset: 100, IsFIN: true}}, 0},
 		custody.StateFailed:    {custody.Command{Operation: &custody.Append{Offset: 100, IsFIN: true}}, 1},
@@ -48,7 +48,7 @@ func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
 		if stream := pair.ground.getStream(number); pair.ground.IsWriteCut(stream) || stream.In.End != custody.EndFIN || pair.space.getStream(number) != nil {
 			t.Fatalf("the ground has %+v, expected an uncut stream with a complete reply, and no record on board", stream)
 		}
-		pair.ground.apply(number, test.command, test.payloadBytes)
+		pair.ground.apply(number, test.command, test.bodyBytes)
 		pair.requireState(number, expected, 100, 0)
 	}
 }

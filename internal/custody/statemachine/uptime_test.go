@@ -30,10 +30,10 @@ func startBoot(t *testing.T, id uint64, previous *testBoot) *testBoot {
 	return boot
 }
 
-func (b *testBoot) applyCommand(command custody.Command, payloadBytes int) *custody.Result {
+func (b *testBoot) applyCommand(command custody.Command, bodyBytes int) *custody.Result {
 	command.Stream.Spacecraft, command.ProcessID = 1, b.own.ID
 	b.lastIndex++
-	return b.Apply(b.lastIndex, &command, payloadBytes)
+	return b.Apply(b.lastIndex, &command, bodyBytes)
 }
 
 func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {

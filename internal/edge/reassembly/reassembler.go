@@ -40,9 +40,9 @@ type partialPacket struct {
 	key      ipfragment.Key
 	sequence uint64
 	// fragments are sorted by offset, and do not overlap.
-	fragments    []header.IPv4
-	payloadBytes int
-	timer        loop.Timer
+	fragments []header.IPv4
+	dataBytes int
+	timer     loop.Timer
 }
 
 func getStart(fragment header.IPv4) int { return int(fragment.FragmentOffset()) }
@@ -62,8 +62,8 @@ func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IP
 	if partial.timer == nil && (!r.IsOfLink || !fragment.More()) {
 		r.startTimer(partial, onDiscard)
 	}
-	if last := partial.fragments[len(partial.fragments)-1]; !last.More() && getEnd(last) == partial.payloadBytes {
-		if partial.payloadBytes+int(partial.fragments[0].HeaderLength()) > math.MaxUint16 {
+	if last := partial.fragments[len(partial.fragments)-1]; !last.More() && getEnd(last) == partial.dataBytes {
+		if partial.dataBytes+int(partial.fragments[0].HeaderLength()) > math.MaxUint16 {
 			r.discardPartial(partial, onDiscard)
 			return nil
 		}
@@ -78,7 +78,7 @@ func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IP
 
 func (r *Reassembler) countBufferedBytes() (byteCount int) {
 	for _, partial := range r.partials {
-		byteCount += partial.payloadBytes + len(partial.fragments)*fragmentOverheadBytes
+		byteCount += partial.dataBytes + len(partial.fragments)*fragmentOverheadBytes
 	}
 	return byteCount
 }
@@ -126,12 +126,12 @@ func (p *partialPacket) insertFragment(fragment header.IPv4) bool {
 	if index > 0 && !isOrdered(p.fragments[index-1], fragment) || index < len(p.fragments) && !isOrdered(fragment, p.fragments[index]) {
 		return false
 	}
-	p.fragments, p.payloadBytes = slices.Insert(p.fragments, index, bytes.Clone(fragment)), p.payloadBytes+int(fragment.PayloadLength())
+	p.fragments, p.dataBytes = slices.Insert(p.fragments, index, bytes.Clone(fragment)), p.dataBytes+int(fragment.PayloadLength())
 	return true
 }
 
 func (p *partialPacket) joinFragments() header.IPv4 {
-	packet := slices.Grow(slices.Clone(p.fragments[0][:p.fragments[0].HeaderLength()]), p.payloadBytes)
+	packet := slices.Grow(slices.Clone(p.fragments[0][:p.fragments[0].HeaderLength()]), p.dataBytes)
 	for _, fragment := range p.fragments {
 		packet = append(packet, fragment.Payload()...)
 	}

@@ -47,9 +47,9 @@ func BuildICMPError(packet header.IPv4, reason ICMPError) []byte {
 	return reply
 }
 
-// buildPacket returns a packet to the source of request, with headerBytes of zeros before payload.
-func buildPacket(request header.IPv4, protocol tcpip.TransportProtocolNumber, headerBytes int, payload []byte) header.IPv4 {
-	reply := slices.Concat(make(header.IPv4, header.IPv4MinimumSize+headerBytes), payload)
+// buildPacket returns a packet to the source of request, with headerBytes of zeros before data.
+func buildPacket(request header.IPv4, protocol tcpip.TransportProtocolNumber, headerBytes int, data []byte) header.IPv4 {
+	reply := slices.Concat(make(header.IPv4, header.IPv4MinimumSize+headerBytes), data)
 	reply.Encode(&header.IPv4Fields{
 		TotalLength: uint16(len(reply)), TTL: packetTTL, Protocol: uint8(protocol), SrcAddr: request.DestinationAddress(), DstAddr: request.SourceAddress(),
 	})

@@ -18,14 +18,14 @@ func SplitPacket(packet header.IPv4) []header.IPv4 {
 		return []header.IPv4{packet}
 	}
 	var fragments []header.IPv4
-	headerBytes, payload := int(packet.HeaderLength()), packet.Payload()
+	headerBytes, data := int(packet.HeaderLength()), packet.Payload()
 	step := (MaxFragmentBytes - headerBytes) / offsetUnitBytes * offsetUnitBytes
-	for start := 0; start == 0 || start < len(payload); start += step {
-		end, flags := min(start+step, len(payload)), packet.Flags()
-		if end < len(payload) {
+	for start := 0; start == 0 || start < len(data); start += step {
+		end, flags := min(start+step, len(data)), packet.Flags()
+		if end < len(data) {
 			flags |= header.IPv4FlagMoreFragments
 		}
-		fragment := slices.Concat(packet[:headerBytes], payload[start:end])
+		fragment := slices.Concat(packet[:headerBytes], data[start:end])
 		UpdateHeader(fragment, flags, packet.FragmentOffset()+uint16(start))
 		fragments = append(fragments, fragment)
 	}

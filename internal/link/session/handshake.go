@@ -92,11 +92,11 @@ type answerHeader struct {
 }
 
 func writeMessage(state *noise.HandshakeState, header []byte, content any, rest []byte) ([]byte, *noise.CipherState, *noise.CipherState, error) {
-	payload, err := binary.Append(nil, binary.BigEndian, content)
+	body, err := binary.Append(nil, binary.BigEndian, content)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	return state.WriteMessage(header, append(payload, rest...))
+	return state.WriteMessage(header, append(body, rest...))
 }
 
 func readMessage(state *noise.HandshakeState, message []byte, content any) (rest []byte, uplink, downlink *noise.CipherState, err error) {
@@ -107,12 +107,12 @@ func readMessage(state *noise.HandshakeState, message []byte, content any) (rest
 	if _, err := cipherSuite.DH(make([]byte, cipherSuite.DHLen()), message[:cipherSuite.DHLen()]); err != nil {
 		return nil, nil, nil, ErrUnauthentic // a low-order point, after which the library would not roll back
 	}
-	payload, uplink, downlink, err := state.ReadMessage(nil, message)
+	body, uplink, downlink, err := state.ReadMessage(nil, message)
 	if err != nil {
 		return nil, nil, nil, ErrUnauthentic
 	}
-	length, err := binary.Decode(payload, binary.BigEndian, content)
-	return payload[length:], uplink, downlink, err
+	length, err := binary.Decode(body, binary.BigEndian, content)
+	return body[length:], uplink, downlink, err
 }
 
 // Initiator is the ground's side of one handshake.

@@ -33,7 +33,7 @@ const catchUpTimeout = 5 * time.Second
 // SubmitCommand commits a command through the leader. It is used on the loop.
 // The command may be proposed more than once, so it needs a RequestID.
 func (s *Service) SubmitCommand(command control.Command, done func(control.Result, error)) {
-	options := rpc.Options{Payload: wire.Encode(command), Timeout: callTimeout}
+	options := rpc.Options{Body: wire.Encode(command), Timeout: callTimeout}
 	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, err error) {
 		done(reply.Result, reply.getError(err))
 	})
@@ -61,9 +61,9 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 	if change.IsDryRun {
 		return s.previewPlanChange(ctx, change)
 	}
-	options := rpc.Options{Payload: wire.Encode(change), Timeout: planChangeTimeout}
-	if len(options.Payload) > maxPlanChangeBytes {
-		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Payload), maxPlanChangeBytes)
+	options := rpc.Options{Body: wire.Encode(change), Timeout: planChangeTimeout}
+	if len(options.Body) > maxPlanChangeBytes {
+		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Body), maxPlanChangeBytes)
 	}
 	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, cmp.Or(requestID, rand.Text()), options)
 	if err != nil {
@@ -125,7 +125,7 @@ func (s *Service) GetPlanVersion(ctx context.Context, version uint64) (*plan.Pla
 
 func (s *Service) commitCommand(ctx context.Context, command control.Command) (control.Result, error) {
 	command.Time = s.config.Clock.Now()
-	options := rpc.Options{Payload: wire.Encode(command), Timeout: callTimeout}
+	options := rpc.Options{Body: wire.Encode(command), Timeout: callTimeout}
 	reply, _, err := invokeMethod(ctx, s, proposeMethod, struct{}{}, options)
 	if err != nil {
 		return control.Result{}, err
@@ -142,17 +142,17 @@ func (s *Service) waitForResult(ctx context.Context, result control.Result) {
 	}
 }
 
-// invokeMethod calls the control group's leader, and waits for the response and its payload.
+// invokeMethod calls the control group's leader, and waits for the response and its body.
 func invokeMethod[Request any](ctx context.Context, s *Service, method rpc.Method[Request, response], request Request, options rpc.Options) (response, []byte, error) {
 	type result struct {
-		reply   response
-		payload []byte
+		reply response
+		body  []byte
 	}
 	options.Credential = rpc.GetCredential(ctx)
 	received, err := loop.Await(ctx, s.config.Loop, func(done func(result, error)) func() {
-		return method.Call(s.config.Router, fleet.ControlGroup, request, options, func(reply response, payload []byte, err error) {
-			done(result{reply, slices.Clone(payload)}, err)
+		return method.Call(s.config.Router, fleet.ControlGroup, request, options, func(reply response, body []byte, err error) {
+			done(result{reply, slices.Clone(body)}, err)
 		})
 	})
-	return received.reply, received.payload, received.reply.getError(err)
+	return received.reply, received.body, received.reply.getError(err)
 }

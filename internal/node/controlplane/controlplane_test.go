@@ -247,10 +247,10 @@ func TestSimultaneousPlanChangesCommitInArrivalOrder(t *testing.T) {
 	var actual, expected []string
 	submitChange := func(requestID string, change control.PlanChange, expectedOutcome string) {
 		expected = append(expected, expectedOutcome)
-		options := rpc.Options{Payload: wire.Encode(change)}
-		changePlanMethod.Call(outside.config.Router, fleet.ControlGroup, requestID, options, func(reply response, payload []byte, err error) {
+		options := rpc.Options{Body: wire.Encode(change)}
+		changePlanMethod.Call(outside.config.Router, fleet.ControlGroup, requestID, options, func(reply response, body []byte, err error) {
 			var result control.PlanResult
-			if _, decodeErr := wire.Decode(payload, &result); err != nil || decodeErr != nil {
+			if _, decodeErr := wire.Decode(body, &result); err != nil || decodeErr != nil {
 				t.Fatal(err, decodeErr)
 			}
 			if reply.Error != nil {

@@ -61,23 +61,23 @@ type message struct {
 	// BaseRevision and Revision, in an update, are those before and after it.
 	BaseRevision uint64 `cbor:",omitempty"`
 	// FetchNumber is the same in a fetch, its repeats and their answers. A repeat is answered by an update
-	// without a payload, which follows the first answer in its class, and so proves that one lost if it arrives alone.
+	// without a body, which follows the first answer in its class, and so proves that one lost if it arrives alone.
 	FetchNumber uint64 `cbor:",omitempty"`
 	// Change, in a station's subscription, is the last change of the log on its disk.
 	Change   fleet.ChangeID `cbor:",omitzero"`
 	Stations []string       `cbor:",omitempty"`
 	// TrafficMark, in a notice, is the last that a sole voter has committed, and in a subscription the last that the station has received.
 	TrafficMark control.TrafficMark `cbor:",omitzero"`
-	payload     []byte
+	body        []byte
 }
 
 func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
-	payload, err := wire.Decode(data, &decoded)
+	body, err := wire.Decode(data, &decoded)
 	if err != nil || decoded.Kind < kindSubscribe || decoded.Kind > kindHolders {
 		p.droppedCount.Add(1)
 		return message{}, false
 	}
-	decoded.payload = payload
+	decoded.body = body
 	return decoded, true
 }
 
@@ -183,7 +183,7 @@ func (d *distributor) handleMessage(from transport.Peer, received message) {
 		target.acceptsPush, target.storedChange = received.AcceptsPush, received.Change
 		d.sendNotice(target, received.SentAt, nil)
 	case received.Kind == kindLog:
-		d.submitStationLog(target, received.payload)
+		d.submitStationLog(target, received.body)
 	case !target.isSending && !isStationBlocked(d.source.GetRegistry(), from):
 		d.handleFetch(target, received)
 	}

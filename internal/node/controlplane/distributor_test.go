@@ -14,12 +14,12 @@ func (c *testCluster) delayMessages(delay, updateDelay time.Duration) (wholeView
 	wholeViewCount = new(int)
 	c.memory.Route = func(_, _ transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
 		var header message
-		payload, err := wire.Decode(data, &header)
+		body, err := wire.Decode(data, &header)
 		if err != nil || protocol != transport.ProtocolControl || header.Kind != kindUpdate {
 			return delay, true
 		}
 		var update control.Update
-		if _, err := wire.Decode(payload, &update); err == nil && update.BaseRevision == 0 {
+		if _, err := wire.Decode(body, &update); err == nil && update.BaseRevision == 0 {
 			*wholeViewCount++
 		}
 		return updateDelay, true

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// The reply's payload is an encoded control.Bootstrap.
+// The reply's body is an encoded control.Bootstrap.
 const exportMethod rpc.Method[struct{}, response] = "control.export"
 
 // ExportRegistry returns the leader's registry with the history of the same version.
@@ -21,7 +21,7 @@ func (s *Service) ExportRegistry(ctx context.Context) (exported control.Bootstra
 }
 
 func (s *Service) handleExport(call *rpc.Incoming[struct{}, response]) {
-	var payload []byte
+	var body []byte
 	exported := s.machine.state.ExportRegistry()
-	s.config.Loop.RunInBackground(func() { payload = wire.Encode(exported) }, func() { call.Reply(response{}, payload) })
+	s.config.Loop.RunInBackground(func() { body = wire.Encode(exported) }, func() { call.Reply(response{}, body) })
 }

@@ -256,8 +256,8 @@ func (f *Follower) applyNextUpdate() {
 	for len(f.updates) > 0 {
 		next := f.updates[0]
 		f.updates = slices.Delete(f.updates, 0, 1)
-		if len(next.payload) > 0 && revision < next.Revision && (next.BaseRevision == 0 || next.BaseRevision == revision) {
-			f.applyUpdate(next.payload)
+		if len(next.body) > 0 && revision < next.Revision && (next.BaseRevision == 0 || next.BaseRevision == revision) {
+			f.applyUpdate(next.body)
 			return
 		}
 	}

@@ -30,16 +30,16 @@ func FuzzStationMessage(f *testing.F) {
 	})
 }
 
-// FuzzLeaderCall requires a reply to any payload, and that a rejected one changes nothing.
+// FuzzLeaderCall requires a reply to any body, and that a rejected one changes nothing.
 func FuzzLeaderCall(f *testing.F) {
 	f.Add(wire.Encode(control.PlanChange{Contacts: newContacts(200, 2), IsMerge: true}), true)
 	f.Add(wire.Encode(control.Command{Registry: &control.RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: "gs-2"}}}}}), false)
 	f.Add([]byte{flagFragment}, false)
-	f.Fuzz(func(t *testing.T, payload []byte, isPlanChange bool) {
+	f.Fuzz(func(t *testing.T, body []byte, isPlanChange bool) {
 		cluster := newTestCluster(t)
 		var actual *response
 		before, done := cluster.leader.machine.Snapshot()(), func(reply response, _ []byte, _ error) { actual = &reply }
-		if router, options := cluster.leader.config.Router, (rpc.Options{Payload: payload}); isPlanChange {
+		if router, options := cluster.leader.config.Router, (rpc.Options{Body: body}); isPlanChange {
 			changePlanMethod.Call(router, fleet.ControlGroup, "request", options, done)
 		} else {
 			proposeMethod.Call(router, fleet.ControlGroup, struct{}{}, options, done)

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// The payload of proposeMethod is an encoded control.Command, which the leader checks and proposes unchanged.
+	// The body of proposeMethod is an encoded control.Command, which the leader checks and proposes unchanged.
 	proposeMethod rpc.Method[struct{}, response] = "control.propose"
-	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the payload,
+	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the body,
 	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
 	// reportGracePeriod lets every running node report after a restore or an override, since a change may be on fewer stations than a write quorum.
@@ -249,7 +249,7 @@ func (m *machine) StopLeading() {
 
 func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 	// A committed command that cannot be decoded would halt every replica.
-	command, err := decodeCommand(call.Payload)
+	command, err := decodeCommand(call.Body)
 	if err == nil {
 		err = s.checkFirstMoves(command.Registry)
 	}
@@ -257,7 +257,7 @@ func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 		call.Reply(response{Error: newRemoteError(err)}, nil)
 		return
 	}
-	s.machine.group.Propose(call.Payload, nil, func(result any, err error) {
+	s.machine.group.Propose(call.Body, nil, func(result any, err error) {
 		// After a loss of leadership the caller repeats the call to the next leader.
 		if err == nil {
 			result.(*pendingEntry).done = func(reply response) { call.Reply(reply, nil) }
@@ -267,9 +267,9 @@ func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 
 func (s *Service) handleHistory(call *rpc.Incoming[uint64, response]) {
 	var reply response
-	var payload []byte
+	var body []byte
 	history := s.machine.state.GetHistory()
-	s.config.Loop.RunInBackground(func() { reply, payload = queryHistory(history, call.Request) }, func() { call.Reply(reply, payload) })
+	s.config.Loop.RunInBackground(func() { reply, body = queryHistory(history, call.Request) }, func() { call.Reply(reply, body) })
 }
 
 func queryHistory(history control.History, version uint64) (response, []byte) {

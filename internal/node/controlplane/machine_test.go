@@ -81,7 +81,7 @@ func TestFragmentsSurviveSnapshotsAndAbandonment(t *testing.T) {
 		cluster.RunFor(time.Second)
 	}
 	cluster.checkStation(6000, true)
-	options := rpc.Options{Payload: wire.Encode(control.PlanChange{Contacts: newContacts(0, 24_000)})}
+	options := rpc.Options{Body: wire.Encode(control.PlanChange{Contacts: newContacts(0, 24_000)})}
 	var actual response
 	changePlanMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, "next", options, func(reply response, _ []byte, _ error) { actual = reply })
 	if cluster.RunFor(time.Second); actual.Result.PlanVersion != 3 {
@@ -93,7 +93,7 @@ func TestFragmentsSurviveSnapshotsAndAbandonment(t *testing.T) {
 func TestProposedFragmentIsRejected(t *testing.T) {
 	cluster := newTestCluster(t)
 	var actual response
-	options := rpc.Options{Payload: []byte{flagFragment | flagFirst}}
+	options := rpc.Options{Body: []byte{flagFragment | flagFirst}}
 	proposeMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) { actual = reply })
 	if cluster.RunFor(time.Second); actual.Error == nil || cluster.leader.machine.fragments != nil {
 		t.Errorf("response = %+v with fragments %v, expected an error and no fragment", actual, cluster.leader.machine.fragments)

@@ -105,7 +105,7 @@ func (m *machine) checkStationRevision(station string, received message) {
 		if delete(m.stationRevisions, station); !isRequested {
 			return
 		}
-		if _, err := wire.Decode(received.payload, &log); err != nil || len(log.Changes) != 1 || !m.state.CanSkipRevision(m.state.LimitStationRevision(revision, log.Changes[0])) {
+		if _, err := wire.Decode(received.body, &log); err != nil || len(log.Changes) != 1 || !m.state.CanSkipRevision(m.state.LimitStationRevision(revision, log.Changes[0])) {
 			return
 		}
 		// Before a barrier, the change may only be ahead of this replica's execution.

@@ -12,8 +12,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// The request of changePlanMethod is a request ID, and its payload an encoded
-// control.PlanChange. The payload of the response is an encoded control.PlanResult.
+// The request of changePlanMethod is a request ID, and its body an encoded
+// control.PlanChange. The body of the response is an encoded control.PlanResult.
 const changePlanMethod rpc.Method[string, response] = "control.change_plan"
 
 type planCall = rpc.Incoming[string, response]
@@ -61,7 +61,7 @@ func resolveChanges(state *control.State, calls []*planCall, now fleet.Time) []r
 	changes := make([]resolvedChange, len(calls))
 	for index, call := range calls {
 		var change control.PlanChange
-		if _, err := wire.Decode(call.Payload, &change); err != nil {
+		if _, err := wire.Decode(call.Body, &change); err != nil {
 			changes[index] = resolvedChange{entries: splitCommand(wire.Encode(control.Command{})), err: fmt.Errorf("decode plan change: %w", err)}
 			continue
 		}

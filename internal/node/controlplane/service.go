@@ -169,7 +169,7 @@ func (s *Service) isPreferredSource(gateway string) bool {
 // sendBarrier learns which revision was committed when this process started.
 // It repeats while the view is above the result, because an override may have lost that view (machine.checkRevision).
 func (s *Service) sendBarrier() {
-	options := rpc.Options{Payload: wire.Encode(control.Command{})}
+	options := rpc.Options{Body: wire.Encode(control.Command{})}
 	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) {
 		if revision := reply.Result.GetRevision(); revision != 0 && revision < s.GetView().GetRevision() && !s.IsCurrent() {
 			s.config.Loop.NewTimer(s.sendBarrier).Reset(startupSubscribeInterval)

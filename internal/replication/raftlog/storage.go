@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kovarra-orbital/passvpn/internal/replication/payloadstore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -23,7 +23,7 @@ func (p Position) IsBefore(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
-// Entry is a Raft entry. The Data of a proposal is the length of its payload, then its command.
+// Entry is a Raft entry. The Data of a proposal is the length of its body, then its command.
 type Entry struct {
 	_        struct{} `cbor:",toarray"`
 	Position Position
@@ -39,7 +39,7 @@ func (e Entry) ToRaft() *raftpb.Entry {
 	return &raftpb.Entry{Term: &e.Position.Term, Index: &e.Position.Index, Type: &e.Type, Data: e.Data}
 }
 
-func (e Entry) SplitData() (payloadBytes int, command []byte) {
+func (e Entry) SplitData() (bodyBytes int, command []byte) {
 	length, lengthBytes := binary.Uvarint(e.Data)
 	if e.Type != raftpb.EntryNormal || lengthBytes <= 0 {
 		return 0, nil
@@ -47,9 +47,9 @@ func (e Entry) SplitData() (payloadBytes int, command []byte) {
 	return int(uint32(length)), e.Data[lengthBytes:]
 }
 
-func (e Entry) CountPayloadBytes() int {
-	payloadBytes, _ := e.SplitData()
-	return payloadBytes
+func (e Entry) CountBodyBytes() int {
+	bodyBytes, _ := e.SplitData()
+	return bodyBytes
 }
 
 func (e Entry) DecodeChange() *raftpb.ConfChange {
@@ -104,33 +104,33 @@ type Storage struct {
 	// Base is the entry before Log[0].
 	Base Position
 	Log  []Entry
-	// Payloads locates, by entry index, the payloads that are retained or listed in freed.
-	Payloads *payloadstore.Index
+	// Bodies locates, by entry index, the bodies that are retained or listed in freed.
+	Bodies *bodystore.Index `cbor:"Payloads"`
 
 	appliedIndex uint64
-	// freed lists the payloads that only a lagging peer may still need.
+	// freed lists the bodies that only a lagging peer may still need.
 	freed []uint64
 }
 
-func NewStorage() *Storage { return &Storage{Payloads: payloadstore.NewIndex()} }
+func NewStorage() *Storage { return &Storage{Bodies: bodystore.NewIndex()} }
 
 func (s *Storage) GetAppliedIndex() uint64 { return s.appliedIndex }
 
 func (s *Storage) SetAppliedIndex(index uint64) { s.appliedIndex = index }
 
-// ListFreed returns the indexes of the freed payloads, read-only.
+// ListFreed returns the indexes of the freed bodies, read-only.
 func (s *Storage) ListFreed() []uint64 { return s.freed }
 
 func (s *Storage) AddFreed(indexes ...uint64) {
 	s.freed = append(s.freed, indexes...)
 	for _, index := range indexes {
-		s.Payloads.ExcludeFromMissing(index)
+		s.Bodies.ExcludeFromMissing(index)
 	}
 }
 
-// DetachPayloads gives a copy of a storage its own Payloads and freed list.
-func (s *Storage) DetachPayloads() {
-	s.Payloads, s.freed = s.Payloads.CloneTree(), slices.Clone(s.freed)
+// DetachBodies gives a copy of a storage its own Bodies and freed list.
+func (s *Storage) DetachBodies() {
+	s.Bodies, s.freed = s.Bodies.CloneTree(), slices.Clone(s.freed)
 }
 
 func (s *Storage) GetLast() Position {
@@ -160,14 +160,14 @@ func (s *Storage) GetPosition(index uint64) Position {
 }
 
 // AppendEntry replaces any entries from the new one's index on. It reports false if that index does not fit the log.
-func (s *Storage) AppendEntry(entry Entry, payload wal.Location) bool {
+func (s *Storage) AppendEntry(entry Entry, body wal.Location) bool {
 	index := entry.Position.Index
 	if index <= s.appliedIndex || index > s.GetLast().Index+1 {
 		return false
 	}
 	s.TruncateLog(index)
-	if s.Log = append(s.Log, entry); payload.Length > 0 {
-		s.Payloads.SetLocation(index, payload)
+	if s.Log = append(s.Log, entry); body.Length > 0 {
+		s.Bodies.SetLocation(index, body)
 	}
 	return true
 }
@@ -175,19 +175,19 @@ func (s *Storage) AppendEntry(entry Entry, payload wal.Location) bool {
 // TruncateLog drops the entries from index on.
 func (s *Storage) TruncateLog(index uint64) {
 	for _, dropped := range s.Log[index-s.Base.Index-1:] {
-		s.Payloads.DeleteLocation(dropped.Position.Index)
+		s.Bodies.DeleteLocation(dropped.Position.Index)
 	}
 	s.Log = s.Log[:index-s.Base.Index-1]
 }
 
-// TrimLog drops the applied entries up to index, and the freed payloads among all dropped entries.
+// TrimLog drops the applied entries up to index, and the freed bodies among all dropped entries.
 func (s *Storage) TrimLog(index uint64) {
 	if index = min(index, s.appliedIndex); index > s.Base.Index {
 		s.Base, s.Log = s.GetPosition(index), slices.Clone(s.Log[index-s.Base.Index:])
 	}
 	s.freed = slices.DeleteFunc(s.freed, func(freed uint64) bool {
 		if freed <= s.Base.Index {
-			s.Payloads.DeleteLocation(freed)
+			s.Bodies.DeleteLocation(freed)
 		}
 		return freed <= s.Base.Index
 	})
@@ -197,7 +197,7 @@ func (s *Storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(s.Vote.Term), Vote: new(s.Vote.Candidate), Commit: new(s.GetCommit())}, s.Members.toRaft(), nil
 }
 
-// Entries counts payload bytes toward maxBytes, although Raft does not see them.
+// Entries counts body bytes toward maxBytes, although Raft does not see them.
 func (s *Storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.Base.Index {
 		return nil, raft.ErrCompacted
@@ -208,7 +208,7 @@ func (s *Storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var totalBytes uint64
 	for _, entry := range s.Log[low-s.Base.Index-1 : high-s.Base.Index-1] {
-		if totalBytes += uint64(len(entry.Data) + entry.CountPayloadBytes()); totalBytes > maxBytes && len(entries) > 0 {
+		if totalBytes += uint64(len(entry.Data) + entry.CountBodyBytes()); totalBytes > maxBytes && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, entry.ToRaft())

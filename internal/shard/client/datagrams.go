@@ -124,7 +124,7 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 	})
 	timeout.start()
 	request, options := protocol.DatagramBatch{Spacecraft: spacecraft, Datagrams: batch.requests}, buildOptions(key.customer)
-	options.Payload, options.Cost, options.OnSend = bytes.Join(batch.packets, nil), uint32(2*len(batch.requests)), func() { wasSent = true }
+	options.Body, options.Cost, options.OnSend = bytes.Join(batch.packets, nil), uint32(2*len(batch.requests)), func() { wasSent = true }
 	cancel = protocol.MethodSendDatagrams.Call(c.host.router, c.host.FindShard(spacecraft), request, options, func(refusals []*shard.RefusalError, _ []byte, err error) {
 		timeout.stop()
 		finishBatch(refusals, err)

@@ -13,7 +13,7 @@ import (
 // The returned function ends or cancels the read, and may be called repeatedly.
 func (r *reader) enterWindow(start func()) (leave func()) {
 	h, leader := r.host, r.host.router.GetLeader(r.shard)
-	if leader == "" || leader == h.config.Name || r.request.MaxBufferedBytes <= protocol.MaxSmallPayloadBytes {
+	if leader == "" || leader == h.config.Name || r.request.MaxBufferedBytes <= protocol.MaxSmallBodyBytes {
 		start()
 		return func() {}
 	}

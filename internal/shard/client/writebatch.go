@@ -129,33 +129,33 @@ func popFirst[Item any](items *[]*Item, next *int) *Item {
 // sendSharedCall makes a call that is never cancelled. The replies to closed handles are ignored.
 func (b *writeBatcher) sendSharedCall() {
 	length := min(b.waitingCount, protocol.MaxBatchLength)
-	handles, payload := make([]*Handle, 0, length), b.scratch[:0]
+	handles, body := make([]*Handle, 0, length), b.scratch[:0]
 	batch := protocol.AppendBatch{Appends: make([]protocol.AppendRequest, 0, length), IsShared: true, IsOnTick: !b.hasPromptAppend}
 	for range length {
 		customer := b.turns[b.nextTurn]
 		handle := customer.handles[customer.nextHandle]
 		isSmall := handle.mayShareCall()
-		if isSmall && len(payload)+handle.writes.queuedBytes > protocol.MaxSmallPayloadBytes {
+		if isSmall && len(body)+handle.writes.queuedBytes > protocol.MaxSmallBodyBytes {
 			break
 		}
 		if b.takeHandle(); !isSmall || !handle.writes.canSend() {
 			handle.sendSeparately()
 			continue
 		}
-		start := len(payload)
-		payload = handle.copyInput(payload, handle.writes.queuedBytes)
-		handle.writes.isWaiting, handles, batch.Appends = false, append(handles, handle), append(batch.Appends, handle.buildAppend(payload[start:]))
+		start := len(body)
+		body = handle.copyInput(body, handle.writes.queuedBytes)
+		handle.writes.isWaiting, handles, batch.Appends = false, append(handles, handle), append(batch.Appends, handle.buildAppend(body[start:]))
 	}
-	if b.scratch = payload; len(handles) == 0 {
+	if b.scratch = body; len(handles) == 0 {
 		return
 	}
 	b.callCount, b.appendCount = b.callCount+1, b.appendCount+len(handles)
-	options := rpc.Options{Payload: append([]byte(nil), payload...)}
+	options := rpc.Options{Body: append([]byte(nil), body...)}
 	protocol.MethodAppend.Call(b.host.router, b.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		b.callCount, b.appendCount = b.callCount-1, b.appendCount-len(handles)
 		b.scheduleCalls()
 		var reply protocol.AppendReply
-		rest := options.Payload
+		rest := options.Body
 		for index, handle := range handles {
 			request := &batch.Appends[index]
 			if reply = replies.DecodeReply(index); err == nil && reply.Failure == protocol.FailureMustWait {
@@ -171,19 +171,19 @@ func (b *writeBatcher) sendSharedCall() {
 // sendSeparately gives each of the handle's appends its own call.
 func (h *Handle) sendSeparately() {
 	for h.writes.isWaiting = false; h.writes.canSend(); {
-		payload := h.takeInput(min(h.writes.queuedBytes, protocol.MaxAppendBytes))
-		h.sendAppend(h.buildAppend(payload), payload)
+		body := h.takeInput(min(h.writes.queuedBytes, protocol.MaxAppendBytes))
+		h.sendAppend(h.buildAppend(body), body)
 	}
 }
 
 // sendAppend makes a call that may wait at the leader, and ends when the handle closes.
-func (h *Handle) sendAppend(request protocol.AppendRequest, payload []byte) {
+func (h *Handle) sendAppend(request protocol.AppendRequest, body []byte) {
 	if h.isClosed {
 		return
 	}
 	h.lastCallID++
 	callID, options, batch := h.lastCallID, buildOptions(h.info.Spec.Customer), protocol.AppendBatch{Appends: []protocol.AppendRequest{request}}
-	options.Payload, options.Cost, options.IsUplink = payload, 1, true
+	options.Body, options.Cost, options.IsUplink = body, 1, true
 	h.Calls[callID] = protocol.MethodAppend.Call(h.host.router, h.writes.customer.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		delete(h.Calls, callID)
 		h.finishAppend(new(replies.DecodeReply(0)), err)

@@ -38,22 +38,22 @@ func (q *writeQueue) canSend() bool {
 
 func (q *writeQueue) getStartOffset() uint64 { return q.end - uint64(q.queuedBytes) }
 
-func (q *writeQueue) isBulk() bool { return protocol.IsBulkPayload(q.getStartOffset(), q.queuedBytes) }
+func (q *writeQueue) isBulk() bool { return protocol.IsBulkBody(q.getStartOffset(), q.queuedBytes) }
 
 // buildAppend takes the first bytes of the queue, which the caller has removed from the input.
-func (h *Handle) buildAppend(payload []byte) protocol.AppendRequest {
+func (h *Handle) buildAppend(body []byte) protocol.AppendRequest {
 	queue := &h.writes
 	command := custody.Append{Offset: queue.getStartOffset(), WriterDevice: queue.writerDevice}
-	if queue.queuedBytes -= len(payload); queue.queuedBytes == 0 {
+	if queue.queuedBytes -= len(body); queue.queuedBytes == 0 {
 		command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
 	}
 	if h.info.IsHashed {
 		command.StartHash = uint64(queue.hash)
-		_, _ = queue.hash.Write(payload)
+		_, _ = queue.hash.Write(body)
 		command.EndHash = uint64(queue.hash)
 	}
 	queue.pendingCount++
-	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, ByteCount: uint32(len(payload))}
+	return protocol.AppendRequest{Attachment: h.BuildKey(), Append: command, ByteCount: uint32(len(body))}
 }
 
 func (h *Handle) finishAppend(appended *protocol.AppendReply, err error) {

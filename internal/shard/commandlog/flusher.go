@@ -58,9 +58,9 @@ func NewFlusher(target loop.Loop, clock fleet.Clock, tick time.Duration) *Flushe
 	return flusher
 }
 
-func (f *Flusher) scheduleFlush(log *Log, payloadBytes int, urgency Urgency) {
-	log.waitingBytes += payloadBytes
-	switch f.waitingBytes += payloadBytes; {
+func (f *Flusher) scheduleFlush(log *Log, bodyBytes int, urgency Urgency) {
+	log.waitingBytes += bodyBytes
+	switch f.waitingBytes += bodyBytes; {
 	case f.waitingBytes >= maxWaitingBytes:
 		f.isTickDue = true
 		f.tickTimer.Reset(0)

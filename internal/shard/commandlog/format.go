@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// An entry is batchVersion followed by commands. Each of those is its payload's length as a varint, and then
+// An entry is batchVersion followed by commands. Each of those is its body's length as a varint, and then
 // the encoding of custody.Command. Package migrate reads the earlier versions.
 const batchVersion = 3
 
@@ -22,8 +22,8 @@ func needsOwnEntry(command *custody.Command) bool {
 	return custody.IsOperation[custody.Archive](command)
 }
 
-func appendCommand(buffer []byte, command *custody.Command, payloadBytes int) []byte {
-	buffer, err := command.AppendBinary(wire.AppendVarints(buffer, uint64(payloadBytes)))
+func appendCommand(buffer []byte, command *custody.Command, bodyBytes int) []byte {
+	buffer, err := command.AppendBinary(wire.AppendVarints(buffer, uint64(bodyBytes)))
 	if err != nil {
 		panic(err)
 	}
@@ -32,17 +32,17 @@ func appendCommand(buffer []byte, command *custody.Command, payloadBytes int) []
 
 // decodedCommand has the storage of an Append that command may point to.
 type decodedCommand struct {
-	command      custody.Command
-	reference    uint64
-	payloadBytes int
-	append       custody.Append
+	command   custody.Command
+	reference uint64
+	bodyBytes int
+	append    custody.Append
 }
 
 // decoder reuses its commands, so a result is valid only until the next call.
 type decoder struct{ commands []decodedCommand }
 
-func (d *decoder) addCommand(reference uint64, payloadBytes int) *decodedCommand {
-	d.commands = append(d.commands, decodedCommand{reference: reference, payloadBytes: payloadBytes})
+func (d *decoder) addCommand(reference uint64, bodyBytes int) *decodedCommand {
+	d.commands = append(d.commands, decodedCommand{reference: reference, bodyBytes: bodyBytes})
 	return &d.commands[len(d.commands)-1]
 }
 
@@ -66,7 +66,7 @@ func (d *decoder) decodeBatch(index uint64, rest []byte) (err error) {
 		if needsOwnEntry(&next.command) {
 			next.reference = index
 		}
-		offset += next.payloadBytes
+		offset += next.bodyBytes
 	}
 	return err
 }

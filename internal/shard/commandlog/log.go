@@ -1,8 +1,8 @@
 // Package commandlog packs a shard's commands into the entries of its Raft group.
 //
 // An entry costs messages, a log record and an index entry on every replica, whatever its size.
-// So the commands of one turn of the loop share an entry, and their payloads are concatenated.
-// Custody names a command's payload by a reference: the entry's index and an offset in its payload.
+// So the commands of one turn of the loop share an entry, and their bodies are concatenated.
+// Custody names a command's body by a reference: the entry's index and an offset in its body.
 // See journal/small-writes.md. Everything runs on the node's loop.
 package commandlog
 
@@ -19,8 +19,8 @@ import (
 // maxBatchBytes keeps an entry of small commands in the urgent class of the network and of the segment log.
 const maxBatchBytes = 15 << 10
 
-// ApplyFunc executes a committed command, whose payload has the given reference and length. It passes the result to observer.
-type ApplyFunc func(reference uint64, command *custody.Command, payloadBytes int, observer Observer)
+// ApplyFunc executes a committed command, whose body has the given reference and length. It passes the result to observer.
+type ApplyFunc func(reference uint64, command *custody.Command, bodyBytes int, observer Observer)
 
 // Observer gets the result of a proposed command, or nil if the leadership ends first.
 type Observer interface{ ObserveResult(result *custody.Result) }
@@ -38,23 +38,23 @@ type Log struct {
 	flusher *Flusher
 	group   replication.Group
 	apply   ApplyFunc
-	// extraReferences has, by entry index, the number of retained payloads beyond the first.
+	// extraReferences has, by entry index, the number of retained bodies beyond the first.
 	extraReferences map[uint64]int
 
 	isLeading                     bool
 	unsent, inFlight              []*batch
 	minCommitTime, lastCommitTime time.Duration
-	// waitingBytes counts the payloads of unsent, and isPrompt says that it has a command with UrgencyPrompt.
+	// waitingBytes counts the bodies of unsent, and isPrompt says that it has a command with UrgencyPrompt.
 	waitingBytes int
 	isPrompt     bool
 }
 
 // batch is an entry that this replica proposes.
 type batch struct {
-	// payload has the small payloads. largePayload, unless nil, replaces it.
-	encoded, payload, largePayload []byte
-	observers                      []Observer
-	isCounted, hasMerges           bool
+	// body has the small bodies. largeBody, unless nil, replaces it.
+	encoded, body, largeBody []byte
+	observers                []Observer
+	isCounted, hasMerges     bool
 	// isExclusive says that no further command may join.
 	isExclusive bool
 	proposedAt  time.Duration
@@ -85,34 +85,34 @@ func (f *Flusher) NewLog(group replication.Group, apply ApplyFunc) *Log {
 	return &Log{flusher: f, group: group, apply: apply, extraReferences: map[uint64]int{}}
 }
 
-// Propose appends a command, and takes ownership of payload. Within one leadership, commands apply in order and
+// Propose appends a command, and takes ownership of body. Within one leadership, commands apply in order and
 // none is skipped. observer runs right after the command is applied.
-func (l *Log) Propose(command *custody.Command, payload []byte, options Options, observer Observer) {
+func (l *Log) Propose(command *custody.Command, body []byte, options Options, observer Observer) {
 	if !l.isLeading {
 		l.flusher.loop.Post(func() { observer.ObserveResult(nil) })
 		return
 	}
-	last := l.addCommand(command, len(payload))
-	if len(payload) > maxBatchBytes {
-		last.largePayload, last.isExclusive = payload, true
-	} else { // A small payload is copied, so that the cache does not retain the message around it.
-		last.payload = append(last.payload, payload...)
+	last := l.addCommand(command, len(body))
+	if len(body) > maxBatchBytes {
+		last.largeBody, last.isExclusive = body, true
+	} else { // A small body is copied, so that the cache does not retain the message around it.
+		last.body = append(last.body, body...)
 	}
 	last.observers, last.isCounted = append(last.observers, observer), last.isCounted || options.IsCounted
 	l.flusher.unappliedCount++
-	l.flusher.scheduleFlush(l, len(payload), options.Urgency)
+	l.flusher.scheduleFlush(l, len(body), options.Urgency)
 }
 
 // addCommand encodes command into the last unsent batch, or into a new one if that is full.
-func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
+func (l *Log) addCommand(command *custody.Command, bodyBytes int) *batch {
 	if len(l.unsent) == 0 {
 		l.flusher.logs = append(l.flusher.logs, l)
 	}
-	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, payloadBytes)
+	l.flusher.scratch = appendCommand(l.flusher.scratch[:0], command, bodyBytes)
 	isMerge := custody.IsOperation[custody.Merge](command)
-	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].accepts(len(l.flusher.scratch), payloadBytes, isMerge) {
+	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].accepts(len(l.flusher.scratch), bodyBytes, isMerge) {
 		next := l.flusher.takeSpare()
-		*next = batch{encoded: append(next.encoded[:0], batchVersion), payload: next.payload[:0], observers: next.observers[:0], isExclusive: needsOwnEntry(command)}
+		*next = batch{encoded: append(next.encoded[:0], batchVersion), body: next.body[:0], observers: next.observers[:0], isExclusive: needsOwnEntry(command)}
 		l.unsent = append(l.unsent, next)
 	}
 	last := l.unsent[len(l.unsent)-1]
@@ -129,9 +129,9 @@ func (f *Flusher) takeSpare() (spare *batch) {
 }
 
 // accepts keeps merged bytes apart from new ones. Those are merged within seconds, and their entry can then be freed.
-func (b *batch) accepts(commandBytes, payloadBytes int, isMerge bool) bool {
-	return !b.isExclusive && len(b.encoded)+len(b.payload)+commandBytes+payloadBytes <= maxBatchBytes &&
-		(payloadBytes == 0 || len(b.payload) == 0 || isMerge == b.hasMerges)
+func (b *batch) accepts(commandBytes, bodyBytes int, isMerge bool) bool {
+	return !b.isExclusive && len(b.encoded)+len(b.body)+commandBytes+bodyBytes <= maxBatchBytes &&
+		(bodyBytes == 0 || len(b.body) == 0 || isMerge == b.hasMerges)
 }
 
 func (l *Log) proposeUnsent() {
@@ -140,12 +140,12 @@ func (l *Log) proposeUnsent() {
 		if next.isCounted {
 			propose = l.flusher.Counter.Propose
 		}
-		payload := next.largePayload
-		if payload == nil {
-			payload = bytes.Clone(next.payload)
+		body := next.largeBody
+		if body == nil {
+			body = bytes.Clone(next.body)
 		}
-		propose(next.encoded, payload, func(any, error) {})
-		next.largePayload, next.proposedAt = nil, l.flusher.loop.Now()
+		propose(next.encoded, body, func(any, error) {})
+		next.largeBody, next.proposedAt = nil, l.flusher.loop.Now()
 	}
 	l.inFlight, l.unsent = append(l.inFlight, l.unsent...), nil
 }
@@ -177,18 +177,18 @@ func (l *Log) Apply(entry replication.Entry) {
 		l.group.Halt(fmt.Errorf("entry %d: %w", entry.Index, err))
 		return
 	}
-	payloadCount := 0
+	bodyCount := 0
 	for index := range commands {
-		payloadCount += min(commands[index].payloadBytes, 1)
+		bodyCount += min(commands[index].bodyBytes, 1)
 	}
-	l.RetainPayloads(entry.Index, payloadCount)
+	l.RetainBodies(entry.Index, bodyCount)
 	committed := l.takeCommitted()
 	for index := range commands {
 		next, observer := &commands[index], noObserver
 		if committed != nil {
 			observer = committed.observers[index]
 		}
-		l.apply(next.reference, &next.command, next.payloadBytes, observer)
+		l.apply(next.reference, &next.command, next.bodyBytes, observer)
 	}
 	if committed != nil && len(l.flusher.spares) < maxSpareCount {
 		clear(committed.observers)

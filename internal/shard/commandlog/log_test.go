@@ -18,7 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// testGroup commits each entry at once. Its log retains every payload.
+// testGroup commits each entry at once. Its log retains every body.
 type testGroup struct {
 	replication.Group
 	*loop.Scheduler
@@ -26,15 +26,15 @@ type testGroup struct {
 	log       *Log
 	lastIndex uint64
 	entries   map[uint64][]byte
-	retained  []Payload
+	retained  []Body
 }
 
 func newTestGroup() *testGroup {
 	g := &testGroup{Scheduler: loop.NewScheduler(1), entries: map[uint64][]byte{}}
 	g.loop = g.NewLoop()
-	g.log = NewFlusher(g.loop, fleet.ClockFunc(func() fleet.Time { return fleet.Time(g.Now()) }), time.Second).NewLog(g, func(reference uint64, _ *custody.Command, payloadBytes int, observer Observer) {
-		if payloadBytes > 0 {
-			g.retained = append(g.retained, Payload{reference, payloadBytes})
+	g.log = NewFlusher(g.loop, fleet.ClockFunc(func() fleet.Time { return fleet.Time(g.Now()) }), time.Second).NewLog(g, func(reference uint64, _ *custody.Command, bodyBytes int, observer Observer) {
+		if bodyBytes > 0 {
+			g.retained = append(g.retained, Body{reference, bodyBytes})
 		}
 		observer.ObserveResult(&custody.Result{})
 	})
@@ -42,50 +42,50 @@ func newTestGroup() *testGroup {
 	return g
 }
 
-func (g *testGroup) Propose(command, payload []byte, _ func(any, error)) {
+func (g *testGroup) Propose(command, body []byte, _ func(any, error)) {
 	g.loop.Post(func() {
-		if g.lastIndex++; len(payload) > 0 {
-			g.entries[g.lastIndex] = payload
+		if g.lastIndex++; len(body) > 0 {
+			g.entries[g.lastIndex] = body
 		}
-		g.log.Apply(replication.Entry{Index: g.lastIndex, Command: command, PayloadBytes: len(payload)})
+		g.log.Apply(replication.Entry{Index: g.lastIndex, Command: command, BodyBytes: len(body)})
 	})
 }
 
-func (g *testGroup) ReadPayload(index uint64, done func([]byte, error)) { done(g.entries[index], nil) }
+func (g *testGroup) ReadBody(index uint64, done func([]byte, error)) { done(g.entries[index], nil) }
 
-func (g *testGroup) FreePayload(index uint64) { delete(g.entries, index) }
+func (g *testGroup) FreeBody(index uint64) { delete(g.entries, index) }
 
-func TestPayloadsStayReadableUntilEachIsFreed(t *testing.T) {
+func TestBodiesStayReadableUntilEachIsFreed(t *testing.T) {
 	const commandCount = 2000
 	g := newTestGroup()
 	var expected [][]byte
 	for index := range commandCount {
-		payload := bytes.Repeat([]byte{byte(index)}, g.Random.IntN(4)*g.Random.IntN(100))
+		body := bytes.Repeat([]byte{byte(index)}, g.Random.IntN(4)*g.Random.IntN(100))
 		if index%200 == 0 {
-			payload = make([]byte, 2*maxBatchBytes)
+			body = make([]byte, 2*maxBatchBytes)
 		}
-		if g.log.Propose(&custody.Command{Operation: &custody.Append{}}, payload, Options{}, noObserver); len(payload) > 0 {
-			expected = append(expected, payload)
+		if g.log.Propose(&custody.Command{Operation: &custody.Append{}}, body, Options{}, noObserver); len(body) > 0 {
+			expected = append(expected, body)
 		}
 	}
-	if g.RunFor(0); g.lastIndex > commandCount/20 || !slices.IsSortedFunc(g.retained, func(a, b Payload) int { return cmp.Compare(a.Reference, b.Reference) }) {
+	if g.RunFor(0); g.lastIndex > commandCount/20 || !slices.IsSortedFunc(g.retained, func(a, b Body) int { return cmp.Compare(a.Reference, b.Reference) }) {
 		t.Fatalf("%d commands took %d entries, or their references do not ascend", commandCount, g.lastIndex)
 	}
 	for len(expected) > 0 {
 		if len(expected)%100 == 1 {
-			g.log.ReadPayloads(g.retained, func(actual [][]byte, _ bool) {
+			g.log.ReadBodies(g.retained, func(actual [][]byte, _ bool) {
 				if !reflect.DeepEqual(actual, expected) {
-					t.Fatalf("the %d retained payloads differ from those proposed", len(expected))
+					t.Fatalf("the %d retained bodies differ from those proposed", len(expected))
 				}
 			})
 			var references []uint64
-			for _, payload := range g.retained {
-				references = append(references, payload.Reference)
+			for _, body := range g.retained {
+				references = append(references, body.Reference)
 			}
 			g.log.RestoreReferences(CountReferences(slices.Values(references)))
 		}
 		index := g.Random.IntN(len(expected))
-		g.log.FreePayload(g.retained[index].Reference)
+		g.log.FreeBody(g.retained[index].Reference)
 		g.retained, expected = slices.Delete(g.retained, index, index+1), slices.Delete(expected, index, index+1)
 	}
 	if len(g.entries)+len(g.log.extraReferences) > 0 {
@@ -110,7 +110,7 @@ func TestWaitingCommandIsFlushedOrFailed(t *testing.T) {
 		}
 		test.trigger(g)
 		if g.RunFor(0); !slices.Equal(outcomes, []bool{test.isApplied}) || (len(g.retained) > 0) != test.isApplied {
-			t.Errorf("%s: the outcomes are %v with %d payloads, expected only %t", name, outcomes, len(g.retained), test.isApplied)
+			t.Errorf("%s: the outcomes are %v with %d bodies, expected only %t", name, outcomes, len(g.retained), test.isApplied)
 		}
 	}
 }

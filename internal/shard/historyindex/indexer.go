@@ -89,16 +89,16 @@ func (x *Indexer) addBatches(batches []custody.HistoryBatch, indexedCount int, e
 		return
 	}
 	addRest := func(err error) { x.addBatches(batches, indexedCount+1, err) }
-	x.Group.ReadPayload(batches[indexedCount].Index, func(payload []byte, err error) {
-		if errors.Is(err, replication.ErrPayloadLost) {
+	x.Group.ReadBody(batches[indexedCount].Index, func(body []byte, err error) {
+		if errors.Is(err, replication.ErrBodyLost) {
 			slog.Error("a history batch is lost, with its events, finished streams and idempotency keys; unknown keys are rejected until it expires",
 				"shard", x.Shard, "archived_at", batches[indexedCount].ArchivedAt, "error", err)
-			payload, err = history.EncodeLostBatch(batches[indexedCount]), nil
+			body, err = history.EncodeLostBatch(batches[indexedCount]), nil
 		}
 		if err != nil {
 			addRest(err)
 		} else {
-			x.useTable(func() error { return history.AddBatch(x.Table, batches[:indexedCount+1], payload) }, addRest)
+			x.useTable(func() error { return history.AddBatch(x.Table, batches[:indexedCount+1], body) }, addRest)
 		}
 	})
 }

@@ -20,7 +20,7 @@ type Budgets struct {
 	WriteMemory, ReceiveMemory *credit.Budget
 	// ExportMemory is for the inbox streams that wait for a bucket.
 	ExportMemory *credit.Budget
-	// These are for the large payloads that are in a log but not committed.
+	// These are for the large bodies that are in a log but not committed.
 	WriteReplication, ReceiveReplication *credit.Budget
 }
 

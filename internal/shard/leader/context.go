@@ -47,12 +47,12 @@ type Environment interface {
 // Shard is the replica whose log has the queue.
 type Shard interface {
 	// ProposeCommand logs a command. done runs only if the command is applied under this leadership.
-	ProposeCommand(command custody.Command, payload []byte, done func(*custody.Result))
+	ProposeCommand(command custody.Command, body []byte, done func(*custody.Result))
 	// SubmitProposal passes done nil if the leadership ends first.
-	SubmitProposal(command custody.Command, payload []byte, done func(*custody.Result))
+	SubmitProposal(command custody.Command, body []byte, done func(*custody.Result))
 	// ReadExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 	ReadExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte))
-	// GetFreeBytes returns the disk space that new payloads may use.
+	// GetFreeBytes returns the disk space that new bodies may use.
 	GetFreeBytes() int64
 	// IsThrottled is as in replication.Group.
 	IsThrottled(isPreferred bool) bool
@@ -94,10 +94,10 @@ func (c *Context) BuildID(number uint64) fleet.StreamID {
 }
 
 // ProposeCommand logs a command for stream number, or for the queue if number is 0.
-func (c *Context) ProposeCommand(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
+func (c *Context) ProposeCommand(number uint64, command custody.Command, body []byte, done func(*custody.Result)) {
 	if !c.IsStopped {
 		command.Stream = c.BuildID(number)
-		c.Shard.ProposeCommand(command, payload, done)
+		c.Shard.ProposeCommand(command, body, done)
 	}
 }
 

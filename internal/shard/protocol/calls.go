@@ -147,7 +147,7 @@ type AppendRequest struct {
 	ByteCount  uint32
 }
 
-// AppendBatch describes the bytes that are concatenated in the call's payload.
+// AppendBatch describes the bytes that are concatenated in the call's body.
 type AppendBatch struct {
 	Appends []AppendRequest
 	// IsShared has an append that would delay the reply answered with FailureMustWait, and repeated in a call of its own.
@@ -192,7 +192,7 @@ type ReadRequest struct {
 	Customer fleet.CustomerID
 }
 
-// DatagramBatch describes the packets that are concatenated in the call's payload.
+// DatagramBatch describes the packets that are concatenated in the call's body.
 type DatagramBatch struct {
 	Spacecraft fleet.SpacecraftID
 	Datagrams  []DatagramRequest

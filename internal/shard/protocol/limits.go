@@ -8,18 +8,18 @@ import (
 )
 
 // A log commits in order, so a small command waits for all bytes that were proposed before it.
-// Large payloads therefore wait outside the log until their customer has credit. They also
+// Large bodies therefore wait outside the log until their customer has credit. They also
 // wait while a follower of their shard lags, or while storing them would add to congestion.
 
 const (
-	MaxSmallPayloadBytes = 16 << 10
+	MaxSmallBodyBytes = 16 << 10
 	// MinBulkPieceBytes is small because, over a long or lossy path, an upload arrives in pieces as small as one TCP segment.
 	MinBulkPieceBytes = 1 << 10
 )
 
-// IsBulkPayload reports whether byteCount bytes at a stream's offset need credit.
-func IsBulkPayload(offset uint64, byteCount int) bool {
-	return byteCount > MaxSmallPayloadBytes || byteCount >= MinBulkPieceBytes && offset >= admission.SmallStreamBytes
+// IsBulkBody reports whether byteCount bytes at a stream's offset need credit.
+func IsBulkBody(offset uint64, byteCount int) bool {
+	return byteCount > MaxSmallBodyBytes || byteCount >= MinBulkPieceBytes && offset >= admission.SmallStreamBytes
 }
 
 // A spacecraft keeps downlink bytes until the ground reports them durable, and a committed ACK of

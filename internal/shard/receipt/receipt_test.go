@@ -31,12 +31,12 @@ func TestReceiptNeedsThePayloadAndTheWholeKey(t *testing.T) {
 }
 
 func TestLargestMessagesFitOnePacket(t *testing.T) {
-	const maxPayloadBytes = 1280 - 28
+	const maxDataBytes = 1280 - 28
 	key, largest := Key{Number: math.MaxUint64, OpenedAt: math.MaxInt64, Port: math.MaxUint16}, Receipt{InboxAnswer: fleet.EncodeInboxAnswer(math.MaxUint64, math.MaxUint64)}
 	query := Query{math.MaxUint64, math.MaxUint16, math.MaxUint16, slices.Repeat([]Key{key}, MaxKeyCount)}
 	for _, message := range []any{query, Answer{math.MaxUint64, key, slices.Repeat([]Receipt{largest}, MaxKeyCount)}} {
-		if length := len(wire.Encode(message)); length > maxPayloadBytes {
-			t.Errorf("a %T has %d bytes, expected at most %d", message, length, maxPayloadBytes)
+		if length := len(wire.Encode(message)); length > maxDataBytes {
+			t.Errorf("a %T has %d bytes, expected at most %d", message, length, maxDataBytes)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func countSmallBytes(offset uint64) int64 {
 	return smallCreditBytes - int64(min(offset, smallCreditBytes))
 }
 
-// GetFreeBytes returns the disk space that new payloads of the shard may use.
+// GetFreeBytes returns the disk space that new bodies of the shard may use.
 func (r *replica) GetFreeBytes() int64 {
 	return int64(min(r.host.config.GetShardFreeBytes(r.id), 1<<62))
 }

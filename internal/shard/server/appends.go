@@ -34,9 +34,9 @@ type appendCall struct {
 // pendingAppend is one element of an appendCall.
 type pendingAppend struct {
 	protocol.AppendRequest
-	payload []byte
-	call    *appendCall
-	index   int
+	body  []byte
+	call  *appendCall
+	index int
 	// table and writer are set once the stream is found.
 	table  *writerTable
 	writer *writer
@@ -56,7 +56,7 @@ func (p *pendingAppend) sendFailure(failure protocol.Failure) {
 }
 
 func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]) {
-	count, payload := len(incoming.Request.Appends), incoming.Payload
+	count, body := len(incoming.Request.Appends), incoming.Body
 	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), make([]byte, 0, count*typicalReplyBytes), count}, make([]pendingAppend, count)
 	call.OnCancel(func() {
 		for index := range appends {
@@ -68,8 +68,8 @@ func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, pro
 	for index := range appends {
 		next := &appends[index]
 		next.AppendRequest, next.call, next.index = incoming.Request.Appends[index], call, index
-		length := min(uint64(next.ByteCount), uint64(len(payload)))
-		next.payload, payload = payload[:length], payload[length:]
+		length := min(uint64(next.ByteCount), uint64(len(body)))
+		next.body, body = body[:length], body[length:]
 		r.handleAppend(next)
 	}
 }
@@ -93,7 +93,7 @@ func (r *replica) handleAppend(p *pendingAppend) {
 func (p *pendingAppend) acceptAppend(stream *custody.Stream) {
 	t, w := p.table, p.writer
 	switch isNext := w.mayPropose(p); {
-	case p.call.Request.IsShared && (!isNext || t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.payload))):
+	case p.call.Request.IsShared && (!isNext || t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.body))):
 		p.sendFailure(protocol.FailureMustWait)
 	case isNext:
 		p.proposeAppend(stream)
@@ -118,7 +118,7 @@ func (t *writerTable) proposeParkedAppends(stream *custody.Stream, w *writer) {
 
 func (p *pendingAppend) proposeAppend(stream *custody.Stream) {
 	t, w := p.table, p.writer
-	if end := p.Append.Offset + uint64(len(p.payload)); end > w.proposedEnd {
+	if end := p.Append.Offset + uint64(len(p.body)); end > w.proposedEnd {
 		w.proposedEnd = end
 		if !w.status.IsWriteCut && w.finalRefusal == nil {
 			w.finalRefusal = t.admission.refuseIfLiveOnly(stream)
@@ -127,12 +127,12 @@ func (p *pendingAppend) proposeAppend(stream *custody.Stream) {
 	}
 	command := custody.Command{Stream: stream.ID, Operation: &p.Append, OwnerEpoch: p.Attachment.OwnerEpoch}
 	switch {
-	case t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.payload)):
-		t.bulk.ProposePayload(stream.ID.Number, p.Append.Offset, command, p.payload, p.ObserveResult)
+	case t.bulk.MustQueue(stream.ID.Number, p.Append.Offset, len(p.body)):
+		t.bulk.ProposeBody(stream.ID.Number, p.Append.Offset, command, p.body, p.ObserveResult)
 	case p.call.Request.IsOnTick:
-		t.shard.logCommand(command, p.payload, commandlog.UrgencyOnTick, p)
+		t.shard.logCommand(command, p.body, commandlog.UrgencyOnTick, p)
 	default:
-		t.shard.logCommand(command, p.payload, commandlog.UrgencyPrompt, p)
+		t.shard.logCommand(command, p.body, commandlog.UrgencyPrompt, p)
 	}
 }
 
@@ -149,12 +149,12 @@ func (p *pendingAppend) ObserveResult(result *custody.Result) {
 	w := t.findOrAttachWriter(stream, p.Attachment.Credit)
 	w.recordAppend(p.Attachment.HandleID, result.HasAppended)
 	if result.IsPlainAppend {
-		t.merges.KeepBytes(stream.ID.Number, offset, p.payload)
+		t.merges.KeepBytes(stream.ID.Number, offset, p.body)
 	}
-	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.payload))
+	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.body))
 	if isOverlapping {
 		savedBytes := int(w.status.Saved - offset) // Without them, the state machine can compare their hash.
-		p.Append, p.payload = bulk.SliceAppend(p.Append, p.payload, savedBytes, len(p.payload), true), p.payload[savedBytes:]
+		p.Append, p.body = bulk.SliceAppend(p.Append, p.body, savedBytes, len(p.body), true), p.body[savedBytes:]
 	}
 	// With a gap, the bytes before the append came from an edge that was fenced before they applied.
 	if hasGap := w.status.Saved < offset; isOverlapping || hasGap && !w.status.IsWriteCut && !w.status.IsFINSaved {

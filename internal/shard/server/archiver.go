@@ -17,7 +17,7 @@ const (
 	maxArchiveDelay       = 24 * time.Hour
 )
 
-// archiver moves, on a leader, events and finished streams from the state machine to log payloads.
+// archiver moves, on a leader, events and finished streams from the state machine to log bodies.
 type archiver struct {
 	shard *replica
 	loop  *loop.Scope
@@ -62,5 +62,5 @@ func (a *archiver) archiveBatch() {
 }
 
 func (a *archiver) proposeBatch(batch history.Batch) {
-	a.shard.ProposeCommand(custody.Command{Operation: &batch.Command}, batch.Payload, func(*custody.Result) { a.archiveBatch() })
+	a.shard.ProposeCommand(custody.Command{Operation: &batch.Command}, batch.Body, func(*custody.Result) { a.archiveBatch() })
 }

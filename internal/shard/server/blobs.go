@@ -33,7 +33,7 @@ func (h *Host) registerBlobHandlers() {
 }
 
 func (queues chunkQueues) handleChangeBlobs(r *replica, call *blobChangeCall) {
-	if len(call.Payload) == 0 {
+	if len(call.Body) == 0 {
 		r.proposeBlobCommand(call, func(*custody.Result) {})
 	} else if queues[r] = append(queues[r], call); len(queues[r]) == 1 {
 		queues.requestCredit(r)
@@ -49,12 +49,12 @@ func (queues chunkQueues) requestCredit(r *replica) {
 	calls := queues[r]
 	delete(queues, r)
 	for _, call := range calls {
-		transfer := &credit.Transfer{Customer: call.Request.Customer, ByteCount: int64(len(call.Payload))}
+		transfer := &credit.Transfer{Customer: call.Request.Customer, ByteCount: int64(len(call.Body))}
 		transfer.OnStart = func() {
 			inFlightBytes := r.writeWindow.CountInFlightBytes()
 			r.proposeBlobCommand(call, func(result *custody.Result) {
 				if result != nil {
-					r.writeWindow.RecordBulkDelay(len(call.Payload), inFlightBytes, true)
+					r.writeWindow.RecordBulkDelay(len(call.Body), inFlightBytes, true)
 				}
 				transfer.Finish()
 			})
@@ -70,12 +70,12 @@ func (r *replica) proposeBlobCommand(call *blobChangeCall, done func(*custody.Re
 	switch {
 	case !call.IsPending():
 		done(nil)
-	case command.Append != nil && r.countNewBlobBytes(&command, len(call.Payload)) > uint64(r.countUnpromisedDiskBytes(command.Customer)):
+	case command.Append != nil && r.countNewBlobBytes(&command, len(call.Body)) > uint64(r.countUnpromisedDiskBytes(command.Customer)):
 		r.host.Counters.Refusals.Add(1)
 		call.Reply(protocol.BlobReply{Refusal: &shard.RefusalError{Reason: shard.ReasonDiskFull, RetryAt: r.host.config.Clock.Now().Add(defaultRetryDelay)}}, nil)
 		done(nil)
 	default:
-		r.SubmitProposal(custody.Command{Operation: &custody.ChangeBlobs{Command: command}}, call.Payload, func(result *custody.Result) {
+		r.SubmitProposal(custody.Command{Operation: &custody.ChangeBlobs{Command: command}}, call.Body, func(result *custody.Result) {
 			if result != nil {
 				call.Reply(protocol.BlobReply{Result: result.Blob}, nil)
 			}
@@ -85,9 +85,9 @@ func (r *replica) proposeBlobCommand(call *blobChangeCall, done func(*custody.Re
 }
 
 // countNewBlobBytes returns the disk space that an Append needs, with the rest of its upload.
-func (r *replica) countNewBlobBytes(command *blobtable.Command, payloadBytes int) uint64 {
+func (r *replica) countNewBlobBytes(command *blobtable.Command, bodyBytes int) uint64 {
 	savedBytes := r.machine.GetBlobTable().AnswerQuery(blobtable.Query{Customer: command.Customer, UploadID: command.Append.UploadID}).Bytes
-	return max(uint64(payloadBytes), max(command.Append.ExpectedBytes, savedBytes)-savedBytes)
+	return max(uint64(bodyBytes), max(command.Append.ExpectedBytes, savedBytes)-savedBytes)
 }
 
 func (r *replica) handleQueryBlobs(call *rpc.Incoming[blobtable.Query, blobtable.Answer]) {
@@ -116,7 +116,7 @@ func (r *replica) ReadBlob(location shard.BlobLocation, done func(data []byte)) 
 		return
 	}
 	chunk, start := blob.Chunks.FindChunk(location.Offset)
-	r.log.ReadPayloads([]commandlog.Payload{{Reference: chunk.Reference, Length: int(chunk.End - start)}}, func(parts [][]byte, mayRetry bool) {
+	r.log.ReadBodies([]commandlog.Body{{Reference: chunk.Reference, Length: int(chunk.End - start)}}, func(parts [][]byte, mayRetry bool) {
 		if !mayRetry && r.observeRead(chunk.Reference, parts[0] != nil) {
 			loss := &blobtable.Command{Customer: location.Customer, Lose: &blobtable.Lose{Digest: location.Digest, Reference: chunk.Reference}}
 			r.ProposeCommand(custody.Command{Operation: &custody.ChangeBlobs{Command: *loss}}, nil, nil)

@@ -29,7 +29,7 @@ func newManualHost(scheduler *loop.Scheduler, config Config) *Host {
 	return NewHost(config)
 }
 
-// windowCount is the number of full payloads for which a single customer has credit.
+// windowCount is the number of full bodies for which a single customer has credit.
 const windowCount = leader.ReplicationBytes * 2 / 3 / protocol.MaxAppendBytes
 
 func TestStalledShardsDoNotStopAnother(t *testing.T) {
@@ -41,12 +41,12 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 		q, group := addManualShard(host)
 		groups = append(groups, group)
 		for range backlogCount {
-			q.bulk.ProposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { appliedCount++ })
+			q.bulk.ProposeBody(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { appliedCount++ })
 		}
 	}
 	scheduler.RunFor(credit.LeaseTime)
 	if count := groups[shardCount-1].countProposals(); count == 0 {
-		t.Fatal("the last shard has no payload in flight after LeaseTime")
+		t.Fatal("the last shard has no body in flight after LeaseTime")
 	}
 	for index, group := range slices.Backward(groups) {
 		scheduler.RunFor(credit.LeaseTime)
@@ -54,7 +54,7 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 			group.commitNext()
 		}
 		if appliedCount != backlogCount {
-			t.Fatalf("shard %d applied %d payloads, expected %d", index, appliedCount, backlogCount)
+			t.Fatalf("shard %d applied %d bodies, expected %d", index, appliedCount, backlogCount)
 		}
 	}
 	host.budgets.WriteReplication.ExtendCapacity(0, host.config.Loop.Now()+time.Hour)
@@ -64,19 +64,19 @@ func TestStalledShardsDoNotStopAnother(t *testing.T) {
 }
 
 // The node's budget has grown for a fast shard, as on a gateway that leads many. Then the other shard's quorum becomes slow.
-func TestSmallCommandOfASlowShardWaitsForFewPayloads(t *testing.T) {
-	const payloadTime, maxDelay = 250 * time.Millisecond, 4 * time.Second // The slow quorum takes 1 MiB/s.
+func TestSmallCommandOfASlowShardWaitsForFewBodies(t *testing.T) {
+	const bodyTime, maxDelay = 250 * time.Millisecond, 4 * time.Second // The slow quorum takes 1 MiB/s.
 	scheduler := loop.NewScheduler(1)
 	host := newBulkHost(scheduler)
 	q, group := addManualShard(host)
 	for range 400 {
 		host.budgets.ReceiveReplication.ExtendCapacity(10<<20, host.config.Loop.Now())
-		q.receiver.Bulk.ProposePayload(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) {})
+		q.receiver.Bulk.ProposeBody(1, 0, custody.Command{}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) {})
 	}
 	for range 200 {
-		scheduler.RunFor(payloadTime)
-		if delay := time.Duration(group.countProposals()) * payloadTime; delay == 0 || delay > maxDelay {
-			t.Fatalf("at %v a command would wait %v for the payloads in the log, expected over 0 and at most %v", scheduler.Now(), delay, maxDelay)
+		scheduler.RunFor(bodyTime)
+		if delay := time.Duration(group.countProposals()) * bodyTime; delay == 0 || delay > maxDelay {
+			t.Fatalf("at %v a command would wait %v for the bodies in the log, expected over 0 and at most %v", scheduler.Now(), delay, maxDelay)
 		}
 		group.commitNext()
 	}
@@ -86,9 +86,9 @@ func TestBulkWindowGrowsForALongPath(t *testing.T) {
 	const commitTime, expectedBytes = 300 * time.Millisecond, 30 << 20
 	scheduler := loop.NewScheduler(1)
 	q, group := addManualShard(newBulkHost(scheduler))
-	payload := make([]byte, protocol.MaxAppendBytes)
+	body := make([]byte, protocol.MaxAppendBytes)
 	for range 1000 {
-		q.receiver.Bulk.ProposePayload(1, 0, custody.Command{}, payload, func(*custody.Result) {})
+		q.receiver.Bulk.ProposeBody(1, 0, custody.Command{}, body, func(*custody.Result) {})
 	}
 	for range 10 {
 		count := group.countProposals()
@@ -107,7 +107,7 @@ func TestBulkWindow(t *testing.T) {
 	q, group := addManualShard(host)
 	var applied []int
 	proposeBytes := func(number uint64, byteCount, label int) {
-		q.receiver.Bulk.ProposePayload(number, 0, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })
+		q.receiver.Bulk.ProposeBody(number, 0, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })
 	}
 	proposeBacklog := func() {
 		for label := range bulkCount {
@@ -140,7 +140,7 @@ func TestBulkWindow(t *testing.T) {
 
 	proposeBacklog()
 	if q.store.StartSession(custody.PeerBoot{}); group.countProposals() != bulkCount {
-		t.Fatalf("%d payloads precede a new session, expected %d", group.countProposals(), bulkCount)
+		t.Fatalf("%d bodies precede a new session, expected %d", group.countProposals(), bulkCount)
 	}
 	proposeBacklog()
 	q.receiver.ReleaseMemory()
@@ -156,7 +156,7 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	isCommitted := false
 	d.getLeader().ProposeCommand(0, custody.Command{Operation: &custody.Expire{}}, nil, func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Millisecond); !isCommitted {
-		t.Fatal("a command without a payload waited for the follower")
+		t.Fatal("a command without a body waited for the follower")
 	}
 
 	group.isThrottled = false
@@ -174,7 +174,7 @@ func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 	d.host.replicas[1].group.(*postingGroup).delay = time.Second
 	d.receiveChunks(2 * leader.ReplicationBytes / testChunkBytes)
 	isCommitted := false
-	d.getLeader().bulk.ProposePayload(1<<20, 0, custody.Command{Operation: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
+	d.getLeader().bulk.ProposeBody(1<<20, 0, custody.Command{Operation: &custody.Append{}}, make([]byte, protocol.MaxAppendBytes), func(*custody.Result) { isCommitted = true })
 	if d.scheduler.RunFor(time.Second + time.Millisecond); !isCommitted {
 		t.Fatal("the append waited for the window of the received bytes")
 	}
@@ -239,7 +239,7 @@ func TestSmallPiecesOfAnUploadWaitForALaggingFollower(t *testing.T) {
 		d, isCommitted := startDownload(t, nil), false
 		d.host.replicas[1].group.(*postingGroup).isThrottled = true
 		command := custody.Command{Operation: &custody.Append{Offset: protocol.MaxAppendBytes}}
-		d.getLeader().bulk.ProposePayload(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
+		d.getLeader().bulk.ProposeBody(d.handle.GetInfo().ID.Number, protocol.MaxAppendBytes, command, make([]byte, byteCount), func(*custody.Result) { isCommitted = true })
 		if d.scheduler.RunFor(time.Second); isCommitted != isExpected {
 			t.Errorf("isCommitted is %t for %d bytes, expected %t", isCommitted, byteCount, isExpected)
 		}

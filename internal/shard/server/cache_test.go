@@ -70,9 +70,9 @@ func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
 	l.RunFor(time.Second)
 	for _, hasReadError := range []bool{true, false} {
 		l.group.readErrors = map[uint64]error{}
-		for index := range l.group.payloads {
+		for index := range l.group.bodies {
 			if hasReadError {
-				l.group.readErrors[index] = replication.ErrPayloadUnavailable
+				l.group.readErrors[index] = replication.ErrBodyUnavailable
 			}
 		}
 		for range 4 {

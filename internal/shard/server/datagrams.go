@@ -12,7 +12,7 @@ import (
 
 func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch, []*shard.RefusalError]) {
 	var refusals []*shard.RefusalError
-	q, packets := r.queues[call.Request.Spacecraft], call.Payload
+	q, packets := r.queues[call.Request.Spacecraft], call.Body
 	if q != nil && len(call.Request.Datagrams) > 0 && q.admission.deferForInheritedCredit(&call.Request.Datagrams[0].Spec, int64(len(packets)), func() {
 		if call.IsPending() {
 			r.handleSendDatagrams(call)

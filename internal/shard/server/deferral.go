@@ -18,7 +18,7 @@ const (
 )
 
 // mayDefer reports whether no client or radio waits for the command.
-func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
+func (r *replica) mayDefer(command *custody.Command, bodyBytes int) bool {
 	if !r.host.isDeferrable(command) || !r.IsServing() {
 		return false
 	}
@@ -38,7 +38,7 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 	case *custody.Release:
 		return stream.Out.SendLimit >= admission.SmallStreamBytes && operation.Limit < stream.Out.Saved
 	case *custody.Receive:
-		return operation.Offset >= admission.SmallStreamBytes && operation.Offset+uint64(payloadBytes) < stream.In.PeerSaved
+		return operation.Offset >= admission.SmallStreamBytes && operation.Offset+uint64(bodyBytes) < stream.In.PeerSaved
 	case *custody.RaiseReadLimit:
 		return stream.In.Saved >= admission.SmallStreamBytes && operation.Limit < stream.In.PeerSaved
 	case *custody.MarkDelivered:

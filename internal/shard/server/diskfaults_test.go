@@ -56,8 +56,8 @@ func TestDatagramSurvivesATransientReadError(t *testing.T) {
 	l.SendDatagram(shard.Datagram{PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Packet: []byte{1}}, func(error) {})
 	l.RunFor(time.Second)
 	l.group.readErrors = map[uint64]error{}
-	for index := range l.group.payloads {
-		l.group.readErrors[index] = replication.ErrPayloadUnavailable
+	for index := range l.group.bodies {
+		l.group.readErrors[index] = replication.ErrBodyUnavailable
 	}
 	var taken []custody.TakenDatagram
 	l.group.store.TakeDatagrams(1, l.group.store.ListDatagrams()[0].Priority, 100, func(datagrams []custody.TakenDatagram) { taken = datagrams })
@@ -95,9 +95,9 @@ func TestReadGoesToTheLeaderIfTheLocalDiskHangs(t *testing.T) {
 	}
 }
 
-func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
+func TestLostBodyEndsItsDirectionOnTheGround(t *testing.T) {
 	for _, isInbound := range []bool{false, true} {
-		for _, readErr := range []error{replication.ErrPayloadUnavailable, replication.ErrPayloadLost} {
+		for _, readErr := range []error{replication.ErrBodyUnavailable, replication.ErrBodyLost} {
 			payload := fleet.Payload{Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.1.1")}
 			registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Payloads: []fleet.Payload{payload}})
 			l := startLocalLeader(0, vfs.NewMemory(), func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
@@ -110,7 +110,7 @@ func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
 			q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Receive{}}, []byte("reply"), nil)
 			l.RunFor(time.Second)
 			l.group.readErrors = map[uint64]error{}
-			for index := range l.group.payloads {
+			for index := range l.group.bodies {
 				l.group.readErrors[index] = readErr
 			}
 			extents := stream.GetBuffer(isInbound).Extents
@@ -120,7 +120,7 @@ func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
 			}
 			events := q.shard.machine.GetRecentHistory().Events
 			isReported := slices.ContainsFunc(events, func(event custody.Event) bool { return event.Reason == "data_lost" })
-			isLost, isFailed := errors.Is(readErr, replication.ErrPayloadLost), stream.State == custody.StateFailed
+			isLost, isFailed := errors.Is(readErr, replication.ErrBodyLost), stream.State == custody.StateFailed
 			if isReported != isLost || isFailed != (isLost && !isInbound) || stream.In.IsCut != (isLost && isInbound) || stream.IsRetryable() {
 				t.Errorf("with isInbound %t and the error %q, the stream is %+v with the events %+v", isInbound, readErr, stream, events)
 			}

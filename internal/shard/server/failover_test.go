@@ -128,7 +128,7 @@ func TestIgnoredReplyToARepeatedAppendHidesNoStatus(t *testing.T) {
 	g.RunFor(time.Second)
 	watch := protocol.WatchRequest{Attachment: handle.BuildKey(), Known: handle.Version}
 	g.commitCommand(handle.GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
-	protocol.MethodAppend.Call(g.router, 1, protocol.AppendBatch{Appends: []protocol.AppendRequest{{Attachment: watch.Attachment, ByteCount: uint32(len(content))}}}, rpc.Options{Payload: content}, func(protocol.AppendReplies, []byte, error) {})
+	protocol.MethodAppend.Call(g.router, 1, protocol.AppendBatch{Appends: []protocol.AppendRequest{{Attachment: watch.Attachment, ByteCount: uint32(len(content))}}}, rpc.Options{Body: content}, func(protocol.AppendReplies, []byte, error) {})
 	g.RunFor(time.Second)
 	if reply := callLocalLeader(g, protocol.MethodWatch, watch); reply.Status == nil || !reply.Status.IsWriteCut {
 		t.Errorf("the watch returned %+v, expected the cancellation", reply)

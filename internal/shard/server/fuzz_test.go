@@ -75,7 +75,7 @@ func FuzzSpacecraftInput(f *testing.F) {
 
 func sendFuzzCall[Request, Response any](method rpc.Method[Request, Response]) func(*rpc.Router, *fuzzinput.Reader) {
 	return func(router *rpc.Router, input *fuzzinput.Reader) {
-		options := rpc.Options{Payload: make([]byte, input.ReadIndex(256)), Timeout: time.Second}
+		options := rpc.Options{Body: make([]byte, input.ReadIndex(256)), Timeout: time.Second}
 		method.Call(router, 1, fuzzinput.ReadValue[Request](input), options, func(Response, []byte, error) {})
 	}
 }

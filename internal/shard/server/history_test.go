@@ -124,8 +124,8 @@ func TestP5HistoryOutlastsABurstAndLastsForItsRetention(t *testing.T) {
 		g.clockOffset += 2 * custody.Retention
 		g.RunFor(time.Minute)
 	}
-	if infos := callLocalLeader(g, protocol.MethodListStreams, shard.StreamFilter{}); len(infos)+len(g.group.payloads) > 0 {
-		t.Errorf("%d streams and %d payloads remain after the retention", len(infos), len(g.group.payloads))
+	if infos := callLocalLeader(g, protocol.MethodListStreams, shard.StreamFilter{}); len(infos)+len(g.group.bodies) > 0 {
+		t.Errorf("%d streams and %d bodies remain after the retention", len(infos), len(g.group.bodies))
 	}
 }
 
@@ -215,12 +215,12 @@ func TestOnlyALostHistoryBatchIsSkipped(t *testing.T) {
 		g.RunFor(time.Minute)
 	}
 	index := g.replicas[1].machine.ListHistoryBatches()[0].Index
-	g.group.readErrors = map[uint64]error{index: replication.ErrPayloadUnavailable}
+	g.group.readErrors = map[uint64]error{index: replication.ErrBodyUnavailable}
 	g.restartFromSnapshot()
 	if _, err := g.openWithKey("api:lost"); err == nil {
 		t.Fatal("a keyed open succeeded, although a peer may have the batch with its key")
 	}
-	g.group.readErrors[index] = replication.ErrPayloadLost
+	g.group.readErrors[index] = replication.ErrBodyLost
 	if id := g.requireOpen("api:kept").GetInfo().ID; id != lastID {
 		t.Errorf("the key of a later batch opened stream %s, expected %s", id, lastID)
 	}

@@ -51,8 +51,8 @@ func getFirstStream(number uint64) uint64 { return min(number-2, 2) }
 
 func getPreviousStream(number uint64) uint64 { return number - 2 }
 
-func (q *longQueue) proposeCommand(number uint64, command custody.Command, payload []byte) {
-	q.findQueueLeader(1).ProposeCommand(number, command, payload, nil)
+func (q *longQueue) proposeCommand(number uint64, command custody.Command, body []byte) {
+	q.findQueueLeader(1).ProposeCommand(number, command, body, nil)
 }
 
 func (q *longQueue) addPayload() {

@@ -30,9 +30,9 @@ func (r *replica) migrateEntry(entry replication.Entry) (err error) {
 	case isOld && r.oldMachine == nil:
 		return errOldEntry
 	case isOld:
-		var payloadCount int
-		payloadCount, freedReferences, err = r.oldMachine.ApplyEntry(entry.Index, entry.Command, entry.PayloadBytes)
-		r.log.RetainPayloads(entry.Index, payloadCount)
+		var bodyCount int
+		bodyCount, freedReferences, err = r.oldMachine.ApplyEntry(entry.Index, entry.Command, entry.BodyBytes)
+		r.log.RetainBodies(entry.Index, bodyCount)
 	case r.oldMachine != nil:
 		machine, droppedReferences, err := r.oldMachine.Convert()
 		if err != nil {
@@ -42,7 +42,7 @@ func (r *replica) migrateEntry(entry replication.Entry) (err error) {
 		freedReferences = droppedReferences
 	}
 	for _, reference := range freedReferences {
-		r.log.FreePayload(reference)
+		r.log.FreeBody(reference)
 	}
 	return err
 }

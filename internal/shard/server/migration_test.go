@@ -31,7 +31,7 @@ type recordingGroup struct {
 
 func (g *recordingGroup) Halt(err error) { g.haltErr = err }
 
-func (g *recordingGroup) FreePayload(index uint64) { g.freedIndexes = append(g.freedIndexes, index) }
+func (g *recordingGroup) FreeBody(index uint64) { g.freedIndexes = append(g.freedIndexes, index) }
 
 func (g *recordingGroup) Propose(command, _ []byte, done func(any, error)) {
 	g.proposals, g.callbacks = append(g.proposals, command), append(g.callbacks, done)
@@ -50,11 +50,11 @@ func restoreRecordingGroup(t *testing.T, snapshot []byte) *recordingGroup {
 	return g
 }
 
-// buildOldEntry has commands of release 0.3, each with a payload of payloadBytes.
-func buildOldEntry(index uint64, payloadBytes int, commands ...any) replication.Entry {
-	entry := replication.Entry{Index: index, Command: []byte{frozen.BatchVersion}, PayloadBytes: payloadBytes * len(commands)}
+// buildOldEntry has commands of release 0.3, each with a body of bodyBytes.
+func buildOldEntry(index uint64, bodyBytes int, commands ...any) replication.Entry {
+	entry := replication.Entry{Index: index, Command: []byte{frozen.BatchVersion}, BodyBytes: bodyBytes * len(commands)}
 	for _, command := range commands {
-		entry.Command = wire.AppendEncoded(wire.AppendVarints(entry.Command, 0, uint64(payloadBytes)), command)
+		entry.Command = wire.AppendEncoded(wire.AppendVarints(entry.Command, 0, uint64(bodyBytes)), command)
 	}
 	return entry
 }
@@ -84,7 +84,7 @@ func TestReplicasAgreeWhereverTheyRestoreASnapshotAroundTheBarrier(t *testing.T)
 	snapshots := [][]byte{source.shard.Snapshot()()}
 	for _, entry := range entries {
 		if len(source.freedIndexes) > 0 {
-			t.Fatalf("payloads %v were freed before entry %d, expected none", source.freedIndexes, entry.Index)
+			t.Fatalf("bodies %v were freed before entry %d, expected none", source.freedIndexes, entry.Index)
 		}
 		source.shard.Apply(entry)
 		snapshots = append(snapshots, source.shard.Snapshot()())
@@ -131,7 +131,7 @@ func TestLeaderServesOldStateOnlyAfterItsBarrier(t *testing.T) {
 	}
 }
 
-func TestUnknownCommandHaltsAndKeepsItsPayload(t *testing.T) {
+func TestUnknownCommandHaltsAndKeepsItsBody(t *testing.T) {
 	version := commandlog.EncodeEmptyEntry()[0]
 	const cancelKind = 14
 	unknownOperation, unknownField := map[string]any{"UnknownOperation": true}, map[string]any{"Append": map[string]any{"UnknownField": 1}}
@@ -144,7 +144,7 @@ func TestUnknownCommandHaltsAndKeepsItsPayload(t *testing.T) {
 		"old revision":  wire.Encode(frozen.Command{Revision: frozen.CommandRevision + 1}),
 	} {
 		g := restoreRecordingGroup(t, nil)
-		g.shard.Apply(replication.Entry{Index: 1, Command: command, PayloadBytes: 10})
+		g.shard.Apply(replication.Entry{Index: 1, Command: command, BodyBytes: 10})
 		if err := g.shard.CheckCommand(command); !errors.Is(err, wire.ErrUnknownFormat) || !errors.Is(g.haltErr, wire.ErrUnknownFormat) || g.freedIndexes != nil {
 			t.Errorf("unknown %s: CheckCommand returned %v, and Apply halted with %v and freed %v; expected ErrUnknownFormat", name, err, g.haltErr, g.freedIndexes)
 		}

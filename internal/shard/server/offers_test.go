@@ -28,7 +28,7 @@ type localGroup struct {
 	machine    replication.StateMachine
 	store      link.Store
 	lastIndex  uint64
-	payloads   map[uint64][]byte
+	bodies     map[uint64][]byte
 	readErrors map[uint64]error
 	readCount  int
 	// isDeposed keeps proposals from committing.
@@ -37,12 +37,12 @@ type localGroup struct {
 	postponed []func()
 }
 
-func (g *localGroup) Propose(command, payload []byte, done func(any, error)) {
+func (g *localGroup) Propose(command, body []byte, done func(any, error)) {
 	commit := func() {
-		if g.lastIndex++; len(payload) > 0 {
-			g.payloads[g.lastIndex] = payload
+		if g.lastIndex++; len(body) > 0 {
+			g.bodies[g.lastIndex] = body
 		}
-		done(g.machine.Apply(replication.Entry{Index: g.lastIndex, Command: command, PayloadBytes: len(payload)}), nil)
+		done(g.machine.Apply(replication.Entry{Index: g.lastIndex, Command: command, BodyBytes: len(body)}), nil)
 	}
 	if g.isDeposed {
 		g.postponed = append(g.postponed, commit)
@@ -51,13 +51,13 @@ func (g *localGroup) Propose(command, payload []byte, done func(any, error)) {
 	g.loop.Post(commit)
 }
 
-func (g *localGroup) ReadPayload(index uint64, done func([]byte, error)) {
+func (g *localGroup) ReadBody(index uint64, done func([]byte, error)) {
 	g.readCount++
-	payload, err := g.payloads[index], g.readErrors[index]
-	g.loop.Post(func() { done(payload, err) })
+	body, err := g.bodies[index], g.readErrors[index]
+	g.loop.Post(func() { done(body, err) })
 }
 
-func (g *localGroup) FreePayload(index uint64) { delete(g.payloads, index) }
+func (g *localGroup) FreeBody(index uint64) { delete(g.bodies, index) }
 
 func (*localGroup) IsThrottled(bool) bool { return false }
 
@@ -75,7 +75,7 @@ type localLeader struct {
 // startLocalLeader starts a gateway if bootID is 0, and otherwise a spacecraft.
 func startLocalLeader(bootID uint64, disk vfs.FS, modifiers ...func(*Config)) *localLeader {
 	l := &localLeader{Scheduler: loop.NewScheduler(1)}
-	l.group = &localGroup{loop: l.NewLoop(), payloads: map[uint64][]byte{}}
+	l.group = &localGroup{loop: l.NewLoop(), bodies: map[uint64][]byte{}}
 	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Name: "sat-1", Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}})
 	config := Config{
 		Name: "node", Loop: l.group.loop, Router: rpc.NewRouter(rpc.Config{Name: "node", Loop: l.group.loop, Random: l.Random}), Random: l.Random,

@@ -20,8 +20,8 @@ type onboardFixture struct {
 	leader    *linkStore
 }
 
-func (f *onboardFixture) Propose(command, payload []byte, done func(any, error)) {
-	f.host.config.Loop.Post(func() { done(f.machine.Apply(replication.Entry{Command: command, PayloadBytes: len(payload)}), nil) })
+func (f *onboardFixture) Propose(command, body []byte, done func(any, error)) {
+	f.host.config.Loop.Post(func() { done(f.machine.Apply(replication.Entry{Command: command, BodyBytes: len(body)}), nil) })
 }
 
 func (f *onboardFixture) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {

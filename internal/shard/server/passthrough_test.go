@@ -25,29 +25,29 @@ const testChunkBytes = 256 << 10
 type postingGroup struct {
 	loop                loop.Loop
 	machine             replication.StateMachine
-	payloads            [][]byte
+	bodies              [][]byte
 	delay, lastCommitAt time.Duration
 	isThrottled         bool
 	ignoresNextRead     bool
 }
 
-func (g *postingGroup) Propose(command, payload []byte, done func(any, error)) {
+func (g *postingGroup) Propose(command, body []byte, done func(any, error)) {
 	g.lastCommitAt = max(g.lastCommitAt, g.loop.Now()+time.Microsecond+g.delay)
 	g.loop.NewTimer(func() {
-		g.payloads = append(g.payloads, payload)
-		done(g.machine.Apply(replication.Entry{Index: uint64(len(g.payloads)), Command: command, PayloadBytes: len(payload)}), nil)
+		g.bodies = append(g.bodies, body)
+		done(g.machine.Apply(replication.Entry{Index: uint64(len(g.bodies)), Command: command, BodyBytes: len(body)}), nil)
 	}).Reset(g.lastCommitAt - g.loop.Now())
 }
 
-func (g *postingGroup) ReadPayload(index uint64, done func([]byte, error)) {
+func (g *postingGroup) ReadBody(index uint64, done func([]byte, error)) {
 	if g.ignoresNextRead {
 		g.ignoresNextRead = false
 		return
 	}
-	g.loop.Post(func() { done(g.payloads[index-1], nil) })
+	g.loop.Post(func() { done(g.bodies[index-1], nil) })
 }
 
-func (*postingGroup) FreePayload(uint64) {}
+func (*postingGroup) FreeBody(uint64) {}
 
 func (*postingGroup) Halt(err error) { panic(err) }
 

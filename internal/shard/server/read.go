@@ -53,11 +53,11 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 		r.readSource(id, offset, extents[0].End, done)
 		return
 	}
-	payloads := make([]commandlog.Payload, len(extents))
+	bodies := make([]commandlog.Body, len(extents))
 	for position, extent := range extents {
-		payloads[position] = commandlog.Payload{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
+		bodies[position] = commandlog.Body{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
 	}
-	r.log.ReadPayloads(payloads, func(parts [][]byte, mayRetry bool) {
+	r.log.ReadBodies(bodies, func(parts [][]byte, mayRetry bool) {
 		if mayRetry {
 			done(nil)
 			return
@@ -76,7 +76,7 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 	})
 }
 
-// observeRead reports whether a payload has been unreadable on every replica for lostExtentTimeout.
+// observeRead reports whether a body has been unreadable on every replica for lostExtentTimeout.
 func (r *replica) observeRead(index uint64, hasSucceeded bool) (isLost bool) {
 	if hasSucceeded {
 		delete(r.unreadableSince, index)
@@ -121,7 +121,7 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 					retryRead()
 				}
 			})
-		case reason != 0 || call.Request.IsProbe && extents[len(extents)-1].End-call.Request.Offset > protocol.MaxSmallPayloadBytes:
+		case reason != 0 || call.Request.IsProbe && extents[len(extents)-1].End-call.Request.Offset > protocol.MaxSmallBodyBytes:
 			call.Reply(reason, nil)
 		default:
 			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {

@@ -102,7 +102,7 @@ func TestP3RepeatedCallRefusesADatagramOnce(t *testing.T) {
 	l.config.IsInContact = func(fleet.SpacecraftID) bool { return false }
 	request := protocol.DatagramRequest{Spec: custody.Spec{Customer: 1}, IsLiveOnly: true, Save: custody.SaveDatagram{Incarnation: 1, Counter: 1, Datagram: custody.Datagram{Length: 1}}}
 	for range 2 {
-		protocol.MethodSendDatagrams.Call(l.router, 1, protocol.DatagramBatch{Spacecraft: 1, Datagrams: []protocol.DatagramRequest{request}}, rpc.Options{Payload: []byte{1}}, func([]*shard.RefusalError, []byte, error) {})
+		protocol.MethodSendDatagrams.Call(l.router, 1, protocol.DatagramBatch{Spacecraft: 1, Datagrams: []protocol.DatagramRequest{request}}, rpc.Options{Body: []byte{1}}, func([]*shard.RefusalError, []byte, error) {})
 		l.RunFor(2 * time.Second)
 	}
 	if eventCount, refusalCount := len(l.replicas[1].machine.GetRecentHistory().Events), l.Counters.Refusals.Load(); eventCount != 1 || refusalCount != 1 {

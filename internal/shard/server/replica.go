@@ -42,7 +42,7 @@ type replica struct {
 	fence       fleet.Fence
 	startTimer  loop.Timer
 	repeatTimer loop.Timer
-	// These admit the large payloads of each direction to the log.
+	// These admit the large bodies of each direction to the log.
 	writeWindow, receiveWindow *bulk.Window
 	// queues and archiver are nil unless this replica serves the shard.
 	archiver *archiver
@@ -84,11 +84,11 @@ func (r *replica) Apply(entry replication.Entry) any {
 	return nil
 }
 
-func (r *replica) applyCommand(reference uint64, command *custody.Command, payloadBytes int, observer commandlog.Observer) {
+func (r *replica) applyCommand(reference uint64, command *custody.Command, bodyBytes int, observer commandlog.Observer) {
 	result := &r.result
-	r.machine.ApplyInto(result, reference, command, payloadBytes)
-	for _, released := range result.FreedPayloads {
-		r.log.FreePayload(released)
+	r.machine.ApplyInto(result, reference, command, bodyBytes)
+	for _, released := range result.FreedBodies {
+		r.log.FreeBody(released)
 	}
 	if queue := r.queues[command.Stream.Spacecraft]; queue != nil {
 		queue.updateParts(command, result)
@@ -144,11 +144,11 @@ func (r *replica) DecodeSnapshot(snapshot []byte) (install func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	payloads := machine.IteratePayloads
+	bodies := machine.IterateBodies
 	if state.oldMachine != nil {
-		payloads = state.oldMachine.IteratePayloads
+		bodies = state.oldMachine.IterateBodies
 	}
-	references := commandlog.CountReferences(payloads)
+	references := commandlog.CountReferences(bodies)
 	return func() {
 		r.installMachine(machine, state)
 		r.log.RestoreReferences(references)
@@ -253,7 +253,7 @@ func (r *replica) updateQueues() {
 }
 
 // ProposeCommand logs a command. done runs only if the command is applied under this leadership.
-func (r *replica) ProposeCommand(command custody.Command, payload []byte, done func(*custody.Result)) {
+func (r *replica) ProposeCommand(command custody.Command, body []byte, done func(*custody.Result)) {
 	var sliced *custody.Command
 	switch operation := command.Operation.(type) {
 	case *custody.Release:
@@ -264,7 +264,7 @@ func (r *replica) ProposeCommand(command custody.Command, payload []byte, done f
 	case *custody.Expire:
 		operation.SliceLength, sliced = loop.SliceLength, new(command)
 	}
-	r.SubmitProposal(command, payload, func(result *custody.Result) {
+	r.SubmitProposal(command, body, func(result *custody.Result) {
 		switch {
 		case result == nil:
 		case result.IsIncomplete:
@@ -276,16 +276,16 @@ func (r *replica) ProposeCommand(command custody.Command, payload []byte, done f
 }
 
 // SubmitProposal passes done nil if the leadership ends first.
-func (r *replica) SubmitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
+func (r *replica) SubmitProposal(proposal custody.Command, body []byte, done func(*custody.Result)) {
 	urgency := commandlog.UrgencyPrompt
-	if r.mayDefer(&proposal, len(payload)) {
+	if r.mayDefer(&proposal, len(body)) {
 		urgency = commandlog.UrgencyNextTick
 	}
-	r.logCommand(proposal, payload, urgency, commandlog.ObserverFunc(done))
+	r.logCommand(proposal, body, urgency, commandlog.ObserverFunc(done))
 }
 
 // logCommand completes the header of proposal, and proposes it.
-func (r *replica) logCommand(proposal custody.Command, payload []byte, urgency commandlog.Urgency, observer commandlog.Observer) {
+func (r *replica) logCommand(proposal custody.Command, body []byte, urgency commandlog.Urgency, observer commandlog.Observer) {
 	command := &r.proposal
 	*command = proposal
 	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
@@ -294,7 +294,7 @@ func (r *replica) logCommand(proposal custody.Command, payload []byte, urgency c
 		command.ProcessID = r.host.ProcessID
 	}
 	isCounted := r.prepareCounter(command)
-	r.log.Propose(command, payload, commandlog.Options{Urgency: urgency, IsCounted: isCounted}, observer)
+	r.log.Propose(command, body, commandlog.Options{Urgency: urgency, IsCounted: isCounted}, observer)
 }
 
 type waiter struct{ tryFinish func() bool }

@@ -126,7 +126,7 @@ func TestStreamSavedInAGapIsEchoedAndFreed(t *testing.T) {
 	if event := f.waitForEvent(custody.EventDelivered); event.DeliveredBytes != uint64(len(data)) {
 		t.Fatalf("the event is %+v", event)
 	}
-	for require(f.CountPayloads(f.ctx)) > 0 {
+	for require(f.CountBodies(f.ctx)) > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -23,8 +23,8 @@ func TestLateRepeatOfATransientKeyFindsItsArchivedStream(t *testing.T) {
 		"archived":           {func(*groundLeader) {}, true},
 		"rebuilt index":      {(*groundLeader).restartFromSnapshot, true},
 		"after its lifetime": {func(g *groundLeader) { g.clockOffset += 24 * time.Hour }, false},
-		"unavailable batch":  {failBatchRead(replication.ErrPayloadUnavailable), false},
-		"lost batch":         {failBatchRead(replication.ErrPayloadLost), false},
+		"unavailable batch":  {failBatchRead(replication.ErrBodyUnavailable), false},
+		"lost batch":         {failBatchRead(replication.ErrBodyLost), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := startGroundLeader(t, func(config *Config) { config.MinHistoryBatchLength = 1 })

@@ -12,15 +12,15 @@ type memoryGroup struct {
 	loop      loop.Loop
 	machine   replication.StateMachine
 	lastIndex uint64
-	payloads  map[uint64][]byte
+	bodies    map[uint64][]byte
 }
 
-func (g *memoryGroup) Propose(command, payload []byte, done func(any, error)) {
+func (g *memoryGroup) Propose(command, body []byte, done func(any, error)) {
 	g.loop.Post(func() {
-		if g.lastIndex++; len(payload) > 0 {
-			g.payloads[g.lastIndex] = payload
+		if g.lastIndex++; len(body) > 0 {
+			g.bodies[g.lastIndex] = body
 		}
-		result := g.machine.Apply(replication.Entry{Index: g.lastIndex, Command: command, PayloadBytes: len(payload)})
+		result := g.machine.Apply(replication.Entry{Index: g.lastIndex, Command: command, BodyBytes: len(body)})
 		if done != nil {
 			done(result, nil)
 		}
@@ -29,21 +29,21 @@ func (g *memoryGroup) Propose(command, payload []byte, done func(any, error)) {
 
 func (*memoryGroup) IsThrottled(bool) bool { return false }
 
-func (g *memoryGroup) ReadPayload(index uint64, done func([]byte, error)) {
+func (g *memoryGroup) ReadBody(index uint64, done func([]byte, error)) {
 	g.loop.Post(func() {
-		if payload := g.payloads[index]; payload != nil {
-			done(payload, nil)
+		if body := g.bodies[index]; body != nil {
+			done(body, nil)
 		} else {
-			done(nil, replication.ErrPayloadUnavailable)
+			done(nil, replication.ErrBodyUnavailable)
 		}
 	})
 }
 
-func (g *memoryGroup) FreePayload(index uint64) {
-	if g.payloads[index] == nil {
-		panic(fmt.Sprintf("payload %d was freed twice", index))
+func (g *memoryGroup) FreeBody(index uint64) {
+	if g.bodies[index] == nil {
+		panic(fmt.Sprintf("body %d was freed twice", index))
 	}
-	delete(g.payloads, index)
+	delete(g.bodies, index)
 }
 
 func (*memoryGroup) Halt(err error) { panic(err) }

@@ -90,7 +90,7 @@ func (c *Cluster) startHost(config server.Config) *server.Host {
 	config.GetFreeBytes = func() uint64 { return 1 << 40 }
 	host := server.NewHost(config)
 	for index := range config.GetRegistry().CountShards() {
-		group := &memoryGroup{loop: c.loop, payloads: map[uint64][]byte{}}
+		group := &memoryGroup{loop: c.loop, bodies: map[uint64][]byte{}}
 		group.machine = host.NewStateMachine(fleet.GroupID(index+1), group)
 		group.machine.StartLeading(fleet.Fence{Term: 1})
 		c.groups = append(c.groups, group)
@@ -112,11 +112,11 @@ func (c *Cluster) SetRecords(records fleet.Records) {
 	c.loop.Post(c.Ground.UpdateRegistry)
 }
 
-// CountPayloads returns the number of log payloads that no host has freed.
-func (c *Cluster) CountPayloads(ctx context.Context) (int, error) {
+// CountBodies returns the number of log bodies that no host has freed.
+func (c *Cluster) CountBodies(ctx context.Context) (int, error) {
 	return loop.Call(ctx, c.loop, func() (count int) {
 		for _, group := range c.groups {
-			count += len(group.payloads)
+			count += len(group.bodies)
 		}
 		return count
 	})

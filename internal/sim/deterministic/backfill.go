@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// backfillFaultKinds leave payloads with the fewest copies that replication allows. Only their loss is noticed here; copies_test.go of replication counts them.
+// backfillFaultKinds leave bodies with the fewest copies that replication allows. Only their loss is noticed here; copies_test.go of replication counts them.
 var backfillFaultKinds = []faultKind{
 	{"slow return", fault.returnGatewaySlowly}, {"slow return", fault.returnGatewaySlowly}, {"slow return", fault.returnGatewaySlowly},
 	{"placement change", fault.changePlacement}, {"full disk", fault.fillDisk},

@@ -12,7 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// A datagram's UDP payload is its index and padding.
+// A datagram's UDP data is its index and padding.
 const (
 	indexOffset    = header.IPv4MinimumSize + header.UDPMinimumSize
 	minPacketBytes = indexOffset + 4

@@ -195,10 +195,10 @@ func (s *simulation) findRetainedStorage(openSegments map[*node]string) string {
 		}
 		for _, status := range member.process.replication.GetStatus() {
 			if machine := member.process.shards.GetReplicaMachine(status.Group); machine != nil {
-				status.PayloadCount -= len(machine.ListHistoryBatches())
+				status.BodyCount -= len(machine.ListHistoryBatches())
 			}
-			if status.PayloadCount != 0 {
-				return fmt.Sprintf("%s retains %d payloads of group %d", member.Name, status.PayloadCount, status.Group)
+			if status.BodyCount != 0 {
+				return fmt.Sprintf("%s retains %d payloads of group %d", member.Name, status.BodyCount, status.Group)
 			}
 		}
 	}

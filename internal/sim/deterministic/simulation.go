@@ -68,7 +68,7 @@ type Options struct {
 // FirstSaturationSeed starts the seeds, up to FirstBackfillSeed, in which gateways lack CPU time during large downloads.
 const FirstSaturationSeed = 3_750_000_000
 
-// FirstBackfillSeed starts the seeds, up to FirstOrderSeed, in which gateways fail while another lacks payloads.
+// FirstBackfillSeed starts the seeds, up to FirstOrderSeed, in which gateways fail while another lacks bodies.
 const FirstBackfillSeed = 7_500_000_000
 
 // FirstOrderSeed starts the seeds, up to FirstRoamingSeed, that have many small streams, some with dependencies, and uplink-only passes.

@@ -1,4 +1,4 @@
-// Package bulk admits large payloads to a shard's log, by their customers' credit.
+// Package bulk admits large bodies to a shard's log, by their customers' credit.
 package bulk
 
 import (
@@ -18,7 +18,7 @@ import (
 )
 
 // A log commits in order, so a small command waits for all bytes that were proposed before it.
-// Large payloads therefore wait outside the log until their customer has credit. They also
+// Large bodies therefore wait outside the log until their customer has credit. They also
 // wait while a follower of their shard lags, or while storing them would add to congestion.
 
 const (
@@ -29,18 +29,18 @@ const (
 
 	// laggingBufferTimeout replaces protocol.BufferTimeout while a follower lags, because each stored byte then lengthens a failover.
 	laggingBufferTimeout = 15 * time.Second
-	// RetryInterval separates the checks of a payload that waits for something other than credit.
+	// RetryInterval separates the checks of a body that waits for something other than credit.
 	RetryInterval = 10 * time.Millisecond
 )
 
-// Proposer has the waiting payloads of one direction of a queue.
+// Proposer has the waiting bodies of one direction of a queue.
 type Proposer struct {
 	*leader.Context
 	window *Window
 	// isAwaitingClient, if not nil, is that of the queue's receiver.
 	isAwaitingClient func(number, offset uint64, timeout time.Duration) bool
 	waiting          map[uint64]*bulkQueue
-	// retries has the streams whose next payload is delayed by something other than credit.
+	// retries has the streams whose next body is delayed by something other than credit.
 	retries *loop.WorkQueue[uint64]
 }
 
@@ -55,7 +55,7 @@ type bulkQueue struct {
 type bulkProposal struct {
 	command *custody.Command
 	offset  uint64
-	payload []byte
+	body    []byte
 	done    func(*custody.Result)
 }
 
@@ -68,15 +68,15 @@ func NewProposer(context *leader.Context, window *Window, isAwaitingClient func(
 
 // MustQueue reports whether byteCount bytes at a stream's offset wait outside the log.
 func (p *Proposer) MustQueue(number, offset uint64, byteCount int) bool {
-	return p.waiting[number] != nil || protocol.IsBulkPayload(offset, byteCount)
+	return p.waiting[number] != nil || protocol.IsBulkBody(offset, byteCount)
 }
 
-// ProposePayload is ProposeCommand for a stream's bytes at offset. Only the order within that stream's bytes is kept.
+// ProposeBody is ProposeCommand for a stream's bytes at offset. Only the order within that stream's bytes is kept.
 // done gets nil if DropSavedProposals removes the proposal.
-func (p *Proposer) ProposePayload(number, offset uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
+func (p *Proposer) ProposeBody(number, offset uint64, command custody.Command, body []byte, done func(*custody.Result)) {
 	queue := p.waiting[number]
-	if !p.MustQueue(number, offset, len(payload)) || p.IsStopped {
-		p.ProposeCommand(number, command, payload, done)
+	if !p.MustQueue(number, offset, len(body)) || p.IsStopped {
+		p.ProposeCommand(number, command, body, done)
 		return
 	}
 	if queue == nil {
@@ -85,7 +85,7 @@ func (p *Proposer) ProposePayload(number, offset uint64, command custody.Command
 		queue.turnTimer.Reset(maxTurnInterval)
 	}
 	command.Stream = p.BuildID(number)
-	queue.proposals = append(queue.proposals, bulkProposal{new(command), offset, payload, done})
+	queue.proposals = append(queue.proposals, bulkProposal{new(command), offset, body, done})
 	p.requestCredit(number)
 }
 
@@ -94,7 +94,7 @@ func (p *Proposer) requestCredit(number uint64) {
 	if queue == nil || queue.transfer != nil {
 		return
 	}
-	transfer := &credit.Transfer{ByteCount: int64(len(queue.proposals[0].payload))}
+	transfer := &credit.Transfer{ByteCount: int64(len(queue.proposals[0].body))}
 	if stream := p.Queue.GetStream(number); stream != nil {
 		transfer.Customer = stream.Spec.Customer
 	}
@@ -110,7 +110,7 @@ func (p *Proposer) requestCredit(number uint64) {
 	p.window.AddBulkTransfer(transfer)
 }
 
-// isDelayed reports whether a payload must wait for a client or a follower. Expedited streams and the first bytes of a stream wait for no follower.
+// isDelayed reports whether a body must wait for a client or a follower. Expedited streams and the first bytes of a stream wait for no follower.
 func (p *Proposer) isDelayed(number, offset uint64) bool {
 	isUpload := p.isAwaitingClient == nil
 	if !isUpload && p.IsCongested() && p.isAwaitingClient(number, offset, protocol.CongestedBufferTimeout) {
@@ -120,12 +120,12 @@ func (p *Proposer) isDelayed(number, offset uint64) bool {
 	return stream != nil && stream.Spec.Priority != fleet.PriorityExpedited && offset >= admission.SmallStreamBytes && p.Shard.IsThrottled(isPreferred)
 }
 
-// proposeNext proposes a stream's first waiting payload, and calls returnCredit once that is applied or the leadership ends.
+// proposeNext proposes a stream's first waiting body, and calls returnCredit once that is applied or the leadership ends.
 func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 	next := p.takeProposal(number)
-	done, byteCount, isUpload := next.done, len(next.payload), custody.IsOperation[custody.Append](next.command)
+	done, byteCount, isUpload := next.done, len(next.body), custody.IsOperation[custody.Append](next.command)
 	inFlightBytes := p.window.CountInFlightBytes()
-	p.Shard.SubmitProposal(*next.command, next.payload, func(result *custody.Result) {
+	p.Shard.SubmitProposal(*next.command, next.body, func(result *custody.Result) {
 		if result != nil {
 			p.window.RecordBulkDelay(byteCount, inFlightBytes, isUpload)
 			done(result)
@@ -134,8 +134,8 @@ func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 	})
 }
 
-// proposeProgress proposes an upload's next ProgressPieceBytes. Of a longer payload it proposes a copy, which that payload overlaps later.
-// A payload that ends within those bytes is proposed too, because its writer sends no further partial append before the answer.
+// proposeProgress proposes an upload's next ProgressPieceBytes. Of a longer body it proposes a copy, which that body overlaps later.
+// A body that ends within those bytes is proposed too, because its writer sends no further partial append before the answer.
 func (p *Proposer) proposeProgress(number uint64) {
 	queue, stream := p.waiting[number], p.Queue.GetStream(number)
 	if queue.turnTimer.Reset(maxTurnInterval); stream == nil {
@@ -143,21 +143,21 @@ func (p *Proposer) proposeProgress(number uint64) {
 	}
 	for offset, limit := stream.Out.Saved, stream.Out.Saved+ProgressPieceBytes; len(queue.proposals) > 0; {
 		next := queue.proposals[0]
-		write, end := custody.GetOperation[custody.Append](next.command), next.offset+uint64(len(next.payload))
+		write, end := custody.GetOperation[custody.Append](next.command), next.offset+uint64(len(next.body))
 		if write == nil || next.offset > offset {
 			return
 		}
 		if pieceEnd := min(end, limit); offset < pieceEnd && (offset > next.offset || pieceEnd < end) {
 			command, first, last := *next.command, int(offset-next.offset), int(pieceEnd-next.offset)
-			command.Operation = new(SliceAppend(*write, next.payload, first, last, stream.Out.IsHashed))
-			p.Shard.ProposeCommand(command, next.payload[first:last], nil)
+			command.Operation = new(SliceAppend(*write, next.body, first, last, stream.Out.IsHashed))
+			p.Shard.ProposeCommand(command, next.body[first:last], nil)
 		}
 		if end > limit {
 			return
 		}
 		offset = max(offset, end)
 		if p.proposeNext(number, func() {}); queue.transfer != nil && len(queue.proposals) > 0 {
-			queue.transfer.ByteCount = int64(len(queue.proposals[0].payload)) // The next payload keeps the turn.
+			queue.transfer.ByteCount = int64(len(queue.proposals[0].body)) // The next body keeps the turn.
 		}
 	}
 }
@@ -181,17 +181,17 @@ func (p *Proposer) removeQueue(number uint64) {
 	delete(p.waiting, number)
 }
 
-// DropSavedProposals removes a stream's payloads below savedOffset, whose ACK was committed while they waited.
+// DropSavedProposals removes a stream's bodies below savedOffset, whose ACK was committed while they waited.
 func (p *Proposer) DropSavedProposals(number, savedOffset uint64) {
 	for queue := p.waiting[number]; queue != nil && len(queue.proposals) > 0; {
-		if first := &queue.proposals[0]; first.offset+uint64(len(first.payload)) > savedOffset {
+		if first := &queue.proposals[0]; first.offset+uint64(len(first.body)) > savedOffset {
 			return
 		}
 		p.takeProposal(number).done(nil)
 	}
 }
 
-// ProposeAll proposes every waiting payload, regardless of credit.
+// ProposeAll proposes every waiting body, regardless of credit.
 func (p *Proposer) ProposeAll() {
 	for _, number := range slices.Sorted(maps.Keys(p.waiting)) {
 		for p.waiting[number] != nil {
@@ -200,7 +200,7 @@ func (p *Proposer) ProposeAll() {
 	}
 }
 
-// IsIdle reports whether no payload waits.
+// IsIdle reports whether no body waits.
 func (p *Proposer) IsIdle() bool { return len(p.waiting) == 0 }
 
 // DiscardAll follows the end of the leadership.
@@ -210,14 +210,14 @@ func (p *Proposer) DiscardAll() {
 	}
 }
 
-// SliceAppend returns the append of payload[start:end], given that of the whole payload.
-func SliceAppend(whole custody.Append, payload []byte, start, end int, isHashed bool) custody.Append {
+// SliceAppend returns the append of body[start:end], given that of the whole body.
+func SliceAppend(whole custody.Append, body []byte, start, end int, isHashed bool) custody.Append {
 	part, hash := whole, api.ContentHash(whole.StartHash)
-	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(payload)
+	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(body)
 	if isHashed {
-		_, _ = hash.Write(payload[:start])
+		_, _ = hash.Write(body[:start])
 		part.StartHash = uint64(hash)
-		_, _ = hash.Write(payload[start:end])
+		_, _ = hash.Write(body[start:end])
 		part.EndHash = uint64(hash)
 	}
 	return part

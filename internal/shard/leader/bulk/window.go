@@ -22,7 +22,7 @@ const (
 	initialLimitBytes = leader.ReplicationBytes
 )
 
-// Window admits the large payloads of one direction to a shard's log, and adapts to its commit times.
+// Window admits the large bodies of one direction to a shard's log, and adapts to its commit times.
 type Window struct {
 	*credit.Window
 	loop    loop.Loop

@@ -97,7 +97,7 @@ func (d *Store) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority
 	}
 	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
 	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
-	d.readPackets(class, selected, func(payloads map[uint64][]byte) {
+	d.readPackets(class, selected, func(bodies map[uint64][]byte) {
 		d.proposeRemoval(command, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
 			var datagrams []custody.TakenDatagram
@@ -106,7 +106,7 @@ func (d *Store) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority
 				if !isFound {
 					continue
 				}
-				datagram := custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: payloads[index]}
+				datagram := custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: bodies[index]}
 				if reason := d.findDiscardReason(&datagram); reason != "" {
 					d.Client.Counters.UndeliverableNotices.Add(1)
 					d.reportTakenDatagram(&datagram, custody.EventDatagramExpired, reason)
@@ -159,14 +159,14 @@ func (d *Store) findDiscardReason(datagram *custody.TakenDatagram) string {
 // readPackets passes done the packets of datagrams by log index. It repeats a failed read until the packet is lost or has left the queue.
 // It also waits for the end of a replay, during which findDiscardReason would take a lost payload for a removed one.
 func (d *Store) readPackets(class custody.Class, datagrams []custody.Datagram, done func(map[uint64][]byte)) {
-	references := make([]commandlog.Payload, len(datagrams))
+	references := make([]commandlog.Body, len(datagrams))
 	for position, datagram := range datagrams {
-		references[position] = commandlog.Payload{Reference: datagram.Index, Length: datagram.Length}
+		references[position] = commandlog.Body{Reference: datagram.Index, Length: datagram.Length}
 	}
-	d.Log.ReadPayloads(references, func(payloads [][]byte, mayRetry bool) {
+	d.Log.ReadBodies(references, func(bodies [][]byte, mayRetry bool) {
 		packets := make(map[uint64][]byte, len(datagrams))
 		for position, datagram := range datagrams {
-			packets[datagram.Index] = payloads[position]
+			packets[datagram.Index] = bodies[position]
 		}
 		if !mayRetry && d.GetRegistry().Recovery.Suspension != fleet.SuspensionReplaying {
 			done(packets)

@@ -99,7 +99,7 @@ func (e *Estimator) EstimateUplink(byteCount uint64) fleet.Time {
 
 // ObserveResult follows each applied command.
 func (e *Estimator) ObserveResult(command *custody.Command, result *custody.Result) {
-	if len(result.Changed)+len(result.FreedPayloads) > 0 || custody.IsOperation[custody.SaveDatagram](command) {
+	if len(result.Changed)+len(result.FreedBodies) > 0 || custody.IsOperation[custody.SaveDatagram](command) {
 		e.isCurrent = false
 	}
 	if custody.IsOperation[custody.Append](command) || custody.IsOperation[custody.Fill](command) {

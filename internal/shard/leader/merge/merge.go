@@ -144,16 +144,16 @@ func (x *Index) queueTask(task *mergeTask) {
 	loop.ArmTimer(x.timer, coarseMergeDelay)
 }
 
-// KeepBytes takes the payload of a new outbound extent that starts at the end of the previous one.
-func (q *Queue) KeepBytes(number, offset uint64, payload []byte) {
+// KeepBytes takes the body of a new outbound extent that starts at the end of the previous one.
+func (q *Queue) KeepBytes(number, offset uint64, body []byte) {
 	switch task := q.index.scheduled[mergeKey{q, number, false}]; {
 	case task == nil:
-	case len(payload) >= protocol.MinBulkPieceBytes || len(task.recent) >= maxRecentBytes:
+	case len(body) >= protocol.MinBulkPieceBytes || len(task.recent) >= maxRecentBytes:
 		task.recent = nil
 	case offset == task.recentStart+uint64(len(task.recent)):
-		task.recent = append(task.recent, payload...)
+		task.recent = append(task.recent, body...)
 	default:
-		task.recent, task.recentStart = append(task.recent[:0], payload...), offset
+		task.recent, task.recentStart = append(task.recent[:0], body...), offset
 	}
 }
 
@@ -248,7 +248,7 @@ func (t *mergeTask) mergeNextRun() {
 // omitLargeExtents shortens a run that starts at offset, so that a slow writer's merge needs no network credit.
 // Merges that wait for credit use up maxActiveMergeBytes, and the index then grows until writes are refused.
 func omitLargeExtents(run []custody.Extent, offset uint64) ([]custody.Extent, uint64) {
-	for len(run) > 0 && run[len(run)-1].End-offset > protocol.MaxSmallPayloadBytes && run[0].End-offset >= minMergeBytes {
+	for len(run) > 0 && run[len(run)-1].End-offset > protocol.MaxSmallBodyBytes && run[0].End-offset >= minMergeBytes {
 		run, offset = run[1:], run[0].End
 	}
 	return run, offset
@@ -293,7 +293,7 @@ func (t *mergeTask) proposeMerge(offset uint64, merged []byte) {
 		command := custody.Command{Stream: q.BuildID(t.number), Operation: &custody.Merge{Offset: offset, IsInbound: t.isInbound}}
 		q.Shard.SubmitProposal(command, merged, finish)
 	}
-	if len(merged) > protocol.MaxSmallPayloadBytes {
+	if len(merged) > protocol.MaxSmallBodyBytes {
 		q.window.AddTransfer(transfer)
 	} else {
 		transfer.OnStart()

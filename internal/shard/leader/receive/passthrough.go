@@ -101,7 +101,7 @@ func (r *Receiver) SaveData(number, offset uint64, data []byte) {
 		r.buffers[number] = buffer
 	}
 	// Storing a small chunk costs no more than committing a read limit for it.
-	mayWait := r.HasCurrentReader(stream) && (len(data) > protocol.MaxSmallPayloadBytes || buffer.storedCount < len(buffer.chunks))
+	mayWait := r.HasCurrentReader(stream) && (len(data) > protocol.MaxSmallBodyBytes || buffer.storedCount < len(buffer.chunks))
 	buffer.chunks = append(buffer.chunks, chunk)
 	r.memory.ChargeBytes(buffer.customer, int64(len(data)))
 	r.storeChunksWhile(number, func(*receivedChunk) bool {
@@ -272,7 +272,7 @@ func (r *Receiver) storeChunk(number uint64, chunk receivedChunk) {
 	}
 	r.addPendingBytes(customer, byteCount)
 	r.Pressure.scheduleUpdate()
-	r.Bulk.ProposePayload(number, chunk.offset, custody.Command{Operation: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(result *custody.Result) {
+	r.Bulk.ProposeBody(number, chunk.offset, custody.Command{Operation: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(result *custody.Result) {
 		if r.addPendingBytes(customer, -byteCount); result == nil {
 			r.Client.Counters.PassedThroughBytes.Add(uint64(byteCount))
 		} else {

@@ -1,50 +1,50 @@
-package payloadstore
+package bodystore
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
-// A new leader's merges, or a snapshot, can ask for tens of thousands of payloads at once. With a goroutine for each,
+// A new leader's merges, or a snapshot, can ask for tens of thousands of bodies at once. With a goroutine for each,
 // the main loop would wait behind them for longer than the liveness timeout. See journal/overload.md.
 const (
 	maxReadJobCount = 16
-	// A job reads up to maxJobReadCount payloads, and ends with the one that reaches maxJobReadBytes.
+	// A job reads up to maxJobReadCount bodies, and ends with the one that reaches maxJobReadBytes.
 	maxJobReadCount = 32
 	maxJobReadBytes = 128 << 10
-	// While more payloads wait than there are jobs, that limit is maxBusyJobReadBytes. Jobs are renewed once in a turn of the loop, which can transmit 8 MiB.
+	// While more bodies wait than there are jobs, that limit is maxBusyJobReadBytes. Jobs are renewed once in a turn of the loop, which can transmit 8 MiB.
 	maxBusyJobReadBytes = 1 << 20
 )
 
-// ReadQueue reads payloads in a bounded number of background jobs, and each only once for all of its concurrent readers.
+// ReadQueue reads bodies in a bounded number of background jobs, and each only once for all of its concurrent readers.
 type ReadQueue struct {
-	loop        loop.Loop
-	readPayload func(wal.Location) ([]byte, error)
-	// onSharedRead gets each payload that had several readers.
+	loop     loop.Loop
+	readBody func(wal.Location) ([]byte, error)
+	// onSharedRead gets each body that had several readers.
 	onSharedRead func(wal.Location, []byte)
 
 	// reads has those that wait or are in progress.
-	reads    map[wal.Location]*payloadRead
-	waiting  []*payloadRead
+	reads    map[wal.Location]*bodyRead
+	waiting  []*bodyRead
 	jobCount int
 }
 
-type payloadRead struct {
+type bodyRead struct {
 	location wal.Location
 	readers  []func([]byte, error)
-	payload  []byte
+	body     []byte
 	err      error
 }
 
-func NewReadQueue(target loop.Loop, readPayload func(wal.Location) ([]byte, error), onSharedRead func(wal.Location, []byte)) *ReadQueue {
-	return &ReadQueue{loop: target, readPayload: readPayload, onSharedRead: onSharedRead, reads: map[wal.Location]*payloadRead{}}
+func NewReadQueue(target loop.Loop, readBody func(wal.Location) ([]byte, error), onSharedRead func(wal.Location, []byte)) *ReadQueue {
+	return &ReadQueue{loop: target, readBody: readBody, onSharedRead: onSharedRead, reads: map[wal.Location]*bodyRead{}}
 }
 
-// AddRead calls done later, on the loop. done must not modify the payload.
+// AddRead calls done later, on the loop. done must not modify the body.
 func (q *ReadQueue) AddRead(location wal.Location, done func([]byte, error)) {
 	read := q.reads[location]
 	if read == nil {
-		read = &payloadRead{location: location}
+		read = &bodyRead{location: location}
 		q.reads[location], q.waiting = read, append(q.waiting, read)
 	}
 	read.readers = append(read.readers, done)
@@ -53,7 +53,7 @@ func (q *ReadQueue) AddRead(location wal.Location, done func([]byte, error)) {
 
 func (q *ReadQueue) startJobs() {
 	for ; q.jobCount < maxReadJobCount && len(q.waiting) > 0; q.jobCount++ {
-		var batch []*payloadRead
+		var batch []*bodyRead
 		limitBytes := uint64(maxJobReadBytes)
 		if len(q.waiting) > maxReadJobCount {
 			limitBytes = maxBusyJobReadBytes
@@ -64,19 +64,19 @@ func (q *ReadQueue) startJobs() {
 		}
 		q.loop.RunInBackground(func() {
 			for _, read := range batch {
-				read.payload, read.err = q.readPayload(read.location)
+				read.body, read.err = q.readBody(read.location)
 			}
 		}, func() { q.finishJob(batch) })
 	}
 }
 
-func (q *ReadQueue) finishJob(batch []*payloadRead) {
+func (q *ReadQueue) finishJob(batch []*bodyRead) {
 	for _, read := range batch {
 		if delete(q.reads, read.location); read.err == nil && len(read.readers) > 1 {
-			q.onSharedRead(read.location, read.payload)
+			q.onSharedRead(read.location, read.body)
 		}
 		for _, done := range read.readers {
-			done(read.payload, read.err)
+			done(read.body, read.err)
 		}
 	}
 	q.jobCount--

@@ -24,28 +24,28 @@ func splitReference(reference uint64) (index uint64, offset int) {
 	return reference &^ batchFlag >> offsetBits, int(reference & (1<<offsetBits - 1))
 }
 
-// Payload names the payload of an applied command.
-type Payload struct {
+// Body names the body of an applied command.
+type Body struct {
 	Reference uint64
 	Length    int
 }
 
-// ReadPayloads passes done one or more payloads, read-only, with nil for one that cannot be read.
-func (l *Log) ReadPayloads(payloads []Payload, done func(parts [][]byte, mayRetry bool)) {
-	indexes := make([]uint64, 0, len(payloads))
-	for _, payload := range payloads {
-		if index, _ := splitReference(payload.Reference); len(indexes) == 0 || indexes[len(indexes)-1] != index {
+// ReadBodies passes done one or more bodies, read-only, with nil for one that cannot be read.
+func (l *Log) ReadBodies(bodies []Body, done func(parts [][]byte, mayRetry bool)) {
+	indexes := make([]uint64, 0, len(bodies))
+	for _, body := range bodies {
+		if index, _ := splitReference(body.Reference); len(indexes) == 0 || indexes[len(indexes)-1] != index {
 			indexes = append(indexes, index)
 		}
 	}
-	replication.ReadPayloads(l.group, indexes, func(entries [][]byte, mayRetry bool) {
-		parts, entryPosition := make([][]byte, len(payloads)), 0
-		for position, payload := range payloads {
-			index, offset := splitReference(payload.Reference)
+	replication.ReadBodies(l.group, indexes, func(entries [][]byte, mayRetry bool) {
+		parts, entryPosition := make([][]byte, len(bodies)), 0
+		for position, body := range bodies {
+			index, offset := splitReference(body.Reference)
 			if index != indexes[entryPosition] {
 				entryPosition++
 			}
-			if entry, end := entries[entryPosition], offset+payload.Length; entry != nil && end <= len(entry) {
+			if entry, end := entries[entryPosition], offset+body.Length; entry != nil && end <= len(entry) {
 				parts[position] = entry[offset:end:end]
 			}
 		}
@@ -53,11 +53,11 @@ func (l *Log) ReadPayloads(payloads []Payload, done func(parts [][]byte, mayRetr
 	})
 }
 
-// FreePayload frees a payload, and its entry's if that has no other. Only the ApplyFunc may call it, once for each payload.
-func (l *Log) FreePayload(reference uint64) {
+// FreeBody frees a body, and its entry's if that has no other. Only the ApplyFunc may call it, once for each body.
+func (l *Log) FreeBody(reference uint64) {
 	switch index, _ := splitReference(reference); l.extraReferences[index] {
 	case 0:
-		l.group.FreePayload(index)
+		l.group.FreeBody(index)
 	case 1:
 		delete(l.extraReferences, index)
 	default:
@@ -65,17 +65,17 @@ func (l *Log) FreePayload(reference uint64) {
 	}
 }
 
-// RetainPayloads records that count commands of an applied entry have a payload.
-func (l *Log) RetainPayloads(index uint64, count int) {
+// RetainBodies records that count commands of an applied entry have a body.
+func (l *Log) RetainBodies(index uint64, count int) {
 	if count > 1 {
 		l.extraReferences[index] = count - 1
 	}
 }
 
-// ReferenceCounts has, by log index, the number of references to an entry's payload beyond the first.
+// ReferenceCounts has, by log index, the number of references to an entry's body beyond the first.
 type ReferenceCounts map[uint64]int
 
-// CountReferences counts the payload references of a restored state machine.
+// CountReferences counts the body references of a restored state machine.
 func CountReferences(references iter.Seq[uint64]) ReferenceCounts {
 	isSeen, counts := map[uint64]bool{}, ReferenceCounts{}
 	for reference := range references {

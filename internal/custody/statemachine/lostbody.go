@@ -8,8 +8,8 @@ import (
 
 const reasonDataLost = "data_lost"
 
-// losePayload ends, on the ground, the direction of a stream that needs a payload which no replica can read.
-func (t *transaction) losePayload(stream *custody.Stream, reference uint64) {
+// loseBody ends, on the ground, the direction of a stream that needs a body which no replica can read.
+func (t *transaction) loseBody(stream *custody.Stream, reference uint64) {
 	in, out := &stream.In, &stream.Out
 	isNeeded := func(buffer *custody.Buffer, offset uint64) bool {
 		return slices.ContainsFunc(buffer.Extents, func(extent custody.Extent) bool { return extent.Index == reference && extent.End > offset })

@@ -1,4 +1,4 @@
-package payloadstore
+package bodystore
 
 import (
 	"encoding/binary"
@@ -16,20 +16,20 @@ const (
 	indexTreeDegree = 16
 	// An encoded entry is its index, then the segment, offset, length and checksum, all little-endian.
 	indexEntryBytes = 24
-	// CopyOverheadBytes is at least the header and metadata of a copied payload. Without
-	// it, a segment of tiny payloads would be sparse again after each copy.
+	// CopyOverheadBytes is at least the header and metadata of a copied body. Without
+	// it, a segment of tiny bodies would be sparse again after each copy.
 	CopyOverheadBytes = 40
-	// missingSegment is the segment of a payload that the replica has never stored.
+	// missingSegment is the segment of a body that the replica has never stored.
 	missingSegment = math.MaxUint32
 )
 
-// Index maps entry indexes to payload locations. It grows with the backlog,
+// Index maps entry indexes to body locations. It grows with the backlog,
 // so it is a copy-on-write tree: a checkpoint neither copies nor scans it on the loop.
 type Index struct {
 	tree *btree.BTreeG[indexEntry]
-	// SegmentBytes is what a copy of each segment's payloads would occupy. It is nil in a clone.
+	// SegmentBytes is what a copy of each segment's bodies would occupy. It is nil in a clone.
 	SegmentBytes map[uint32]int64
-	// missing has the indexes of the missing payloads that should be copied from a peer. It is nil in a clone.
+	// missing has the indexes of the missing bodies that should be copied from a peer. It is nil in a clone.
 	missing *btree.BTreeG[uint64]
 }
 
@@ -42,7 +42,7 @@ func NewIndex() *Index {
 	return &Index{btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), map[uint32]int64{}, btree.NewOrderedG[uint64](indexTreeDegree)}
 }
 
-// BuildMissingLocation describes a payload that only other replicas have.
+// BuildMissingLocation describes a body that only other replicas have.
 func BuildMissingLocation(length, checksum uint32) wal.Location {
 	return wal.Location{Segment: missingSegment, Length: length, Checksum: checksum}
 }
@@ -74,7 +74,7 @@ func (p *Index) CloneTree() *Index { return &Index{tree: p.tree.Clone()} }
 
 func (p *Index) CountLocations() int { return p.tree.Len() }
 
-// GetLocation returns a location of length 0 if index has no payload.
+// GetLocation returns a location of length 0 if index has no body.
 func (p *Index) GetLocation(index uint64) wal.Location {
 	entry, _ := p.tree.Get(indexEntry{index: index})
 	return entry.location

@@ -1,11 +1,11 @@
-package payloadstore
+package bodystore
 
 import (
 	"maps"
 	"testing"
 )
 
-func FuzzPayloadIndexRoundTrip(f *testing.F) {
+func FuzzBodyIndexRoundTrip(f *testing.F) {
 	f.Add([]byte("0123456789abcdefghijklmn"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second Index
