@@ -552,6 +552,7 @@ By a model tester that wrote none of it. [Its tests](saturated-downloads.md#a-te
 | `TestDirectDownlinkUnderFaults` | The same limits; two helpers were extracted |
 | `TestSlowBackhaulIsNotSplitBetweenGateways` | Unchanged, and too narrow for the new exemption, which it never reached. It now has saturated gateways too |
 | `TestWaitEndsWithItsContextOrARefusal` | The same: its other factor is also 3 |
+| `TestLostFramesOfANarrowUplinkDoNotWasteAPass` (8b64cc7d) | Weaker, and restored. It had lost its case with fades, and its other limit fell from 0.89 to 0.87. The yields are 0.857 and 0.915 |
 | `TestOnlyManyLightSendersArePaced`, `TestOnlyACurrentLeaderDeniesAStream`, the list of compact types, `measureMedianYield` | As strict. They follow changed types or an extracted helper, with the same cases and seeds |
 | `TestIdleSessionsDoNotBlockNewLogins`, `TestLoginsOfAnEarlierProcessAreCounted`, `TestResumedLoginsAreNotIdleSessions` | Accepted. Eight further logins beside sessions that may be prompts exceed `MaxStartups`, so the old counts required the bug. The new ones are exact, and 100 logins in a row must start |
 | `TestRestartTellsStalledLoginsFromIdleSessions` | Accepted. The case of six exchanges remains, with the count that prompts need, and idle sessions still allow all eight |

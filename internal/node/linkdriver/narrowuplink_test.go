@@ -51,12 +51,14 @@ func TestHeavyLossWithASaturatedNarrowUplink(t *testing.T) {
 func TestLostFramesOfANarrowUplinkDoNotWasteAPass(t *testing.T) {
 	t.Parallel()
 	const seedCount = 12
-	mean := 0.0
-	for seed := range uint64(seedCount) {
-		mean += measureSeedYield(t, 100+seed, pass{"gs-1", 22, 82, 9600, 2e6, 10, 0.3}, 0, 6) / seedCount
-	}
-	if t.Logf("mean downlink yield: %.3f", mean); mean < 0.87 {
-		t.Errorf("the mean downlink yield is %.3f, expected at least 0.87", mean)
+	for _, test := range []struct{ burstFrames, minMean float64 }{{0, 0.89}, {3, 0.8}} {
+		mean := 0.0
+		for seed := range uint64(seedCount) {
+			mean += measureSeedYield(t, 100+seed, pass{"gs-1", 22, 82, 9600, 2e6, 10, 0.3}, test.burstFrames, 6) / seedCount
+		}
+		if t.Logf("burstFrames %g: %.3f", test.burstFrames, mean); mean < test.minMean {
+			t.Errorf("with burstFrames %g the mean downlink yield is %.3f, expected at least %g", test.burstFrames, mean, test.minMean)
+		}
 	}
 }
 
