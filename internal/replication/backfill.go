@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -23,13 +24,6 @@ const (
 	backfillShareDivisor = 3
 )
 
-// backfill asks for the bodies Indexes. Its answer has an empty body for each that the sender lacks,
-// or no bodies at all while that answer is delayed.
-type backfill struct {
-	Indexes  []uint64
-	IsAnswer bool `cbor:",omitempty"`
-}
-
 type backfillState struct {
 	// indexes is the batch that was requested from source, or nil.
 	indexes                   []uint64
@@ -39,13 +33,13 @@ type backfillState struct {
 	failedSources []uint64
 	isLacked      bool
 	// answers has, for each peer, the batch that is being read or may be in transit.
-	answers map[uint64]*message
+	answers map[uint64]*peerprotocol.Message
 }
 
 func (g *group) tickBackfill() {
 	state := &g.backfill
 	for id, sent := range state.answers {
-		if sent.bodies != nil && !g.host.peers[id].isInTransit(sent) {
+		if sent.Bodies != nil && !g.host.peers[id].isInTransit(sent) {
 			delete(state.answers, id)
 		}
 	}
@@ -54,7 +48,7 @@ func (g *group) tickBackfill() {
 	} else if state.silentTicks++; state.silentTicks >= backfillTimeoutTicks {
 		g.changeBackfillSource()
 	} else if state.silentTicks%backfillRetryTicks == 0 {
-		g.sendMessage(state.source, &message{Backfill: &backfill{Indexes: state.indexes}})
+		g.sendMessage(state.source, &peerprotocol.Message{Backfill: &peerprotocol.Backfill{Indexes: state.indexes}})
 	}
 }
 
@@ -88,7 +82,7 @@ func (g *group) requestBackfill() {
 		}
 	}
 	state.source, state.silentTicks = sources[0], 0
-	g.sendMessage(state.source, &message{Backfill: &backfill{Indexes: state.indexes}})
+	g.sendMessage(state.source, &peerprotocol.Message{Backfill: &peerprotocol.Backfill{Indexes: state.indexes}})
 }
 
 // changeBackfillSource leaves a batch that no member has sent to repair.go, which finds out whether it is lost.
@@ -105,7 +99,7 @@ func (g *group) changeBackfillSource() {
 	state.indexes = nil
 }
 
-func (g *group) handleBackfill(from uint64, received *backfill, bodies [][]byte) {
+func (g *group) handleBackfill(from uint64, received *peerprotocol.Backfill, bodies [][]byte) {
 	switch state := &g.backfill; {
 	case len(received.Indexes) == 0 || len(received.Indexes) > maxBackfillCount:
 		g.host.DroppedMessageCount++
@@ -123,14 +117,14 @@ func (g *group) handleBackfill(from uint64, received *backfill, bodies [][]byte)
 
 // answerBackfill sends each batch once, however long it waits for the peer's window.
 func (g *group) answerBackfill(to uint64, indexes []uint64) {
-	answers, reply := g.backfill.answers, &message{Backfill: &backfill{Indexes: indexes, IsAnswer: true}}
+	answers, reply := g.backfill.answers, &peerprotocol.Message{Backfill: &peerprotocol.Backfill{Indexes: indexes, IsAnswer: true}}
 	if previous := answers[to]; previous != nil && slices.Equal(previous.Backfill.Indexes, indexes) {
 		g.sendMessage(to, reply)
 		return
 	}
 	answers[to] = reply
 	ReadBodies(localReader{g}, indexes, func(bodies [][]byte, _ bool) {
-		reply.bodies = bodies
+		reply.Bodies = bodies
 		g.sendMessage(to, reply)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -38,9 +39,9 @@ func startBackfillRun(t *testing.T, seed uint64) *backfillRun {
 		if !r.isBackfillBlocked[to.Name] {
 			return delay, isDelivered
 		}
-		sent, _ := decodeEnvelope(data)
-		return delay, isDelivered && !slices.ContainsFunc(sent.Messages, func(next *message) bool {
-			return (next.Backfill != nil || next.Repair != nil) && len(next.bodies) > 0
+		sent, _ := peerprotocol.DecodeEnvelope(data)
+		return delay, isDelivered && !slices.ContainsFunc(sent.Messages, func(next *peerprotocol.Message) bool {
+			return (next.Backfill != nil || next.Repair != nil) && len(next.Bodies) > 0
 		})
 	}
 	r.startNodes(r.nodes...)

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -38,7 +39,7 @@ func lacksCommit(s *raftlog.Storage, commit raftlog.Position) bool {
 }
 
 // compareWithLeader handles the answer of a leader. It returns false if this replica must not continue.
-func (g *group) compareWithLeader(reply *answer) bool {
+func (g *group) compareWithLeader(reply *peerprotocol.Answer) bool {
 	state := &g.recovery
 	if getEpoch(reply.Term) <= getEpoch(g.storage.GetLast().Term) || reply.ComparedCommit != g.getCommitPosition() {
 		return true

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -151,12 +152,12 @@ func (g *group) admitPreVote(from uint64, last raftlog.Position) bool {
 }
 
 // admitRaftMessage applies the limits that recovery set, and notes contact with a leader.
-func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
+func (g *group) admitRaftMessage(from uint64, received *peerprotocol.RaftMessage) bool {
 	switch received.Type {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if received.Type == raftpb.MsgPreVote && received.Term <= g.recovery.maxTerm {
 			// After an override, the candidate can learn the new term from nobody else.
-			g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgPreVoteResp, Term: g.writtenVote.Term, IsRejected: true}})
+			g.sendMessage(from, &peerprotocol.Message{Raft: &peerprotocol.RaftMessage{Type: raftpb.MsgPreVoteResp, Term: g.writtenVote.Term, IsRejected: true}})
 		}
 		last := raftlog.Position{Term: received.LogTerm, Index: received.Index}
 		return received.Term > g.recovery.maxTerm && !last.IsBefore(g.recovery.minLog) && (received.Type == raftpb.MsgVote || g.admitPreVote(from, last))
@@ -172,7 +173,7 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 				g.suspectLeader()
 			}
 			if received.Type == raftpb.MsgHeartbeat {
-				g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgHeartbeatResp, Term: received.Term}})
+				g.sendMessage(from, &peerprotocol.Message{Raft: &peerprotocol.RaftMessage{Type: raftpb.MsgHeartbeatResp, Term: received.Term}})
 			}
 			return false
 		}

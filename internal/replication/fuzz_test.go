@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -16,8 +17,8 @@ import (
 var sampleEntry = raftlog.Entry{Position: raftlog.Position{Term: 2, Index: 1}, Data: []byte{3, 'c'}}
 
 func encodeSampleEnvelope() []byte {
-	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []raftlog.Entry{sampleEntry}}, BodyLengths: []uint32{3}}
-	return append(encodeEnvelope(&envelope{Messages: []*message{sample}}), "abc"...)
+	sample := &peerprotocol.Message{Raft: &peerprotocol.RaftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []raftlog.Entry{sampleEntry}}, BodyLengths: []uint32{3}}
+	return append(peerprotocol.EncodeEnvelope(&peerprotocol.Envelope{Messages: []*peerprotocol.Message{sample}}), "abc"...)
 }
 
 func TestTruncatedAndUnauthorizedEnvelopesAreCounted(t *testing.T) {
@@ -35,12 +36,12 @@ func TestTruncatedAndUnauthorizedEnvelopesAreCounted(t *testing.T) {
 func FuzzDecodeEnvelope(f *testing.F) {
 	f.Add(encodeSampleEnvelope())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, isValid := decodeEnvelope(data)
+		decoded, isValid := peerprotocol.DecodeEnvelope(data)
 		if !isValid {
 			return
 		}
 		for _, received := range decoded.Messages {
-			if byteCount := received.countBytes(); byteCount > len(data) {
+			if byteCount := received.CountBytes(); byteCount > len(data) {
 				t.Fatalf("a message has %d bytes in an envelope of %d", byteCount, len(data))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
@@ -64,7 +65,7 @@ type group struct {
 	download    *download
 	backfill    backfillState
 	// repairAnswers has the copies for peers that are being read, or may be in transit.
-	repairAnswers map[repairKey]*message
+	repairAnswers map[repairKey]*peerprotocol.Message
 	// counter is nil except after OpenCounter.
 	counter *Counter
 	// hasInput makes the next flush visit the group.
@@ -90,9 +91,9 @@ func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 	g := &group{
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]raftlog.Position{},
 		unstable: map[raftlog.Position]*unstableBody{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedBody{},
-		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
-		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
-		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*message{}},
+		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*peerprotocol.Answer{}},
+		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*peerprotocol.Message{},
+		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*peerprotocol.Message{}},
 	}
 	g.runner, h.groups[id], h.sortedGroups = startMachineRunner(g), g, nil
 	return g

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -157,7 +158,7 @@ func (g *group) removeFollowerLag(member uint64) (wasTracked bool) {
 }
 
 // omitBodies removes the committed bodies for which remote is too late or has no space from an append that is about to be sent.
-func (g *group) omitBodies(remote *peer, next *message) {
+func (g *group) omitBodies(remote *peer, next *peerprotocol.Message) {
 	sent, totals, lastIndex := next.Raft, g.lag.totals, uint64(0)
 	if remote.lag.exemptTicks > 0 && g.host.isLagAbove(remote, preferredShareCount) || !g.host.hasFreeSegments(remote.id, fullSegmentCount) {
 		lastIndex = g.storage.GetAppliedIndex()
@@ -166,7 +167,7 @@ func (g *group) omitBodies(remote *peer, next *message) {
 	}
 	if checksums := g.listOmittedChecksums(sent.Entries, lastIndex); len(checksums) > len(sent.OmittedChecksums) {
 		sent.OmittedChecksums, sent.Commit = checksums, max(sent.Commit, sent.Index+uint64(len(checksums)))
-		clear(next.bodies[:min(len(checksums), len(next.bodies))])
+		clear(next.Bodies[:min(len(checksums), len(next.Bodies))])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -43,7 +44,7 @@ func (g *group) admitTerm(peer, term uint64) bool {
 }
 
 // admitAnswer returns false if peer must count as silent.
-func (g *group) admitAnswer(peer uint64, reply *answer) bool {
+func (g *group) admitAnswer(peer uint64, reply *peerprotocol.Answer) bool {
 	lineage, commitEpoch := &g.recovery.lineage, getEpoch(g.getCommitPosition().Term)
 	if g.needsLineageCheck(reply.Last.Term) {
 		if getEpoch(reply.ComparedCommit.Term) != commitEpoch {

@@ -3,6 +3,7 @@ package replication
 import (
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -22,9 +23,9 @@ func TestRecoveryWaitsOnlyForEntriesThatMayBeCommitted(t *testing.T) {
 		"removed voter and a silent one": {raftlog.Members{Voters: []uint64{1, 2, 3, 4}}, []uint64{1, 2, 3, 4}, 256, aheadIndex},
 		"removed third voter":            {raftlog.Members{Voters: []uint64{1, 2}}, []uint64{1, 2}, 256, aheadIndex},
 	} {
-		behind := &answer{Last: raftlog.Position{Term: 3, Index: voterIndex}}
-		state := recoveryState{maxCommit: test.maxCommit, answers: map[uint64]*answer{2: behind, 3: behind, aheadID: {Last: raftlog.Position{Term: 3, Index: aheadIndex}}}}
-		if actual := state.computeMinLog(&answer{Members: test.members, LastVoters: test.lastVoters}, ownID); actual.Index != test.expectedIndex {
+		behind := &peerprotocol.Answer{Last: raftlog.Position{Term: 3, Index: voterIndex}}
+		state := recoveryState{maxCommit: test.maxCommit, answers: map[uint64]*peerprotocol.Answer{2: behind, 3: behind, aheadID: {Last: raftlog.Position{Term: 3, Index: aheadIndex}}}}
+		if actual := state.computeMinLog(&peerprotocol.Answer{Members: test.members, LastVoters: test.lastVoters}, ownID); actual.Index != test.expectedIndex {
 			t.Errorf("%s: the required index is %d, expected %d", name, actual.Index, test.expectedIndex)
 		}
 	}

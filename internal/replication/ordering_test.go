@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -18,9 +19,9 @@ func receiveAppend(g *group, leaderTerm uint64, previous raftlog.Position, entry
 		Position: raftlog.Position{Term: entryTerm, Index: previous.Index + 1},
 		Data:     append(binary.AppendUvarint(nil, uint64(len(body))), encodeCommand(entryTerm, 0)...),
 	}
-	g.receiveMessage(computeRaftID("gateway-0"), &message{
-		Raft:   &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []raftlog.Entry{entry}},
-		bodies: [][]byte{body},
+	g.receiveMessage(computeRaftID("gateway-0"), &peerprotocol.Message{
+		Raft:   &peerprotocol.RaftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []raftlog.Entry{entry}},
+		Bodies: [][]byte{body},
 	})
 	g.processReady()
 	return entry
@@ -34,7 +35,7 @@ func TestCheckpointDuringDeletionOfAReplicaKeepsOtherGroups(t *testing.T) {
 	node.isIsolated = true
 	host, g, expectedLast := node.host, node.host.groups[0], node.host.groups[1].storage.GetLast()
 	c.setReplicas(0, 0, 1)
-	exclusion := &answer{Nonce: g.recovery.nonce, IsLeader: true, Term: g.writtenVote.Term, PlacementEpoch: c.placements[0].Epoch}
+	exclusion := &peerprotocol.Answer{Nonce: g.recovery.nonce, IsLeader: true, Term: g.writtenVote.Term, PlacementEpoch: c.placements[0].Epoch}
 
 	receiveAppend(g, g.writtenVote.Term, g.writtenLast, g.writtenVote.Term, nil)
 	g.handleAnswer(computeRaftID("gateway-0"), exclusion)
@@ -62,15 +63,15 @@ func TestRestoredEntryIsSentWithItsOwnBody(t *testing.T) {
 
 	entry := receiveAppend(g, term, previous, term, expectedBody)
 	receiveAppend(g, term+1, previous, term+1, buildBody(2, 100))
-	outbound := &message{Raft: &raftMessage{Index: previous.Index, Entries: []raftlog.Entry{entry}}}
+	outbound := &peerprotocol.Message{Raft: &peerprotocol.RaftMessage{Index: previous.Index, Entries: []raftlog.Entry{entry}}}
 	g.lastWrite.callbacks = append(g.lastWrite.callbacks, func() {
-		g.attachBodies(node.host.addPeer("gateway-1"), &appendQueue{messages: []*message{outbound}})
+		g.attachBodies(node.host.addPeer("gateway-1"), &appendQueue{messages: []*peerprotocol.Message{outbound}})
 	})
 	receiveAppend(g, term+2, previous, term, expectedBody)
 	c.RunFor(time.Second)
 
-	if !bytes.Equal(outbound.bodies[0], expectedBody) || len(g.unstable) != 0 {
-		t.Fatalf("sent body %.8x with %d unstable bodies left, expected %.8x and 0", outbound.bodies[0], len(g.unstable), expectedBody)
+	if !bytes.Equal(outbound.Bodies[0], expectedBody) || len(g.unstable) != 0 {
+		t.Fatalf("sent body %.8x with %d unstable bodies left, expected %.8x and 0", outbound.Bodies[0], len(g.unstable), expectedBody)
 	}
 }
 

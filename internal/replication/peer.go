@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -28,7 +29,7 @@ const (
 type peer struct {
 	id           uint64
 	name         string
-	urgent, bulk []*message
+	urgent, bulk []*peerprotocol.Message
 	appends      map[fleet.GroupID]*appendQueue
 	// backfills has the answers of all groups to the peer's backfill requests.
 	backfills         appendQueue
@@ -38,10 +39,10 @@ type peer struct {
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int
 	// disk is the last report, and writingAtTick the time of the last one without IsStalled.
-	disk          diskReport
+	disk          peerprotocol.DiskReport
 	writingAtTick int
 	// sentDisk is the last report on this node that the peer was sent.
-	sentDisk diskReport
+	sentDisk peerprotocol.DiskReport
 	// completeGroups has IsComplete of the current incarnation's last message in each group.
 	completeGroups map[fleet.GroupID]bool
 
@@ -52,7 +53,7 @@ type peer struct {
 
 // appendQueue keeps one group's appends and snapshot parts to one peer in order. Their bodies are attached only when they are sent.
 type appendQueue struct {
-	messages  []*message
+	messages  []*peerprotocol.Message
 	isLoading bool
 	// bulkMark is the peer's sentBytes after the last append that went as bulk.
 	bulkMark uint64
@@ -60,7 +61,7 @@ type appendQueue struct {
 
 // removeRepeatedAppends drops the appends whose entries Raft sends again from next on, as it does
 // after a rejection and with each probe. The first stays, because its bodies may be loading.
-func (q *appendQueue) removeRepeatedAppends(next *message) {
+func (q *appendQueue) removeRepeatedAppends(next *peerprotocol.Message) {
 	for last := len(q.messages) - 1; last > 0 && next.Raft != nil && len(next.Raft.Entries) > 0; last-- {
 		if queued := q.messages[last].Raft; queued == nil || queued.Index < next.Raft.Index {
 			return
@@ -90,23 +91,23 @@ func (p *peer) setPath(path transport.Path) {
 	p.queueBytes = min(cmp.Or(uint64(path.RateBytesPerSecond*maxPeerQueueTime.Seconds()), peerWindowBytes), peerWindowBytes)
 }
 
-func (p *peer) addBulk(next *message) {
-	p.bulk, p.sentBytes = append(p.bulk, next), p.sentBytes+uint64(next.countBytes())+1
-	next.bulkMark = p.sentBytes
+func (p *peer) addBulk(next *peerprotocol.Message) {
+	p.bulk, p.sentBytes = append(p.bulk, next), p.sentBytes+uint64(next.CountBytes())+1
+	next.BulkMark = p.sentBytes
 }
 
 // isInTransit reports whether sent waits for the window, or went as bulk and has been neither acknowledged nor found to be lost.
-func (p *peer) isInTransit(sent *message) bool {
+func (p *peer) isInTransit(sent *peerprotocol.Message) bool {
 	queue := p.appends[sent.Group]
-	return sent.bulkMark > p.ackedBytes || queue != nil && slices.Contains(queue.messages, sent) || slices.Contains(p.backfills.messages, sent)
+	return sent.BulkMark > p.ackedBytes || queue != nil && slices.Contains(queue.messages, sent) || slices.Contains(p.backfills.messages, sent)
 }
 
-func (g *group) sendMessage(to uint64, next *message) {
+func (g *group) sendMessage(to uint64, next *peerprotocol.Message) {
 	remote := g.host.peers[to]
 	switch next.Group = g.id; {
 	case remote == nil || to == g.host.id:
 		return
-	case next.Backfill != nil && next.bodies != nil:
+	case next.Backfill != nil && next.Bodies != nil:
 		remote.backfills.messages, remote.hasAppends = append(remote.backfills.messages, next), true
 	case next.Part != nil || next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
 		if remote.appends[g.id] == nil {
@@ -116,7 +117,7 @@ func (g *group) sendMessage(to uint64, next *message) {
 		if queue.removeRepeatedAppends(next); len(queue.messages) < maxQueuedAppends {
 			queue.messages, remote.hasAppends = append(queue.messages, next), true
 		}
-	case next.countBytes() > maxUrgentBytes:
+	case next.CountBytes() > maxUrgentBytes:
 		remote.addBulk(next)
 	default:
 		remote.urgent = append(remote.urgent, next)
@@ -130,7 +131,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		g.startUpload(output.GetTo(), output.GetTerm())
 		return
 	}
-	part := raftMessage{
+	part := peerprotocol.RaftMessage{
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
 		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(), RefusesLeadership: output.GetType() == raftpb.MsgHeartbeatResp && !g.mayLead(),
@@ -143,21 +144,21 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		if g.omitCommit(output.GetTo(), &part) {
 			return
 		}
-		g.sendMessage(output.GetTo(), &message{Raft: new(part), isDeferrable: g.isDeferrable(output.GetTo(), &part)})
+		g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: new(part), IsDeferrable: g.isDeferrable(output.GetTo(), &part)})
 		return
 	}
 	g.reportedIndexes[output.GetTo()] = raftlog.Position{Term: part.Term, Index: part.Commit}
 	partBytes := 0
 	for _, raftEntry := range output.GetEntries() {
 		if partBytes >= maxMessageBytes {
-			g.sendMessage(output.GetTo(), &message{Raft: new(part)})
+			g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: new(part)})
 			last := part.Entries[len(part.Entries)-1].Position
 			part.LogTerm, part.Index, part.Entries, partBytes = last.Term, last.Index, nil, 0
 		}
 		entry := raftlog.ConvertEntry(raftEntry)
 		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.CountBodyBytes()
 	}
-	g.sendMessage(output.GetTo(), &message{Raft: &part})
+	g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: &part})
 }
 
 // writeStreak tells whether a group logs an entry in at least every maxStreakGap ticks of its host.
@@ -181,7 +182,7 @@ func (s *writeStreak) addEntry(tick int, index uint64, bodyBytes int) {
 // omitCommit reports whether an append without entries only has a new commit index, which the next append or heartbeat
 // of a busy shard will carry. Such appends and their responses are half of a shard's messages. A follower needs the
 // index at once only to serve large bodies. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
-func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
+func (g *group) omitCommit(to uint64, sent *peerprotocol.RaftMessage) bool {
 	previous, streak := g.reportedIndexes[to], &g.streak
 	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index && sent.Index >= sent.Commit &&
 		previous.Index >= streak.lastLargeBodyIndex && streak.lastTick >= max(streak.firstTick+minStreakTicks, g.host.tickCount-maxStreakGap)
@@ -193,7 +194,7 @@ func (g *group) omitCommit(to uint64, sent *raftMessage) bool {
 
 // isDeferrable records a message without entries. It reports true for a repeated acknowledgement,
 // and for a commit index that covers no new body: a shard's followers serve only body reads.
-func (g *group) isDeferrable(to uint64, sent *raftMessage) bool {
+func (g *group) isDeferrable(to uint64, sent *peerprotocol.RaftMessage) bool {
 	previous := g.reportedIndexes[to]
 	switch {
 	case sent.Type == raftpb.MsgAppResp && !sent.IsRejected:
@@ -218,17 +219,17 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 		if next.Raft != nil {
 			g.omitBodies(remote, next)
 		}
-		switch isSmall := next.countBytes() <= maxUrgentBytes; {
+		switch isSmall := next.CountBytes() <= maxUrgentBytes; {
 		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
 			!isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes,
-			next.bodies == nil && !g.attachBodies(remote, queue):
+			next.Bodies == nil && !g.attachBodies(remote, queue):
 			return false
 		case isSmall && queue.bulkMark <= remote.ackedBytes:
 			remote.urgent = append(remote.urgent, next)
 		default:
 			remote.addBulk(next)
 			if queue.bulkMark = remote.sentBytes; next.Backfill != nil {
-				remote.lastBackfillBytes = uint64(next.countBytes())
+				remote.lastBackfillBytes = uint64(next.CountBytes())
 			}
 		}
 	}
@@ -237,7 +238,7 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 }
 
 // isMessageCurrent reports whether a peer still needs a message that has waited in an appendQueue.
-func (g *group) isMessageCurrent(to uint64, queued *message) bool {
+func (g *group) isMessageCurrent(to uint64, queued *peerprotocol.Message) bool {
 	switch {
 	case queued.Backfill != nil:
 		return g.backfill.answers[to] == queued
@@ -251,16 +252,16 @@ func (g *group) isMessageCurrent(to uint64, queued *message) bool {
 // attachBodies reports whether all bodies of the queue's first append were in memory. It starts to read the others.
 func (g *group) attachBodies(remote *peer, queue *appendQueue) bool {
 	next := queue.messages[0]
-	next.bodies = make([][]byte, len(next.Raft.Entries))
+	next.Bodies = make([][]byte, len(next.Raft.Entries))
 	var missing []uint64
 	for index, entry := range next.Raft.Entries {
 		if index < len(next.Raft.OmittedChecksums) {
 			continue
 		}
-		if next.bodies[index] = g.findUnstableBody(entry.Position); next.bodies[index] == nil {
-			next.bodies[index] = g.host.cache.GetBody(g.storage.Bodies.GetLocation(entry.Position.Index))
+		if next.Bodies[index] = g.findUnstableBody(entry.Position); next.Bodies[index] == nil {
+			next.Bodies[index] = g.host.cache.GetBody(g.storage.Bodies.GetLocation(entry.Position.Index))
 		}
-		if len(next.bodies[index]) != entry.CountBodyBytes() {
+		if len(next.Bodies[index]) != entry.CountBodyBytes() {
 			missing = append(missing, entry.Position.Index)
 		}
 	}
@@ -269,7 +270,7 @@ func (g *group) attachBodies(remote *peer, queue *appendQueue) bool {
 	}
 	g.readBodies(missing, func(bodies [][]byte) {
 		for index, body := range bodies {
-			next.bodies[missing[index]-next.Raft.Index-1] = body
+			next.Bodies[missing[index]-next.Raft.Index-1] = body
 		}
 		if queue.isLoading = false; bodies == nil {
 			if queue.messages = nil; g.node != nil {
@@ -329,7 +330,7 @@ func (h *Host) flushPeer(remote *peer) {
 		h.advanceQueues(remote)
 	}
 	isAcking := remote.needsAck && h.log.CountPendingBytes() < maxLogBacklogBytes
-	isUrgentDue := slices.ContainsFunc(remote.urgent, func(next *message) bool { return !next.isDeferrable || remote.isTickDue }) ||
+	isUrgentDue := slices.ContainsFunc(remote.urgent, func(next *peerprotocol.Message) bool { return !next.IsDeferrable || remote.isTickDue }) ||
 		isAcking && (remote.isTickDue || remote.receivedBytes-remote.reportedBytes >= peerWindowBytes/4)
 	isUrgentDue = isUrgentDue || h.isReportUrgent(remote.sentDisk, h.getDisk(h.id))
 	isBulkDue := len(remote.bulk) > 0 || remote.needsProbe
@@ -346,15 +347,15 @@ func (h *Host) flushPeer(remote *peer) {
 	remote.bulk, remote.needsProbe, remote.isTickDue = nil, false, false
 }
 
-func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*message, sentBytes uint64) {
+func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*peerprotocol.Message, sentBytes uint64) {
 	parts := [][]byte{nil}
 	for _, next := range messages {
-		for _, body := range next.bodies {
+		for _, body := range next.Bodies {
 			next.BodyLengths, parts = append(next.BodyLengths, uint32(len(body))), append(parts, body)
 		}
 	}
 	remote.sentDisk = h.getDisk(h.id)
-	parts[0] = encodeEnvelope(&envelope{
+	parts[0] = peerprotocol.EncodeEnvelope(&peerprotocol.Envelope{
 		Disk: remote.sentDisk, Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
 	})
 	h.config.Network.Send(remote.name, transport.ProtocolReplication, class, parts...)
@@ -365,7 +366,7 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 		h.DroppedMessageCount++
 		return
 	}
-	received, isValid := decodeEnvelope(data)
+	received, isValid := peerprotocol.DecodeEnvelope(data)
 	if !isValid {
 		h.DroppedMessageCount++
 		return
@@ -400,23 +401,23 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 	h.scheduleFlush()
 }
 
-func (g *group) receiveMessage(from uint64, received *message) {
+func (g *group) receiveMessage(from uint64, received *peerprotocol.Message) {
 	switch input := received.Raft; {
 	case received.Answer != nil:
 		g.handleAnswer(from, received.Answer)
 	case received.Repair != nil:
-		g.handleRepair(from, received.Repair, received.bodies)
+		g.handleRepair(from, received.Repair, received.Bodies)
 	case received.Backfill != nil:
-		g.handleBackfill(from, received.Backfill, received.bodies)
+		g.handleBackfill(from, received.Backfill, received.Bodies)
 	case received.Relay != nil:
-		g.handleRelay(from, received.Relay, received.bodies)
+		g.handleRelay(from, received.Relay, received.Bodies)
 	case g.node == nil:
 	case received.Manifest != nil:
 		g.handleManifest(from, received.Manifest)
 	case received.Pull != nil:
 		g.handlePull(from, received.Pull)
 	case received.Part != nil:
-		g.handlePart(received.Part, received.bodies)
+		g.handlePart(received.Part, received.Bodies)
 	case input != nil && g.admitTerm(from, input.Term) && g.admitRaftMessage(from, input):
 		g.host.peers[from].completeGroups[g.id] = input.IsComplete
 		if g.markHeard(from); input.Type == raftpb.MsgHeartbeat {
@@ -424,11 +425,11 @@ func (g *group) receiveMessage(from uint64, received *message) {
 		} else if input.Type == raftpb.MsgHeartbeatResp {
 			g.refusesLeadership[from] = input.RefusesLeadership
 		}
-		g.stepRaft(from, input, received.bodies)
+		g.stepRaft(from, input, received.Bodies)
 	}
 }
 
-func (g *group) stepRaft(from uint64, input *raftMessage, bodies [][]byte) {
+func (g *group) stepRaft(from uint64, input *peerprotocol.RaftMessage, bodies [][]byte) {
 	converted := &raftpb.Message{
 		Type: &input.Type, From: &from, To: new(g.host.id), Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,
 		Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -20,24 +21,16 @@ const (
 	reportStepDivisor = 32
 )
 
-// diskReport describes a node's disk.
-type diskReport struct {
-	// FreeBytes includes the reserve, and excludes what the pending writes will take.
-	FreeBytes uint64
-	// IsStalled says that even a write without a body does not complete.
-	IsStalled bool
-}
-
 // getDisk returns the last report of member. A member that has sent none is assumed to have space.
-func (h *Host) getDisk(member uint64) diskReport {
+func (h *Host) getDisk(member uint64) peerprotocol.DiskReport {
 	if member == h.id {
 		freeBytes := h.sampleFreeBytes()
-		return diskReport{freeBytes - min(freeBytes, uint64(h.log.CountPendingBytes())), freeBytes == 0 || h.log.GetStallTime() >= maxDiskStall}
+		return peerprotocol.DiskReport{FreeBytes: freeBytes - min(freeBytes, uint64(h.log.CountPendingBytes())), IsStalled: freeBytes == 0 || h.log.GetStallTime() >= maxDiskStall}
 	}
 	if remote := h.peers[member]; remote != nil && remote.incarnation != 0 {
 		return remote.disk
 	}
-	return diskReport{FreeBytes: unlimitedBytes}
+	return peerprotocol.DiskReport{FreeBytes: unlimitedBytes}
 }
 
 // ProbeDisk writes an empty record unless another write is pending, because only a pending write shows that a disk hangs.
@@ -55,7 +48,7 @@ func (h *Host) ProbeDisk() {
 }
 
 // isReportUrgent reports whether leaders that know only previous would admit bodies that no longer fit.
-func (h *Host) isReportUrgent(previous, current diskReport) bool {
+func (h *Host) isReportUrgent(previous, current peerprotocol.DiskReport) bool {
 	return current.FreeBytes < h.countSegmentBytes(2*reservedSegmentCount) && previous.FreeBytes > h.countSegmentBytes(reservedSegmentCount) &&
 		previous.FreeBytes >= current.FreeBytes+h.countSegmentBytes(1)/reportStepDivisor
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -25,7 +26,7 @@ const creationDelayTicks = 60
 
 type recoveryState struct {
 	nonce                    uint64
-	answers                  map[uint64]*answer
+	answers                  map[uint64]*peerprotocol.Answer
 	isStarting, isOverridden bool
 	// minEpoch is the lowest epoch in which an overridden replica starts.
 	minEpoch uint64
@@ -45,41 +46,6 @@ type recoveryState struct {
 	lineage                         lineageState
 }
 
-type query struct {
-	Nonce          uint64
-	HasLostEntries bool
-	IsLeaving      bool `cbor:",omitempty"`
-	// VoterEpoch, if not 0, is the placement epoch of an asker that cannot be elected without the receiver's vote.
-	VoterEpoch uint64 `cbor:",omitempty"`
-	// Commit is the asker's last committed entry.
-	Commit raftlog.Position `cbor:",omitzero"`
-}
-
-// answer describes a replica. It is sent once everything that it describes is durable, or the disk has stalled.
-type answer struct {
-	Nonce, Term, Commit, PlacementEpoch uint64
-	Last                                raftlog.Position
-	// Members is the configuration at Commit, and LastVoters are the voters at Last.
-	Members    raftlog.Members
-	LastVoters []uint64
-	// PlacedIDs is the placement of PlacementEpoch.
-	PlacedIDs []uint64
-	// Names lets the asker reach members that are in none of its placements.
-	Names    []string
-	IsLeader bool
-	// Match is, on a leader, the last entry that the asking replica has acknowledged.
-	Match raftlog.Position
-	// IsDemotionPending says, on a leader, that a voter is silent or its demotion is not sealed.
-	IsDemotionPending bool `cbor:",omitempty"`
-	// HasFullHistory is the result of group.hasFullHistory.
-	HasFullHistory bool `cbor:",omitempty"`
-	// LacksCommit says, on a leader, that its log does not have ComparedCommit, which is query.Commit.
-	ComparedCommit raftlog.Position `cbor:",omitzero"`
-	LacksCommit    bool             `cbor:",omitempty"`
-	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
-	HasComparedEpoch bool `cbor:",omitempty"`
-}
-
 func (g *group) listPlacedIDs() []uint64 { return g.host.listPlacedIDs(g.id) }
 
 func (h *Host) listPlacedIDs(id fleet.GroupID) []uint64 {
@@ -90,16 +56,16 @@ func (h *Host) listPlacedIDs(id fleet.GroupID) []uint64 {
 	return ids
 }
 
-func (g *group) describeStorage() *answer {
+func (g *group) describeStorage() *peerprotocol.Answer {
 	stored := g.storage
-	return &answer{
+	return &peerprotocol.Answer{
 		Term: stored.Vote.Term, Commit: stored.GetCommit(), Last: stored.GetLast(),
 		Members: stored.ComputeMembers(stored.GetCommit()), LastVoters: stored.ComputeMembers(stored.GetLast().Index).Voters,
 	}
 }
 
 // findNewestLog describes the most current of this replica's log and those of the answers.
-func (g *group) findNewestLog() (newest *answer, hasLeader bool) {
+func (g *group) findNewestLog() (newest *peerprotocol.Answer, hasLeader bool) {
 	newest = g.describeStorage()
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
 		other := g.recovery.answers[id]
@@ -129,7 +95,7 @@ func (g *group) listVoterSets() [][]uint64 {
 
 // isCurrentPair reports whether the group still has the two voters of newest. Any later change is in the logs
 // of both, and only one of those can be old. An empty answer proves nothing: a move deletes a replica.
-func (g *group) isCurrentPair(newest *answer) bool {
+func (g *group) isCurrentPair(newest *peerprotocol.Answer) bool {
 	isUnconfirmed := func(id uint64) bool {
 		other := g.recovery.answers[id]
 		return id != g.host.id && (other == nil || !bootstrapPosition.IsBefore(other.Last))
@@ -186,7 +152,9 @@ func (g *group) tickRecovery() {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		g.sendMessage(id, &message{Query: &query{g.recovery.nonce, g.recovery.hasLostEntries, g.host.isLeaving, g.findVoterEpoch(id), g.getCommitPosition()}})
+		g.sendMessage(id, &peerprotocol.Message{Query: &peerprotocol.Query{
+			Nonce: g.recovery.nonce, HasLostEntries: g.recovery.hasLostEntries, IsLeaving: g.host.isLeaving, VoterEpoch: g.findVoterEpoch(id), Commit: g.getCommitPosition(),
+		}})
 	}
 }
 
@@ -201,8 +169,8 @@ func (g *group) findVoterEpoch(member uint64) uint64 {
 	return g.host.placements[g.id].Epoch
 }
 
-func (h *Host) answerQuery(from *peer, request *message) {
-	g, reply := h.groups[request.Group], &answer{}
+func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
+	g, reply := h.groups[request.Group], &peerprotocol.Answer{}
 	if epoch := h.placements[request.Group].Epoch; g == nil && epoch > 0 && request.Query.VoterEpoch >= epoch {
 		// This node lost its disk while the group was moving away from it.
 		g = h.addGroup(request.Group, raftlog.NewStorage())
@@ -221,7 +189,7 @@ func (h *Host) answerQuery(from *peer, request *message) {
 	reply.Nonce, reply.PlacementEpoch, reply.PlacedIDs = request.Query.Nonce, h.placements[request.Group].Epoch, h.listPlacedIDs(request.Group)
 	reply.Names = h.listNames(slices.Concat(reply.Members.ListAll(), reply.LastVoters, reply.PlacedIDs))
 	sendReply := func() {
-		from.urgent = append(from.urgent, &message{Group: request.Group, Answer: reply})
+		from.urgent = append(from.urgent, &peerprotocol.Message{Group: request.Group, Answer: reply})
 		h.scheduleFlush()
 	}
 	// A stalled write may never complete. If a crash undoes it, the asker learns that from a later answer (lowerMinLog).
@@ -233,7 +201,7 @@ func (h *Host) answerQuery(from *peer, request *message) {
 	}
 }
 
-func (g *group) buildAnswer(asker uint64) *answer {
+func (g *group) buildAnswer(asker uint64) *peerprotocol.Answer {
 	g.processReady()
 	reply := g.describeStorage()
 	if reply.HasFullHistory = g.hasFullHistory(); g.node != nil {
@@ -247,7 +215,7 @@ func (g *group) buildAnswer(asker uint64) *answer {
 	return reply
 }
 
-func (g *group) handleAnswer(from uint64, reply *answer) {
+func (g *group) handleAnswer(from uint64, reply *peerprotocol.Answer) {
 	if reply.Nonce != g.recovery.nonce {
 		return
 	}
@@ -293,7 +261,7 @@ func (g *group) lowerMinLog() {
 
 // computeMinLog returns the end of the most current answer that may be the only one with a committed entry.
 // A replica that does not vote in newest cannot be elected, so waiting for its other entries would never end.
-func (s *recoveryState) computeMinLog(newest *answer, ownID uint64) raftlog.Position {
+func (s *recoveryState) computeMinLog(newest *peerprotocol.Answer, ownID uint64) raftlog.Position {
 	voters := newest.Members.Voters
 	// Any quorum that had a removed voter then also had one of the voters that answered.
 	coversRemovedVoters := len(voters) >= 3 && !slices.ContainsFunc(voters, func(id uint64) bool { return id != ownID && s.answers[id] == nil })

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -15,15 +16,6 @@ import (
 // A more current log has every committed entry of a less current one, so adopting it loses none.
 
 const relayRequestTicks = 5
-
-// relay asks for the entries after Previous.Index, or has them. Last and Term are those of its sender.
-type relay struct {
-	Previous, Last raftlog.Position
-	Term           uint64
-	Entries        []raftlog.Entry
-	// OmittedChecksums is as in raftMessage.
-	OmittedChecksums []uint32 `cbor:",omitempty"`
-}
 
 // needsRelay includes a replica whose only other voter does not answer, since that one may require the entries.
 func (g *group) needsRelay() bool {
@@ -36,13 +28,13 @@ func (g *group) tickRelay() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
 		if holder := g.recovery.answers[id]; g.writtenLast.IsBefore(holder.Last) && !slices.Contains(holder.Members.Voters, id) {
-			g.sendMessage(id, &message{Relay: &relay{Previous: raftlog.Position{Index: max(g.recovery.relayedIndex, g.storage.GetCommit())}, Last: g.writtenLast, Term: g.writtenVote.Term}})
+			g.sendMessage(id, &peerprotocol.Message{Relay: &peerprotocol.Relay{Previous: raftlog.Position{Index: max(g.recovery.relayedIndex, g.storage.GetCommit())}, Last: g.writtenLast, Term: g.writtenVote.Term}})
 			return
 		}
 	}
 }
 
-func (g *group) answerRelay(to uint64, request *relay) {
+func (g *group) answerRelay(to uint64, request *peerprotocol.Relay) {
 	stored := g.storage
 	if request.Last.IsBefore(stored.Base) {
 		if g.node != nil && g.uploads[to] == nil {
@@ -50,7 +42,7 @@ func (g *group) answerRelay(to uint64, request *relay) {
 		}
 		return
 	}
-	reply := &relay{Previous: stored.GetPosition(max(request.Previous.Index, stored.Base.Index)), Last: stored.GetLast()}
+	reply := &peerprotocol.Relay{Previous: stored.GetPosition(max(request.Previous.Index, stored.Base.Index)), Last: stored.GetLast()}
 	if reply.Previous.Index >= reply.Last.Index {
 		return
 	}
@@ -63,20 +55,20 @@ func (g *group) answerRelay(to uint64, request *relay) {
 	ReadBodies(g, indexes, func(bodies [][]byte, _ bool) {
 		clear(bodies[:len(reply.OmittedChecksums)])
 		if stored.GetLast() == reply.Last {
-			g.sendMessage(to, &message{Relay: reply, bodies: bodies})
+			g.sendMessage(to, &peerprotocol.Message{Relay: reply, Bodies: bodies})
 		}
 	})
 }
 
-func (g *group) appendRelayedEntries(received *relay, bodies [][]byte) {
-	input := &raftMessage{
+func (g *group) appendRelayedEntries(received *peerprotocol.Relay, bodies [][]byte) {
+	input := &peerprotocol.RaftMessage{
 		Type: raftpb.MsgApp, Term: g.writtenVote.Term, LogTerm: received.Previous.Term, Index: received.Previous.Index,
 		Entries: received.Entries, OmittedChecksums: received.OmittedChecksums,
 	}
 	if count := len(input.OmittedChecksums); count > 0 {
 		input.Commit = input.Index + uint64(count)
 	}
-	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !input.hasBodies(bodies) {
+	if !g.needsRelay() || g.lastWrite != nil || !g.writtenLast.IsBefore(received.Last) || !input.HasBodies(bodies) {
 		return
 	}
 	if g.storage.GetPosition(received.Previous.Index) != received.Previous {
@@ -90,7 +82,7 @@ func (g *group) appendRelayedEntries(received *relay, bodies [][]byte) {
 	g.recovery.relayedIndex = received.Previous.Index + uint64(len(received.Entries))
 }
 
-func (g *group) handleRelay(from uint64, received *relay, bodies [][]byte) {
+func (g *group) handleRelay(from uint64, received *peerprotocol.Relay, bodies [][]byte) {
 	if len(received.Entries) == 0 {
 		g.answerRelay(from, received)
 		return

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
 
@@ -25,14 +26,6 @@ const (
 
 // ErrBodyLost is an ErrBodyUnavailable for which every member has reported a damaged copy, or none.
 var ErrBodyLost = fmt.Errorf("%w: it is damaged on every replica", ErrBodyUnavailable)
-
-// repair is a request for one damaged body, or the answer to it. An answer without a body says that the sender's copy is damaged too, or that it lacks the entry.
-type repair struct {
-	Index    uint64
-	IsAnswer bool
-	// PlacementEpoch is the asker's.
-	PlacementEpoch uint64 `cbor:",omitempty"`
-}
 
 type repairKey struct{ peer, index uint64 }
 
@@ -118,7 +111,7 @@ func (g *group) repairBody(index uint64, cause error, done func([]byte, error)) 
 
 func (g *group) requestRepair(index uint64) {
 	for _, id := range g.listPossibleHolders() {
-		g.sendMessage(id, &message{Repair: &repair{Index: index, PlacementEpoch: g.host.placements[g.id].Epoch}})
+		g.sendMessage(id, &peerprotocol.Message{Repair: &peerprotocol.Repair{Index: index, PlacementEpoch: g.host.placements[g.id].Epoch}})
 	}
 }
 
@@ -129,9 +122,9 @@ func (g *group) listPossibleHolders() []uint64 {
 
 // answerRepairWithoutReplica reports no copy, as a member does that lost its disk while the group was moving away from it.
 // It ignores an asker with an earlier placement, which does not know where the copy has gone.
-func (h *Host) answerRepairWithoutReplica(from *peer, request *message) {
+func (h *Host) answerRepairWithoutReplica(from *peer, request *peerprotocol.Message) {
 	if epoch := h.placements[request.Group].Epoch; !request.Repair.IsAnswer && epoch > 0 && request.Repair.PlacementEpoch >= epoch {
-		from.urgent = append(from.urgent, &message{Group: request.Group, Repair: &repair{Index: request.Repair.Index, IsAnswer: true}})
+		from.urgent = append(from.urgent, &peerprotocol.Message{Group: request.Group, Repair: &peerprotocol.Repair{Index: request.Repair.Index, IsAnswer: true}})
 	}
 }
 
@@ -154,8 +147,8 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedBody) {
 }
 
 func (g *group) tickRepairs() {
-	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *message) bool {
-		return sent.bodies != nil && !g.host.peers[key.peer].isInTransit(sent)
+	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *peerprotocol.Message) bool {
+		return sent.Bodies != nil && !g.host.peers[key.peer].isInTransit(sent)
 	})
 	windowBytes := repairWindowBytes
 	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
@@ -196,7 +189,7 @@ func (g *group) isDamagedOnAllMembers(damaged *damagedBody) bool {
 
 // sendRepairCopy ignores a repeated request while the answer is on its way, because more copies would delay it.
 func (g *group) sendRepairCopy(to, index uint64) {
-	key, reply := repairKey{to, index}, &message{Repair: &repair{Index: index, IsAnswer: true}}
+	key, reply := repairKey{to, index}, &peerprotocol.Message{Repair: &peerprotocol.Repair{Index: index, IsAnswer: true}}
 	if g.repairAnswers[key] != nil {
 		return
 	}
@@ -206,18 +199,18 @@ func (g *group) sendRepairCopy(to, index uint64) {
 			delete(g.repairAnswers, key)
 			return
 		}
-		reply.bodies = [][]byte{body}
+		reply.Bodies = [][]byte{body}
 		g.sendMessage(to, reply)
 	})
 }
 
-func (g *group) handleRepair(from uint64, request *repair, bodies [][]byte) {
+func (g *group) handleRepair(from uint64, request *peerprotocol.Repair, bodies [][]byte) {
 	index, damaged := request.Index, g.damaged[request.Index]
 	switch {
 	case !request.IsAnswer && damaged == nil && !g.lacksEntry(index):
 		g.sendRepairCopy(from, index)
 	case !request.IsAnswer && (damaged == nil || !damaged.isWriting && damaged.isCorrupt):
-		g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}})
+		g.sendMessage(from, &peerprotocol.Message{Repair: &peerprotocol.Repair{Index: index, IsAnswer: true}})
 	case request.IsAnswer && damaged != nil && len(bodies) == 0:
 		damaged.damagedPeers = append(damaged.damagedPeers, from)
 	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(bodies) == 1 && damaged.location.Matches(bodies[0]):

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication/bodystore"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -29,45 +30,30 @@ const (
 	maxEncodingCount = 2
 )
 
-type manifest struct {
-	ID, Term   uint64
-	ImageBytes int
-	// IsRelay marks an upload that Raft did not ask for. It is announced once, so that a leader's manifest replaces it.
-	IsRelay bool `cbor:",omitempty"`
-}
-
-// pull asks for the image from Offset on.
-type pull struct {
-	ID     uint64
-	Offset int
-	// IsWriting asks for nothing: the sender is installing the image.
-	IsWriting bool `cbor:",omitempty"`
-}
-
 type upload struct {
-	manifest manifest
+	manifest peerprotocol.Manifest
 	// index is the last entry of image.
 	index      uint64
 	image      []byte
 	idleTicks  int
 	isEncoding bool
 	// part answers the last pull.
-	part *message
+	part *peerprotocol.Message
 }
 
 type download struct {
 	from         uint64
-	manifest     manifest
+	manifest     peerprotocol.Manifest
 	encoded      []byte
 	image        *image
-	request      *pull
+	request      *peerprotocol.Pull
 	idleTicks    int
 	isInstalling bool
 }
 
 // startUpload may capture a later state than Raft asked for, which Raft accepts.
 func (g *group) startUpload(to, term uint64) *upload {
-	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term}}
+	started := &upload{manifest: peerprotocol.Manifest{ID: g.host.config.Random.Uint64(), Term: term}}
 	g.uploads[to], started.index = started, g.storage.GetAppliedIndex()
 	g.discardAppends(to)
 	g.captureImage(func(buildImage func() *image) {
@@ -102,7 +88,7 @@ func (g *group) encodeUpload(to uint64, started *upload, buildImage func() *imag
 		g.host.encodingCount--
 		g.host.startEncodings()
 		started.image, started.manifest.ImageBytes, started.isEncoding = encoded, len(encoded), false
-		g.sendMessage(to, &message{Manifest: &started.manifest})
+		g.sendMessage(to, &peerprotocol.Message{Manifest: &started.manifest})
 	})
 }
 
@@ -123,25 +109,25 @@ func (g *group) tickTransfers() {
 		case current.idleTicks > transferTimeoutTicks, !current.manifest.IsRelay && g.getProgress(to).Match >= current.index:
 			g.abandonUpload(to)
 		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.manifest.IsRelay:
-			g.sendMessage(to, &message{Manifest: &current.manifest})
+			g.sendMessage(to, &peerprotocol.Message{Manifest: &current.manifest})
 		}
 	}
 	switch current := g.download; {
 	case current == nil:
 	case current.isInstalling:
 		if g.host.tickCount%(pullRetryTicks/2) == 0 {
-			g.sendMessage(current.from, &message{Pull: &pull{ID: current.manifest.ID, IsWriting: true}})
+			g.sendMessage(current.from, &peerprotocol.Message{Pull: &peerprotocol.Pull{ID: current.manifest.ID, IsWriting: true}})
 		}
 	case current.idleTicks >= transferTimeoutTicks:
 		g.download = nil
 	default:
 		if current.idleTicks++; current.idleTicks%pullRetryTicks == 0 {
-			g.sendMessage(current.from, &message{Pull: current.request})
+			g.sendMessage(current.from, &peerprotocol.Message{Pull: current.request})
 		}
 	}
 }
 
-func (g *group) handlePull(from uint64, request *pull) {
+func (g *group) handlePull(from uint64, request *peerprotocol.Pull) {
 	current := g.uploads[from]
 	if current == nil || current.manifest.ID != request.ID || request.Offset < 0 || request.Offset >= len(current.image) {
 		return
@@ -149,14 +135,14 @@ func (g *group) handlePull(from uint64, request *pull) {
 	switch current.idleTicks = 0; {
 	case request.IsWriting:
 	case current.part != nil && *current.part.Part == *request && g.host.peers[from].isInTransit(current.part):
-		g.sendMessage(from, &message{Manifest: &current.manifest})
+		g.sendMessage(from, &peerprotocol.Message{Manifest: &current.manifest})
 	default:
-		current.part = &message{Part: request, bodies: [][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]}}
+		current.part = &peerprotocol.Message{Part: request, Bodies: [][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]}}
 		g.sendMessage(from, current.part)
 	}
 }
 
-func (g *group) handleManifest(from uint64, received *manifest) {
+func (g *group) handleManifest(from uint64, received *peerprotocol.Manifest) {
 	previous := g.download
 	if received.Term < g.writtenVote.Term || !received.IsRelay && !g.mayFollow(from, received.Term) || previous != nil && previous.isInstalling {
 		return
@@ -167,22 +153,22 @@ func (g *group) handleManifest(from uint64, received *manifest) {
 		return
 	}
 	g.download = &download{from: from, manifest: *received}
-	g.requestPart(&pull{})
+	g.requestPart(&peerprotocol.Pull{})
 }
 
-func (g *group) requestPart(request *pull) {
+func (g *group) requestPart(request *peerprotocol.Pull) {
 	current := g.download
 	request.ID, current.request, current.idleTicks = current.manifest.ID, request, 0
-	g.sendMessage(current.from, &message{Pull: request})
+	g.sendMessage(current.from, &peerprotocol.Message{Pull: request})
 }
 
-func (g *group) handlePart(part *pull, bodies [][]byte) {
+func (g *group) handlePart(part *peerprotocol.Pull, bodies [][]byte) {
 	current := g.download
 	if current == nil || current.isInstalling || *part != *current.request || len(bodies) != 1 {
 		return
 	}
 	if current.encoded = append(current.encoded, bodies[0]...); len(current.encoded) < current.manifest.ImageBytes {
-		g.requestPart(&pull{Offset: len(current.encoded)})
+		g.requestPart(&peerprotocol.Pull{Offset: len(current.encoded)})
 		return
 	}
 	var err error

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -78,8 +79,8 @@ func (h *Host) mayStoreBodies(isRequired bool) bool {
 }
 
 // mayStoreEntries reports whether this node's disk takes the entries of an append. Raft repeats the others.
-func (h *Host) mayStoreEntries(received *raftMessage) bool {
-	bodyBytes := received.countBodyBytes()
+func (h *Host) mayStoreEntries(received *peerprotocol.RaftMessage) bool {
+	bodyBytes := received.CountBodyBytes()
 	return h.log.GetStallTime() < maxQueueingStall &&
 		(bodyBytes == 0 || received.IsRequired && bodyBytes <= maxUrgentBytes || h.mayStoreBodies(received.IsRequired))
 }
@@ -99,9 +100,9 @@ func (g *group) isFullMemberRequired(member uint64) bool {
 }
 
 // isAppendWithheld reports whether member would refuse the bodies of sent. It then gets the entries once they are committed.
-func (g *group) isAppendWithheld(member uint64, sent *raftMessage) bool {
+func (g *group) isAppendWithheld(member uint64, sent *peerprotocol.RaftMessage) bool {
 	sent.IsRequired = g.isFullMemberRequired(member)
-	return !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countBodyBytes() > 0
+	return !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.CountBodyBytes() > 0
 }
 
 // computeQuorumFreeBytes returns, on a leader, the space for new bodies that enough followers have for a commit.

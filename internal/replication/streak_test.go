@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -18,7 +19,7 @@ func TestBusyShardSendsItsCommitIndexWithItsNextEntry(t *testing.T) {
 		c.requireConvergence()
 		route, emptyCount := c.network.Route, 0
 		c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
-			if sent, isValid := decodeEnvelope(data); isValid {
+			if sent, isValid := peerprotocol.DecodeEnvelope(data); isValid {
 				for _, next := range sent.Messages {
 					if next.Raft != nil && next.Raft.Type == raftpb.MsgApp && len(next.Raft.Entries) == 0 {
 						emptyCount++

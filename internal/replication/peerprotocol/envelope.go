@@ -1,4 +1,4 @@
-package replication
+package peerprotocol
 
 import (
 	"bytes"
@@ -32,7 +32,8 @@ const (
 // typicalFieldsBytes is about the size of the varints of an envelope, or of a message.
 const typicalFieldsBytes = 40
 
-func encodeEnvelope(sent *envelope) []byte {
+// EncodeEnvelope returns the encoding of sent, without the bodies that follow it.
+func EncodeEnvelope(sent *Envelope) []byte {
 	sizeBytes := typicalFieldsBytes
 	for _, next := range sent.Messages {
 		if sizeBytes += typicalFieldsBytes; next.Raft != nil {
@@ -50,7 +51,7 @@ func encodeEnvelope(sent *envelope) []byte {
 	return buffer
 }
 
-func appendMessage(buffer []byte, sent *message) []byte {
+func appendMessage(buffer []byte, sent *Message) []byte {
 	raft, flags := sent.Raft, uint64(flagRaft)
 	if raft == nil {
 		return wire.AppendEncoded(append(buffer, 0), sent)
@@ -97,15 +98,15 @@ func readNumbers(reader *wire.Reader) (numbers []uint32) {
 }
 
 // readMessage copies all bytes, because a retained entry must not keep the envelope's bodies in memory.
-func readMessage(reader *wire.Reader) *message {
-	received, flags := &message{}, reader.ReadVarint(maxFlags)
+func readMessage(reader *wire.Reader) *Message {
+	received, flags := &Message{}, reader.ReadVarint(maxFlags)
 	if flags&flagRaft == 0 {
 		reader.ReadEncoded(received)
 		return received
 	}
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](reader) }
 	received.Group = wire.ReadUnsigned[fleet.GroupID](reader)
-	received.Raft = &raftMessage{
+	received.Raft = &RaftMessage{
 		Type: raftpb.MessageType(reader.ReadVarint(math.MaxInt32)),
 		Term: readNumber(), LogTerm: readNumber(), Index: readNumber(), Commit: readNumber(), RejectHint: readNumber(),
 		Context: bytes.Clone(reader.ReadBytes()), IsRejected: flags&flagRejected != 0, IsIsolated: flags&flagIsolated != 0,
@@ -121,22 +122,23 @@ func readMessage(reader *wire.Reader) *message {
 	return received
 }
 
-// hasBodies reports whether bodies has those of the entries, and is empty for the omitted ones, which must be committed.
-func (m *raftMessage) hasBodies(bodies [][]byte) bool {
+// HasBodies reports whether bodies has those of the entries, and is empty for the omitted ones, which must be committed.
+func (m *RaftMessage) HasBodies(bodies [][]byte) bool {
 	omittedCount := len(m.OmittedChecksums)
 	return len(bodies) == len(m.Entries) && omittedCount <= len(bodies) && (omittedCount == 0 || m.Entries[omittedCount-1].Position.Index <= m.Commit) &&
 		!slices.ContainsFunc(bodies[:omittedCount], func(body []byte) bool { return len(body) > 0 }) &&
 		slices.EqualFunc(m.Entries[omittedCount:], bodies[omittedCount:], func(entry raftlog.Entry, body []byte) bool { return entry.CountBodyBytes() == len(body) })
 }
 
-func decodeEnvelope(data []byte) (*envelope, bool) {
+// DecodeEnvelope returns false if data is malformed. The bodies of the result alias data.
+func DecodeEnvelope(data []byte) (*Envelope, bool) {
 	if len(data) == 0 || data[0] != envelopeVersion {
 		return nil, false
 	}
 	reader := wire.NewUnversionedReader(data[1:])
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](&reader) }
-	received := &envelope{Incarnation: readNumber(), SentBytes: readNumber(), AckedBytes: readNumber(), AckedIncarnation: readNumber()}
-	received.Disk = diskReport{FreeBytes: readNumber(), IsStalled: reader.ReadVarint(1) == 1}
+	received := &Envelope{Incarnation: readNumber(), SentBytes: readNumber(), AckedBytes: readNumber(), AckedIncarnation: readNumber()}
+	received.Disk = DiskReport{FreeBytes: readNumber(), IsStalled: reader.ReadVarint(1) == 1}
 	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
 		received.Messages = append(received.Messages, readMessage(&reader))
 	}
@@ -146,9 +148,9 @@ func decodeEnvelope(data []byte) (*envelope, bool) {
 			if uint64(length) > uint64(len(rest)) {
 				return nil, false
 			}
-			next.bodies, rest = append(next.bodies, rest[:length:length]), rest[length:]
+			next.Bodies, rest = append(next.Bodies, rest[:length:length]), rest[length:]
 		}
-		if next.Raft != nil && !next.Raft.hasBodies(next.bodies) {
+		if next.Raft != nil && !next.Raft.HasBodies(next.Bodies) {
 			return nil, false
 		}
 	}

@@ -1,4 +1,4 @@
-package replication
+package peerprotocol
 
 import (
 	"reflect"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
-	raft := &raftMessage{
+	raft := &RaftMessage{
 		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 10, RejectHint: 8, IsRejected: true, IsIsolated: true, RefusesLeadership: true, Context: []byte("context"),
 		IsRequired: true, IsBlocked: true, IsComplete: true, OmittedChecksums: []uint32{15},
 		Entries: []raftlog.Entry{
@@ -24,16 +24,16 @@ func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 			t.Fatalf("the sample does not set %s", field.Name)
 		}
 	}
-	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Disk: diskReport{FreeBytes: 14, IsStalled: true}, Messages: []*message{
-		{Group: 12, Query: &query{}},
-		{Group: 13, Raft: raft, BodyLengths: []uint32{0, 3, 0}, bodies: [][]byte{{}, []byte("abc"), {}}},
+	expected := &Envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Disk: DiskReport{FreeBytes: 14, IsStalled: true}, Messages: []*Message{
+		{Group: 12, Query: &Query{}},
+		{Group: 13, Raft: raft, BodyLengths: []uint32{0, 3, 0}, Bodies: [][]byte{{}, []byte("abc"), {}}},
 	}}
-	encoded := append(encodeEnvelope(expected), "abc"...)
-	if actual, isValid := decodeEnvelope(encoded); !isValid || !reflect.DeepEqual(actual, expected) {
+	encoded := append(EncodeEnvelope(expected), "abc"...)
+	if actual, isValid := DecodeEnvelope(encoded); !isValid || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded envelope is %+v, expected %+v", actual, expected)
 	}
 	for length := range encoded {
-		if _, isValid := decodeEnvelope(encoded[:length]); isValid {
+		if _, isValid := DecodeEnvelope(encoded[:length]); isValid {
 			t.Errorf("the first %d of %d bytes were accepted", length, len(encoded))
 		}
 	}
