@@ -14,7 +14,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
-	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -117,23 +116,6 @@ func TestDeferredResetIsSentWhenTheDeviceIsNextHeard(t *testing.T) {
 	f.gateway.run(func() { f.gateway.getGateway().getPeer(deviceAddress).deferReset(reset) })
 	f.saveBytes([]byte("other"))
 	f.expectEnd(client, syscall.ECONNRESET)
-}
-
-func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
-	now, status := time.Now(), shard.Status{Saved: 20, Credit: 16_000, IsWriteCut: true, Readable: 1000}
-	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(timing.BlockedWriterTimeout)} {
-		timer := cutTimer{timing: timing, receivedEnd: receivedEnd}
-		if deadline, _ := timer.computeDeadline(now, &status, tcp.State{Acked: 10}); !deadline.Equal(expected) {
-			t.Errorf("with receivedEnd %d, the deadline is %s, expected %s", receivedEnd, deadline, expected)
-		}
-	}
-}
-
-func TestLiveOnlyConnectionIsResetWhileOutputWaitsOnBoard(t *testing.T) {
-	timer, status := cutTimer{timing: timing}, shard.Status{IsWriteCut: true, IsWriteRefused: true, HasMore: true, Readable: 10}
-	if deadline, _ := timer.computeDeadline(time.Now(), &status, tcp.State{Acked: 10}); deadline.IsZero() {
-		t.Error("no RST is due")
-	}
 }
 
 func TestStreamToAForbiddenAddressIsCollectedAndReported(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/cuttimer"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
@@ -14,7 +15,7 @@ import (
 // pump moves bytes and acknowledgements between an established connection and custody. It takes a step at each change of either.
 type pump struct {
 	*stream
-	cut       cutTimer
+	cut       cuttimer.Timer
 	committed commitPoint
 	reported  tcp.State
 	// readDeadlines are those that conn enforces.
@@ -47,7 +48,7 @@ func (s *stream) startPump() state {
 	if s.ticket == nil && s.peer.isPayload() && !s.id.IsFromSpace() {
 		s.adoptLogin()
 	}
-	p := &pump{stream: s, cut: newCutTimer(s.peer.timing, s.peer.isPayload()), isPaced: s.ticket != nil}
+	p := &pump{stream: s, cut: cuttimer.New(s.peer.timing, s.peer.isPayload()), isPaced: s.ticket != nil}
 	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.info.IsEstablished {
 		p.delivery.lastWrite = s.now
 	}
@@ -114,7 +115,7 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	if err := p.advanceDelivery(); err != nil {
 		return true, err
 	}
-	deadline, cause := p.cut.computeDeadline(p.now, status, state)
+	deadline, cause := p.cut.ComputeDeadline(p.now, status, state)
 	return p.hasReached(deadline), cause
 }
 
@@ -141,7 +142,7 @@ func (p *pump) saveBytes() {
 			p.isPaced = p.recordReply(offset, data)
 		}
 		if !p.isFINRead {
-			p.cut.receivedEnd = offset + uint64(len(data))
+			p.cut.ReceivedEnd = offset + uint64(len(data))
 			p.attachment.Write(offset, data)
 			p.conn.FreeData(data)
 		}

@@ -1,4 +1,5 @@
-package edge
+// Package cuttimer decides when a cut stream gets its RST.
+package cuttimer
 
 import (
 	"time"
@@ -19,23 +20,24 @@ const (
 	phaseStopping           // no more bytes may be handed over
 )
 
-// cutTimer decides when a cut stream gets its RST.
-type cutTimer struct {
+// Timer follows one stream through the phases of its cut.
+type Timer struct {
 	timing *timeouts.Timing
 	// After the prefix of a cut stream, the RST waits until the peer has sent nothing for lingerTimeout, but for no longer than maxLinger.
 	lingerTimeout, maxLinger time.Duration
 	phase                    cutPhase
 	progress                 uint64
 	enteredAt, progressedAt  time.Time
-	// receivedEnd is the end of the bytes that the peer has sent to this edge.
-	receivedEnd uint64
+	// ReceivedEnd is the end of the bytes that the peer has sent to this edge.
+	ReceivedEnd uint64
 }
 
-func newCutTimer(timing *timeouts.Timing, isOfPayload bool) cutTimer {
+// New returns the timer of a payload's connection if isOfPayload, or else of a device's.
+func New(timing *timeouts.Timing, isOfPayload bool) Timer {
 	if isOfPayload {
-		return cutTimer{timing: timing, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
+		return Timer{timing: timing, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
 	}
-	return cutTimer{timing: timing, lingerTimeout: timing.DeviceLinger, maxLinger: timing.DeviceLinger}
+	return Timer{timing: timing, lingerTimeout: timing.DeviceLinger, maxLinger: timing.DeviceLinger}
 }
 
 // isFINPending reports whether the peer has yet to acknowledge a FIN. Custody may commit ReadEnd only after the last byte's ACK.
@@ -49,12 +51,12 @@ func mayHaveUnackedFIN(status *shard.Status, state tcp.State) bool {
 }
 
 // mayBlockWriter reports whether the peer has sent bytes that are not saved, or may have a zero window.
-func (c *cutTimer) mayBlockWriter(status *shard.Status) bool {
-	return !status.IsFINSaved && (c.receivedEnd > status.Saved || status.Credit < status.Saved+tunnel.MTU)
+func (c *Timer) mayBlockWriter(status *shard.Status) bool {
+	return !status.IsFINSaved && (c.ReceivedEnd > status.Saved || status.Credit < status.Saved+tunnel.MTU)
 }
 
-// computeDeadline returns the time and cause of the RST, or the zero time if none is due.
-func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tcp.State) (deadline time.Time, cause error) {
+// ComputeDeadline returns the time and cause of the RST, or the zero time if none is due.
+func (c *Timer) ComputeDeadline(now time.Time, status *shard.Status, state tcp.State) (deadline time.Time, cause error) {
 	phase := phaseLingering
 	switch {
 	case status.IsReadCut:
