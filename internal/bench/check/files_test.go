@@ -76,6 +76,9 @@ func TestRecordersAndBuckets(t *testing.T) {
 		}},
 		"bytes that wait for a bucket": {"", func(f *fixture) { storeForBucket(f, interval{113, 114}) }},
 		"bytes that are saved later":   {"waited from 10.000 s to 110.000 s", func(f *fixture) { storeForBucket(f, interval{117, 118}) }},
+		"late bytes without a bucket": {"waited from 10.000 s to 110.000 s", func(f *fixture) {
+			f.storeFile(20e6, interval{113, 114}).sendReply(210, 211)
+		}},
 		"bytes of the next pass": {"waited from 10.000 s to 110.000 s", func(f *fixture) {
 			storeForBucket(f, interval{113, 114})
 			f.addContact(testStation, 112.5, 116)
