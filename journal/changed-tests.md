@@ -558,3 +558,20 @@ By a model tester that wrote none of it. [Its tests](saturated-downloads.md#a-te
 | `TestRestartTellsStalledLoginsFromIdleSessions` | Accepted. The case of six exchanges remains, with the count that prompts need, and idle sessions still allow all eight |
 
 The pacer's cost is a fair trade, by reading: beside eight unused `ssh -N` sessions, one login that stalls in its key exchange delays all later ones until it continues or ends. They wait instead of being dropped.
+
+## Second reading of the audits' checkers, the bucket rule and the slow shard (22c490f0, 1c318da0 to 2e9af863)
+
+By a model tester that wrote none of them. No change hides a bug. Two had gaps in their tests, which are closed.
+
+| Change | Verdict |
+|---|---|
+| The audit allows the rest of a usable pass, up to 30 s, instead of 6 s | Right: P5 promises the pass, not a delay, and those passes last at most 30 s. With 6 s restored, all 1,838 commands of seed 101 passed too |
+| The audit exempts abandoned streams from the order | Right. In seed 101 it exempted nine, all killed sends of over 16 KiB. One was overtaken, and was accepted exactly at its position among the `bulk` streams, as the limit for an `active` stream says |
+| The upgrade reads the TCP state of a dependency instead of the order of a log | Right. `--after` waits for the receiver's TCP, and the log was written after hashing 15 MB. A reset would pass this check, but fails that of the content. The order of the two dependents is no longer checked there |
+| P5 counts a bucket's bytes that are saved within 6 s of LOS | The checker was wrong: such bytes have crossed the link, and `ExportStallTimeout` exceeds its 2 s. A real `imaging` history still fails once its pass is emptied. Of five planted bugs the tests found four; "late bytes without a bucket" now finds the fifth |
+| What remains of that rule | It subtracts every earlier recording, even one that was handed over, so a long run can still get a false report. The short scenario judges only a first pass. It could miss a wasted pass that ends within 18 s of the one before, while a bucket hangs |
+| `TestQuorumTimerRefusesEarlyOnlyWithoutAQuorum` | As strict, with six exact timeouts instead of two. The promise is weaker for opens and datagrams, 30 s instead of 8, and the guarantee says so. Nothing tested the datagrams' timeout: `TestP3DatagramWaitsForASlowLeader` now does |
+| A shard's limit on uncommitted bytes | Sound by reading: an idle window always starts one transfer, and every path finishes it. Its test fails without the limit. By its formula, a shard whose *idle* commit takes over 1 s is limited too, to 0.4 MB/s at 2 s. That was not measured |
+| The simulator waits for a spacecraft's events | Stricter: the timeout is the same, and an event that is never reported now fails the run |
+| `TestWaitEndsWithItsContextOrARefusal` | As strict: it expects the refusal behind a queue of half the size |
+| `TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast`, `TestOnlyACurrentLeaderDeniesAStream` | One more assertion; the same field through its decoder |

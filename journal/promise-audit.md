@@ -586,3 +586,16 @@ All shared 32 cores with other work, at a load of 70 to 300. A full run accepted
 | 7, 8, 9 | | None |
 
 Only the flooding customer was refused as `overloaded`. Outside gateway faults, its writers went up to 8.5 s without an ACK or a zero window, on cores that other programs were using too.
+
+## Repeated after the last fixes
+
+Another model tester, which wrote none of the code, ran the same checker unchanged, after [reviewing it](changed-tests.md).
+
+| Commit | Run | Result |
+|---|---|---|
+| 698be557 | Seed 101: 37,900 connections, 1,060,000 datagrams, 678 job targets | One report, below. All 23 planted errors were found |
+| 698be557 | The upgrade from 0.3, in five variants | All 171 checks and 93 commands passed |
+
+**An installed file was gone.** The harness had copied an agent's `.passvpn` directory during a check, which then passed, and restored that copy 9 s later. The agent found a snapshot, and rolled the push back.
+A script with real processes repeats it, and keeps the file if the copy is taken after the check. On board, this state is exactly that of a crash during the check, which must be rolled back without the ground.
+Keeping the file instead would leave unchecked versions in place after every such crash. So it is now part of the limit on older copies. A power loss cannot cause it, because the snapshot's removal is synced before the receipt.
