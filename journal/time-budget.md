@@ -94,3 +94,5 @@ The slowest requests are now nearly all in the first 40 s, when 100,000 streams 
 
 **Question.** Do the fixes hold on ten gateways, and does capacity grow with the count? Ten fleets on ten gateways repeat the seed above.
 Beside them, two fleets run on three gateways and four on six, which is about the load for each gateway that sixteen carried.
+
+**Next question.** Ten gateways broke P3 three times. Are twelve valid, and how far are six from the target? Six run only the first 200 s, with a kill and a pause.
