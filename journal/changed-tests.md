@@ -575,3 +575,10 @@ By a model tester that wrote none of them. No change hides a bug. Two had gaps i
 | The simulator waits for a spacecraft's events | Stricter: the timeout is the same, and an event that is never reported now fails the run |
 | `TestWaitEndsWithItsContextOrARefusal` | As strict: it expects the refusal behind a queue of half the size |
 | `TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast`, `TestOnlyACurrentLeaderDeniesAStream` | One more assertion; the same field through its decoder |
+
+## A restored copy of the agent's directory, and the reserved heap
+
+- **The limit that a copy from during a check rolls its push back:** accepted by a second reader. On board, that state equals a crash in the check, which must roll back.
+  `installed` was true when it was reported, and only an operator who restores the directory can cause it.
+- **`TestReservedHeapIsCollectedWhenFull`** failed once in CI. It made one large object, and a collection that finds that object in use raises the threshold to twice its size, so no other follows.
+  The test now goes on making garbage, as a run does. Its assertion and timeout are unchanged, and it passed 100 times on one core.
