@@ -17,8 +17,14 @@ import (
 // This file tells the overload.Limiter whether a gateway lacks CPU time, and reports its state.
 
 // saturationNotification is sent in each tick by a saturated gateway, which slows the commits of all that call it.
-// It carries the lateness of that tick.
-const saturationNotification rpc.Notification[time.Duration] = "gateway.saturation"
+const saturationNotification rpc.Notification[saturationReport] = "gateway.saturation"
+
+type saturationReport struct {
+	// Lateness is that of the tick.
+	Lateness time.Duration `cbor:",omitempty"`
+	// IsDiskBurst is the result of loadMonitor.isDiskBurst.
+	IsDiskBurst bool `cbor:",omitempty"`
+}
 
 const (
 	// A gateway is saturated while it uses this part of its processors, or one of its loops is running or runnable for this part of the time.
@@ -30,6 +36,8 @@ const (
 	remoteSaturationTimeout = 3 * overload.TickInterval
 	// Downloads treat a gateway as saturated once it has been so for half of about saturationWindow, and for saturationMemory longer, in which their backlog drains.
 	saturationWindow, saturationMemory = time.Second, 5 * time.Second
+	// A disk counts as slow for slowDiskMemory after a write has taken slowWriteTime without waiting for a processor.
+	slowWriteTime, slowDiskMemory = 200 * time.Millisecond, 3 * time.Second
 
 	// A tick that is minLateness or more late on a saturated gateway allows every peer latenessFactor times that much silence, for latenessMemory.
 	minLateness, latenessMemory, maxSilenceAllowance = 50 * time.Millisecond, 10 * time.Second, 2 * time.Second
@@ -42,11 +50,11 @@ type loadMonitor struct {
 	resources   []resourceLoad
 	sampledAt   time.Duration
 	decideTimer loop.Timer
-	// utilization is that of the busiest resource.
-	utilization           float64
-	saturatedShare        float64
-	remoteSaturationUntil time.Duration
-	allowance             silenceAllowance
+	// utilization and sustainedUtilization are those of the busiest resource.
+	utilization, sustainedUtilization    float64
+	saturatedShare                       float64
+	remoteSaturationUntil, slowDiskUntil time.Duration
+	allowance                            silenceAllowance
 	// getInputDelay is nil until the edge runs. inputDelay is its latest result.
 	getInputDelay func() time.Duration
 	inputDelay    time.Duration
@@ -85,7 +93,8 @@ func (c *Core) wasRecentlySaturated() bool {
 type resourceLoad struct {
 	readBusyTime func() time.Duration
 	busyTime     time.Duration
-	utilization  float64
+	// sustainedUtilization is the mean over about saturationWindow.
+	utilization, sustainedUtilization float64
 }
 
 // buildProcessorClock returns a function that returns the CPU time of the process, divided by the processors that it could use at its start.
@@ -104,9 +113,11 @@ func (c *Core) startLoadMonitor() {
 		m.resources = append(m.resources, resourceLoad{readBusyTime: c.config.ReadProcessorTime})
 	}
 	c.Limiter, c.load, m.decideTimer = overload.NewLimiter(main.Now), m, main.NewTimer(m.decideRequests)
-	saturationNotification.Handle(c.Router, func(lateness time.Duration) {
-		m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout
-		m.allowance.addLateness(main.Now(), lateness)
+	saturationNotification.Handle(c.Router, func(report saturationReport) {
+		if !report.IsDiskBurst {
+			m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout
+		}
+		m.allowance.addLateness(main.Now(), report.Lateness)
 	})
 	loop.StartTicker(main, overload.TickInterval, m.runTick)
 }
@@ -127,34 +138,50 @@ func (m *loadMonitor) runTick() {
 		lateness = now - m.sampledAt - overload.TickInterval
 	}
 	m.allowance.addLateness(now, lateness)
-	m.utilization = 0
+	m.utilization, m.sustainedUtilization = 0, 0
+	sustainedWeight, maxSample := min(float64(now-m.sampledAt)/float64(saturationWindow), 1), 0.0
 	for index := range m.resources {
 		load := &m.resources[index]
 		busyTime := load.readBusyTime()
 		sample := min(float64(busyTime-load.busyTime)/float64(now-m.sampledAt), 1)
 		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
-		m.utilization = max(m.utilization, load.utilization)
+		load.sustainedUtilization += sustainedWeight * (sample - load.sustainedUtilization)
+		m.utilization, m.sustainedUtilization, maxSample = max(m.utilization, load.utilization), max(m.sustainedUtilization, load.sustainedUtilization), max(maxSample, sample)
 	}
-	m.recordSaturation(now)
+	if maxSample < saturatedUtilization && c.Replication.GetDiskStallTime() >= max(slowWriteTime, now-m.sampledAt) {
+		m.slowDiskUntil = now + slowDiskMemory
+	}
+	m.recordSaturation(now, sustainedWeight)
 	if m.sampledAt = now; m.getInputDelay != nil {
 		m.inputDelay = m.getInputDelay()
 	}
 	isSaturated := m.utilization >= saturatedUtilization
+	isDiskBurst := m.isDiskBurst(now)
 	for _, name := range c.Router.ListLiveGateways() {
 		if isSaturated && name != c.config.Name {
-			saturationNotification.Send(c.Router, name, lateness)
+			saturationNotification.Send(c.Router, name, saturationReport{Lateness: lateness, IsDiskBurst: isDiskBurst})
 		}
 	}
-	c.Limiter.Tick(overload.Load{IsSaturated: isSaturated || now < m.remoteSaturationUntil, InputDelay: m.inputDelay, RoundTrip: c.Router.GetLongestRoundTrip()})
+	load := overload.Load{IsSaturated: now < m.remoteSaturationUntil, RoundTrip: c.Router.GetLongestRoundTrip()}
+	if !isDiskBurst {
+		load.IsSaturated, load.InputDelay = load.IsSaturated || isSaturated, m.inputDelay
+	}
+	c.Limiter.Tick(load)
 	m.decideRequests()
 }
 
-func (m *loadMonitor) recordSaturation(now time.Duration) {
+// isDiskBurst reports whether a slow disk explains the current load. The work that has waited for a write runs at once, and so saturates
+// the gateway for part of a second, between idle periods. Only a load or a backlog that lasts longer shows a lack of CPU time.
+func (m *loadMonitor) isDiskBurst(now time.Duration) bool {
+	return now < m.slowDiskUntil && m.sustainedUtilization < saturatedUtilization && m.inputDelay < saturationWindow
+}
+
+func (m *loadMonitor) recordSaturation(now time.Duration, weight float64) {
 	var sample float64
 	if m.utilization >= saturatedUtilization {
 		sample = 1
 	}
-	if m.saturatedShare += min(float64(now-m.sampledAt)/float64(saturationWindow), 1) * (sample - m.saturatedShare); m.saturatedShare >= 0.5 {
+	if m.saturatedShare += weight * (sample - m.saturatedShare); m.saturatedShare >= 0.5 {
 		m.core.saturatedUntil.Store(int64(now + saturationMemory))
 	}
 }

@@ -258,6 +258,9 @@ func (l *Limiter) DecideRequests() (hasMore bool) {
 		c := l.customers[0]
 		l.customers = append(l.customers[1:], c)
 		budget -= l.admitQueued(c, now, budget)
+		if !l.window.isSaturated(now) { // The reason of the pauses has ended, and slow commits may keep the window full.
+			budget -= l.decideOverdue(c, &c.queues[pausedQueue], now, budget)
+		}
 		budget -= l.decideOverdue(c, &c.queues[waitingQueue], now, budget)
 		budget -= l.decideOverdue(c, &c.queues[deferredQueue], now, budget)
 	}

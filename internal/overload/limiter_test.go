@@ -327,3 +327,23 @@ func TestDistanceBetweenGatewaysDoesNotShrinkTheWindow(t *testing.T) {
 		t.Errorf("status is %+v, expected a window of %d", status, restingWindowCost)
 	}
 }
+
+// With slow commits the window can stay full, because later requests are admitted once they are overdue.
+func TestPauseEndsWithTheSaturationAlthoughTheWindowIsFull(t *testing.T) {
+	m := newModel(0)
+	fillWindow(m.Limiter, 0)
+	writer := &Writer{Limiter: m.Limiter, Request: Request{Kind: KindPausable, Notify: func(Verdict) {}}}
+	writer.AdmitBytes(100)
+	for _, tick := range []struct {
+		now         time.Duration
+		isSaturated bool
+		expected    Verdict
+	}{{MaxWait, true, Refused}, {MaxWait + saturationMemory/2, false, Refused}, {MaxWait + saturationMemory, false, Admitted}} {
+		m.now = tick.now
+		m.Tick(Load{IsSaturated: tick.isSaturated})
+		m.DecideRequests()
+		if verdict := writer.AdmitBytes(100); verdict != tick.expected {
+			t.Errorf("at %s the verdict is %d, expected %d", tick.now, verdict, tick.expected)
+		}
+	}
+}

@@ -33,6 +33,9 @@ func (h *Host) getDisk(member uint64) peerprotocol.DiskReport {
 	return peerprotocol.DiskReport{FreeBytes: unlimitedBytes}
 }
 
+// GetDiskStallTime returns how long the log's current write has taken so far.
+func (h *Host) GetDiskStallTime() time.Duration { return h.log.GetStallTime() }
+
 // ProbeDisk writes an empty record unless another write is pending, because only a pending write shows that a disk hangs.
 // The record causes a checkpoint only if it starts a segment.
 func (h *Host) ProbeDisk() {
