@@ -582,3 +582,17 @@ By a model tester that wrote none of them. No change hides a bug. Two had gaps i
   `installed` was true when it was reported, and only an operator who restores the directory can cause it.
 - **`TestReservedHeapIsCollectedWhenFull`** failed once in CI. It made one large object, and a collection that finds that object in use raises the threshold to twice its size, so no other follows.
   The test now goes on making garbage, as a run does. Its assertion and timeout are unchanged, and it passed 100 times on one core.
+
+## Second reading of the step timeouts, the simulated saturation and four fixes
+
+By a model tester that wrote none of them, and by reading alone. No change hides a bug.
+
+| Change | Verdict |
+|---|---|
+| `TestGatewayChangesUnderLoad` has a minute for each step (8511bcee) | Accepted. Every assertion remains. The old timeout left a minute for one stall, and that minute now includes the step's own time. Only the total is no longer limited, and that is a speed target |
+| The property tests have a fixed seed (8511bcee) | As the rules require. `make test` no longer tries new inputs; `RAPID_SEED=0` does |
+| Simulated saturation ends with the fault phase (12ba8862) | Accepted. Lasting saturation postpones a checkpoint without a limit in time, but by at most one more interval of writes, and not at all below 10 free segments. Traffic is refused only below 8, and the 30 s timer keeps checking. So the log is bounded, and freed space returns before `disk_full`. `TestSaturatedNodePostponesACheckpointForAtMostOneInterval` covers the first bound; the second has no direct test. No seed now checks that a gateway finishes its work while it stays saturated after the faults |
+| Bulk files stop at their part of the share (968d88d2) | Sound. The check for each segment uses the pause's thresholds, and can only raise the number of paused priorities. Its test has exact counts |
+| A new leader fetches the bytes below a direct buffer (698be557) | Sound. A fall of the leader's readable offset ends the subscription, and no status renews it while a gap remains. The buffer is kept, so no byte is dropped |
+| An overdrawn gateway leaves a download to its leader (be54d5d7) | Sound. It takes the existing path of a late segment, and the holder keeps the bytes until their ACK is committed. It costs a saturated gateway CPU time, instead of a stall without a timeout |
+| A repeat reports no rollback that it cannot prove (bc43b404) | Sound, and stricter. The removed test required `rolled_back` from a state older than the job, which was the bug. Its successors cover lost and older states, and the true rollback. The price is `failed` for a repeated directory or image that did roll back; the message says "may" |

@@ -95,6 +95,23 @@ The first row and the three with earlier balancing wrote to a disk, and the othe
 - **A starved reader spent two thirds of its time answering.** In the third row it stayed behind its socket for 19 s, since it repeated a zero window for every stale probe.
 - **A RST could outlive its event,** which was saved afterwards, in back-to-back writes that took 8 % of a core. Refused SYNs now share one write in 0.1 s, and their RSTs follow it.
 
+## A slow disk was taken for a lack of CPU time
+
+**Invariant.** The reason `overloaded` is given, and a pause with it lasts, only while some gateway lacks CPU time.
+A run on a shared disk had 17,411 wrongful refusals. Its history was not kept, so the scenario was repeated on tmpfs, with each `fsync` delayed until the next full second.
+
+- **Bursts.** All work that has waited for a write runs at once. Three busy ticks saturated all gateways for 1.3 s, and the slow commits had filled the queues. One tick at 87 % caused 6,900 refusals, in two seconds in which no core was above 56 %.
+  A gateway now notes a write of 0.2 s during which its processor had idle time. For the next 3 s it counts only a load that lasts about a second. It still reports its lateness.
+- **Pauses outlasted the saturation.** Overdue requests are admitted without room once nothing is saturated, but paused ones waited for room, which those then took. They are now admitted too.
+
+The halved target was not the cause: it sets the window's size, and a refusal needs saturation at any size.
+A second signal for all disks was rejected, because it would delay the answer to a real overload. So was a slow write beside a low *mean* load, which the first long turn of a real overload also gives.
+
+From 18 to 45 s, the limiters refused in 13 of the seconds before the change, and in none after it. Each is one run, on cores that other programs used too.
+Such a disk then became the limit, probably because a write of the log holds at most 2 MiB. From 36 s on, light customers too were paused with `slow_commit`. That reason is true, but the checker knows no slow disk, and reports those pauses.
+The short scenario, with delays of up to 2 s, saturated no gateway and refused nothing. Its drain had not ended after 2 minutes.
+A gateway sees only its own disk, so its bursts still count if only the other replicas' disks are slow.
+
 ## Left
 
 - Waits above 2 s without a fault coincide with the heap's growth and its collection. A gateway then has 30,000 page faults a second, and commits fall to a third for 2 to 3 s.
