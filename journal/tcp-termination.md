@@ -55,13 +55,33 @@ segments beyond 32 KiB are dropped and counted. A writer may be only 32 KiB ahea
   waits for a 200 ms timeout instead of a probe. At 0.1 % loss, four seeds gave 15 to 136 Mbit/s with RACK and 14 to 180 without.
 - **An ACK at every commit.** A commit can end inside a range that arrived out of order. No ordinary receiver sends that ACK
   number: with SACK it looks like reneging, and without timestamps it gives a round-trip sample as long as the recovery. Only held
-  ACKs are sent now. The guess that this explained the slow runs below was wrong: they remained.
+  ACKs are sent now, unless [commits are slow](#partial-acks). The guess that this explained the slow runs below was wrong: they remained.
 - **Echoing the SYN's timestamp after a rebuild.** The probe may acknowledge new bytes, so the peer could take the connection's
   age as a round-trip sample. The echo is 0 until the peer has answered.
 - **Echoing the answer to a probe before the handshake had ended.** After a crash between the SYN-ACK and its ACK, Linux dropped
   every segment until it had repeated the SYN-ACK, and then used timeouts of 4 to 9 s. Transfers took 7 to 17 s, and one missed
   the 25 s timeout. The echo of a dialled connection now stays 0 until the peer has sent or acknowledged a byte.
 - **A zero window in the synthetic SYN-ACK** made the first write wait for another goroutine. It now carries the peer's window.
+
+## Partial ACKs
+
+**Problem.** With ten fleets on ten gateways, three bulk uploads got neither an ACK nor a zero window for 12 to 16 s, without a fault. The two whose histories were kept had been saved at about 7 KB/s,
+and their silences ended with one ACK of 228 and 114 KB. A filled hole gives such a held ACK. The shard saved its bytes in pieces, and each piece restarted the stall timer, but released no ACK.
+That is inferred from the histories and the code. The guesses before were credit, the limiter and dropped segments.
+
+**Invariant.** Progress that restarts the stall timer reaches the peer. Once the ACK number has stood still for `partialACKDelay`, committed bytes are acknowledged without their held ACK.
+
+A Linux peer uploaded 600 KB at 2 % loss each way, to the test host of `internal/tcp`, changed to commit 300 KB of it in pieces of 1,000 bytes at 7 KB/s:
+
+| Option | Transfers | With 10 s between advancing ACKs | Mean input, KB |
+|---|---|---|---|
+| Held ACKs only | 180 | 80 | 661 |
+| Partial ACK after 2 s | 60 | 0 | 812 |
+| **Partial ACK after 5 s** | 180 | 1 | 721 |
+| A zero window instead | On paper: it refuses a writer whose bytes are being saved | | |
+
+The extra input is presumably the peer's answer to apparent reneging, so the delay is long. In the remaining case (13 s), the peer repeated its only outstanding segment after a timeout that the slow commits had inflated.
+A trial of seven transfers had one more gap of 10.2 s. Such idle waits prolonged 4 of 247 transfers with partial ACKs, and none of 185 without, so reneging may make them likelier.
 
 ## Known limits
 

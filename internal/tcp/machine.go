@@ -137,7 +137,7 @@ func (m *machine) finishStep() (output *packetBatch, changes Events, deadline ti
 	m.publishState()
 	output, changes = m.output, m.events
 	m.output, m.events = nil, 0
-	return output, changes, min(m.prober.deadline, m.sender.getDeadline())
+	return output, changes, min(m.prober.deadline, m.sender.getDeadline(), m.receiver.getPartialACKDeadline())
 }
 
 func (m *machine) handleDeadlines() {
@@ -150,6 +150,9 @@ func (m *machine) handleDeadlines() {
 		default:
 			m.endTimeWait()
 		}
+	}
+	if m.now >= m.receiver.getPartialACKDeadline() {
+		m.sendWithheldACKs()
 	}
 	if m.sender.flight != nil {
 		m.handleSenderDeadlines()

@@ -14,11 +14,14 @@ const (
 	maxHeldACKs     = 512
 	// An empty queue of held ACKs keeps a capacity of up to maxIdleACKCapacity, so that a small write allocates none.
 	maxIdleACKCapacity = 4
+	// partialACKDelay is how long the ACK number may stand still before committed bytes are acknowledged ahead of their held ACK.
+	// That ACK can cover a whole window, which an overloaded shard commits in pieces, without ever stalling.
+	partialACKDelay = 5 * time.Second
 )
 
 // heldACK is an ACK as an ordinary receiver would have sent it. Releasing these
-// in order, SACK blocks intact, makes a commit look like a longer path. No other
-// ACK number is sent: one inside a range that arrived out of order would look
+// in order, SACK blocks intact, makes a commit look like a longer path. Before partialACKDelay,
+// no other ACK number is sent: one inside a range that arrived out of order would look
 // like reneging, or give the peer a round-trip sample as long as the recovery.
 type heldACK struct {
 	offset        int64
@@ -46,6 +49,8 @@ type receiver struct {
 	hasInheritedFIN  bool
 
 	heldACKs []heldACK
+	// heldSince is when acked last advanced, or heldACKs was last empty.
+	heldSince time.Duration
 	// isACKDue says that next has advanced since the last heldACK.
 	isACKDue bool
 	// isPaused closes the window, which was last said at zeroWindowAt, and is not repeated within zeroWindowInterval.
@@ -226,12 +231,15 @@ func (m *machine) holdACK(sack sackList) {
 			sack.addBlock(sackBlock{toSequence(m.record.PeerISN, start), toSequence(m.record.PeerISN, end)})
 		}
 	}
+	if len(r.heldACKs) == 0 {
+		r.heldSince = m.now
+	}
 	// ACKs are cumulative, so in a full queue the newest replaces its predecessor.
 	r.heldACKs = append(r.heldACKs[:min(len(r.heldACKs), maxHeldACKs-1)], heldACK{r.next, r.recentTimestamp, sack})
 	m.sendWithheldACKs()
 }
 
-// sendWithheldACKs sends the held ACKs that cover only committed bytes.
+// sendWithheldACKs sends the held ACKs that cover only committed bytes, and a partial ACK if one is due.
 func (m *machine) sendWithheldACKs() {
 	r := &m.receiver
 	r.committed = min(r.saved, r.next)
@@ -242,8 +250,7 @@ func (m *machine) sendWithheldACKs() {
 		if next := index + 1; next < count && held.sack.count == 0 && held.offset < r.heldACKs[next].offset && r.heldACKs[next].offset-r.acked < minMTU/2 {
 			continue // Tiny segments that one commit covers share an ACK.
 		}
-		r.acked, r.timestampEcho = held.offset, held.timestampEcho
-		m.sendACK(held.sack)
+		m.releaseACK(held)
 	}
 	switch {
 	case count < len(r.heldACKs):
@@ -253,6 +260,25 @@ func (m *machine) sendWithheldACKs() {
 	default:
 		r.heldACKs = nil
 	}
+	if m.now >= r.getPartialACKDeadline() {
+		m.releaseACK(heldACK{offset: r.committed}) // Without an echo, the wait is no round-trip sample.
+	}
+}
+
+func (r *receiver) getPartialACKDeadline() time.Duration {
+	if len(r.heldACKs) == 0 || r.acked == r.committed {
+		return noDeadline
+	}
+	return r.heldSince + partialACKDelay
+}
+
+func (m *machine) releaseACK(held heldACK) {
+	r := &m.receiver
+	if held.offset > r.acked {
+		r.heldSince = m.now
+	}
+	r.acked, r.timestampEcho = held.offset, held.timestampEcho
+	m.sendACK(held.sack)
 }
 
 func (m *machine) sendACK(sack sackList) {
