@@ -96,3 +96,5 @@ The slowest requests are now nearly all in the first 40 s, when 100,000 streams 
 Beside them, two fleets run on three gateways and four on six, which is about the load for each gateway that sixteen carried.
 
 **Next question.** Ten gateways broke P3 three times. Are twelve valid, and how far are six from the target? Six run only the first 200 s, with a kill and a pause.
+
+**Last question.** Twelve broke P3 in the same way. Do [partial ACKs](tcp-termination.md) end that? Ten gateways repeat seed 9402.
