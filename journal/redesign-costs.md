@@ -16,7 +16,7 @@ Release 0.3 and f5697316 ran alternately, three times each, on an otherwise idle
 
 The ranges overlap in every row.
 
-The whole field and standard workloads ran once each on 6d2b69c0, and were valid; [performance](../docs/performance.md) has their figures. The standard workload's worst uplink yield was 0.83, against 0.98
+The whole field and standard workloads ran once each on 6d2b69c0, and were valid; [another page](earlier-figures.md) has their figures. The standard workload's worst uplink yield was 0.83, against 0.98
 on another seed with preloading, and its mean 0.9798 against 0.984. That workload has a very first pass without a backhaul, which only preloading carried. That is the probable cause; this run's history was not searched for it.
 The deletion closed preload-1 and preload-2, and removed 176 lines.
 

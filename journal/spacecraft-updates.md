@@ -51,7 +51,7 @@ A rolled-back update is not tried again under its signature, although `job retry
 
 ## Results
 
-The figures are in [Performance](../docs/performance.md#updates). The pause of 1.0 s is a stop, two starts and two handshakes; a rollback, with one of each, takes 0.62 s. The ground ignores hints for 0.5 s after the last segment, which is probably the largest part, and was left alone.
+The figures are in [Figures of earlier builds](earlier-figures.md#updates). The pause of 1.0 s is a stop, two starts and two handshakes; a rollback, with one of each, takes 0.62 s. The ground ignores hints for 0.5 s after the last segment, which is probably the largest part, and was left alone.
 The configuration is sent whole, twice, in 2 kB, so it has no delta. The built-in payload adds about 0.3 MB to an idle spacecraft's 5.5 MB of anonymous memory.
 
 A test cuts the power before each change of the disk, with six seeds. It fails if the directory is not synced, or if the last 64 KiB of a body are trusted after a restart.
