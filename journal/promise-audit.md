@@ -595,7 +595,12 @@ Another model tester, which wrote none of the code, ran the same checker unchang
 |---|---|---|
 | 698be557 | Seed 101: 37,900 connections, 1,060,000 datagrams, 678 job targets | One report, below. All 23 planted errors were found |
 | 698be557 | The upgrade from 0.3, in five variants | All 171 checks and 93 commands passed |
+| 04037813 | Seed 102, with half the time between faults: 29,700 connections, 755 job targets | The same report, once, with the same cause |
+| b25c6076 | 13 scripts of bugs that testers had found in 0.3 | 12 hold. The other needs a counter in its fleet file, and held with one, a few commits earlier |
+| 946367ec | Seed 103: 30,300 connections, 711,000 datagrams, 604 job targets | No report. All 23 planted errors were found |
+| 946367ec | The upgrade, and `passvpn demo` | Passed. A first upgrade run, on the same cores as seed 103, was stopped after 270 s, unfinished and without a failed check |
 
 **An installed file was gone.** The harness had copied an agent's `.passvpn` directory during a check, which then passed, and restored that copy 9 s later. The agent found a snapshot, and rolled the push back.
 A script with real processes repeats it, and keeps the file if the copy is taken after the check. On board, this state is exactly that of a crash during the check, which must be rolled back without the ground.
 Keeping the file instead would leave unchecked versions in place after every such crash. So it is now part of the limit on older copies. A power loss cannot cause it, because the snapshot's removal is synced before the receipt.
+The script gives the same result at e5f521b1, so it is no regression. The checker has no exemption for it, and reports it whenever a copy meets a check.
