@@ -125,7 +125,7 @@ These decisions shape everything else.
 | [Event loop](event-loop.md) | One loop for each node, which the simulator runs unchanged | About 0.5 µs for each of 40,000 frames a second |
 | [Figures of 90501a9](first-release-figures.md) | The first release's measurements | Uplink yield 0.98 on a perfect ground network |
 | [Cost of the fixes](fix-costs.md) | Run the fixed code beside 73b1aa6 | 3 to 6 % more gateway CPU time; no violation in five runs |
-| [Final measurements](final-measurements.md) | Time three builds side by side, with one runner | Radio yield on `imaging`: 0.02, 0.27 and 0.97 |
+| [Final measurements](final-measurements.md) | Time three builds side by side, with one runner | Radio yield on `imaging`: at best 0.02, 0.27 and 0.97 |
 | [Figures of earlier builds](earlier-figures.md) | What was not measured again | Yield at 300 ms and 2 % loss: 0.98 both ways |
 | [Cost of the redesigns](redesign-costs.md) | Run the redesigned code alternately with release 0.3, and count its lines | Equal yields and CPU time; 550 lines fewer, not 3,000 |
 | [Wrong answers under overload](overload-violations.md) | Reset a handshake only once its end is committed; a slow commit makes no port silent | Resets without an event: 13 to 0. Runs out of order: 12 of 150 to 0 |

@@ -18,6 +18,7 @@ The rest moved to [Figures of earlier builds](earlier-figures.md). Pushes and im
 - The second machine was not idle: its load average was 60 to 180. Its 5 Gbit/s and small-write runs mostly measure that.
 - In the rehearsal, `overload` on a disk shared with two field runs had 17,411 wrongful refusals. `fe8671f7` followed from that.
 - `imaging` had a radio yield of 0.940 on 8 cores in the rehearsal. It got 10 afterwards.
+- `imaging` had 0.861 in the last group, with the later fixes and a new seed. 0.3 also had half its usual yield there, on 4 cores. No control ran, so a regression is not excluded.
 
 ## Every run
 
@@ -111,4 +112,27 @@ w10:final:2 58s UNDRAINED VP3=1281 INV row 7303 (push of 2518 bytes, eng-0726, s
 standard:final:9603 674s ok up.9809/.870 dn.9837/.982 cmd19.86 live.24 idle.12 fo1.13 save.050 rst0 gb47.3 cpu881 rss1892 ho.00 late.00
 p1600:final:2 132s ok ry.9660 sat0.86c,479M
 fieldrec:final:9602 693s ok up.9836/.980 dn.9800/.867 cmd.98 live.43 idle.00 fo1.37 save.213 rst0 gb59.8 cpu904 rss1487 ho.00 late.00
+img:first:9633 205s UNDRAINED V ry.0059 bu- expinf ageinf up.3099/.107 gb1418.9 cpu77 rss364
+img:r03:9633 207s UNDRAINED V ry.2243 bu- exp10.2 ageinf up.9517/.926 gb47.2 cpu92 rss425
+img:final:9633 212s ok ry.9352 bu.992 exp2.5 age125 up.9628/.944 gb30.8 cpu206 rss396
+ovdisk:final:9624 161s ok up.9834/.983 ans1.55 ratio1.00 rec3 lead0 ref816173/0 rss2172 20>20.4,.1,.04 40>40.6,1.3,.51 80>51.6,1.4,.51 80>41.9,.4,.84 77>52.4,.3,.91 2>3.7,.4,.33
+p5000:final:2 187s ok ry.7613 sat2.29c,619M
+imgfaults:final:9635 220s ok ry.8893 bu.987 exp4.9 age133 up.9667/.949 gb22.7 cpu145 rss401
+w10:final:3 60s UNDRAINED V cores.869 save.032 ans.16 ref0 rss403
+w80:final:2 65s UNDRAINED V cores2.611 save2.572 ans1.96 ref199526 rss1290
+fleet:final:9651 284s UNDRAINED V INV  69.089 s (1 of 1 ):timer  runner fired 268ms late up.9724/.928 dn.9262/.808 cmd1.93 live4.70 idle.00 fo3.53 save.871 rst11 gb17.6 cpu223 rss1643 ho.00 late.00 cores1.71/1.38 104MB/s ref10581
+```
+
+### `43b376ce`, on an idle machine
+
+The earlier builds had 4 cores each, and `w10` had 6.
+
+```
+img:first:9636 206s UNDRAINED ry.0137 expinf ageinf up.3090/.107 gb312.8 cpu51 rss383
+img:r03:9636 207s UNDRAINED ry.1326 exp95.6 ageinf up.9156/.799 gb48.8 cpu80 rss423
+img:final:9636 222s ok ry.8605 bu.995 exp3.4 age140 up.9554/.925 gb27.8 cpu171 rss421
+ovdisk:final:9625 159s ok up.9811/.978 ans1.63 rec12 lead0 ref902125/0 rss2202 20>20.4,.2,.03 40>35.6,1.3,.53 80>51.6,.6,.77 80>41.0,.5,.97 77>45.9,.3,.54 2>3.6,1.3,1.14
+w10:final:2 71s UNDRAINED cores.853 save.030 ans.17 ref0 rss434
+w10:final:3 61s UNDRAINED cores.848 save.021 ans.20 ref0 rss390
+w10:final:4 62s UNDRAINED cores.646 save.021 ans.13 ref0 rss356
 ```
