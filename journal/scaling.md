@@ -304,3 +304,5 @@ The spacecraft needed up to 15 GB of tmpfs on each load machine, which was raise
   A first guess, that a returning replica withholds its vote, does not fit: `minLog` is fixed when its recovery ends. Nothing moved these two shards off the slow gateway, although the planner listed it as congested.
 - Such a shard refuses only after 30 s, so it gave its writers neither an ACK nor a zero window for 20 to 47 s.
 - Before any fault, some uploads on a few spacecraft had no ACK for 10 to 34 s, between seconds 30 and 80. That is untraced.
+
+[Where the time goes](time-budget.md) has the later runs, in which these stalls are traced and fixed.

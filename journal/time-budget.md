@@ -95,6 +95,20 @@ The slowest requests are now nearly all in the first 40 s, when 100,000 streams 
 **Question.** Do the fixes hold on ten gateways, and does capacity grow with the count? Ten fleets on ten gateways repeat the seed above.
 Beside them, two fleets run on three gateways and four on six, which is about the load for each gateway that sixteen carried.
 
-**Next question.** Ten gateways broke P3 three times. Are twelve valid, and how far are six from the target? Six run only the first 200 s, with a kill and a pause.
+All three ran 2e9af863 at once, on quieter hosts than before, so the gain on ten gateways is not that of the fixes alone. The rows below also have the two later clusters.
+
+| Gateways, fleets | Yield up; down (slowest 1 % of passes) | Save: typical; slowest 1 %, s | Longest stall, s | Cores: product; emulation; the rest; disk; stolen; idle | Violations |
+|---|---|---|---|---|---|
+| 3, 2 | 0.983; 0.967 (0.898) | 0.13; 0.44 | 5.0 | 2.2; 0.5; 0.8; 0.2; 0.1; 4.1 | None |
+| 6, 4 | 0.983; 0.970 (0.908) | 0.13; 0.30 | 2.9 | 2.3; 0.5; 1.2; 0.1; 0.1; 3.9 | None; one of 11 load machines was late |
+| 10, 10 | 0.983; 0.960 (0.876) | 0.15; 0.83 | 6.7 | 3.3; 0.6; 1.2; 0.2; 0; 2.5 | 3 of P3: bulk uploads of the first minute had no ACK for 12 to 16 s |
+| 12, 10 (04037813, seed 9405) | 0.982; 0.961 (0.875) | 0.15; 0.73 | 5.3 | 3.1; 0.6; 1.2; 0.2; 0.1; 2.7 | 5 of the same kind; four of 26 load machines were late |
+| 6, 10 (04037813, seed 9406) | Not scored | | | 5.0; 0.6; 1.2; 0.1; 0.2; 0.9 | Not checked |
+
+**Next question.** Ten gateways broke P3 three times. Are twelve valid, and how far are six from the target? Six run only the first 200 s, without faults.
+
+**Six collapse.** From second 80 to 200 they delivered 92 MB/s down, where ten deliver 1,030, and 36 MB/s up, against 48. Each grew to 13 to 16 GiB, which is near its memory limit.
+With the writers' pacing ended, the downlink reached 320 to 410 MB/s. The drain was still progressing when the run was stopped at second 840, so no promise was checked.
+Saturated gateways [slow their downloads](saturated-downloads.md) by design. How much of this collapse is that, and how much the collector near its limit, was not profiled.
 
 **Last question.** Twelve broke P3 in the same way. Do [partial ACKs](tcp-termination.md) end that? Ten gateways repeat seed 9402.
