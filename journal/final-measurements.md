@@ -136,3 +136,7 @@ w10:final:2 71s UNDRAINED cores.853 save.030 ans.17 ref0 rss434
 w10:final:3 61s UNDRAINED cores.848 save.021 ans.20 ref0 rss390
 w10:final:4 62s UNDRAINED cores.646 save.021 ans.13 ref0 rss356
 ```
+
+## A control for the imaging run of 0.861
+
+Seed 9636 ran again on an idle machine, with two builds side by side on 16 cores each. The final code yielded 0.967 and eb902ec8 0.964, and both runs were valid. So the last two fixes did not cause the 0.861.

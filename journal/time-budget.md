@@ -112,3 +112,25 @@ With the writers' pacing ended, the downlink reached 320 to 410 MB/s. The drain 
 Saturated gateways [slow their downloads](saturated-downloads.md) by design. How much of this collapse is that, and how much the collector near its limit, was not profiled.
 
 **Last question.** Twelve broke P3 in the same way. Do [partial ACKs](tcp-termination.md) end that? Ten gateways repeat seed 9402.
+
+They do, in this one run: **ten fleets on ten gateways had no violation** (43b376ce), and no answer took over 6.1 s. Radios ran late on 3 of 26 load machines, whose hosts took 0.3 to 1.4 cores.
+
+## Last table (43b376ce, ten gateways)
+
+| | Limit | Half, or typical | 90 % | Slowest 1 % | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| A pass's time up, as a multiple of the limit | 1 | 1.004 | 1.007 | 1.009 | 1.012 | No tail |
+| The same down | 1 | 1.02 | 1.09 | 1.30 | 1.34 | Not traced pass by pass. Saturated gateways slow their downloads |
+| Drain, s | About 55 | 220 | 247 | | 261 | More work: a load machine's backlog, at the rate of its contacts |
+| Connection accepted, s | 0.10 | 0.26 | 0.66 | 1.3 | 5.5 | Three quarters of that 1 % are in seconds 20 to 60, when the streams open |
+| Command saved, s | 0.10 | 0.17 | 0.36 | 0.89 | 5.1 | Most often in the same seconds |
+| Longest stall at a gateway fault, s | 0.5 | 5.1 | 6.1 | | 12 | Slower machines: the two longest were on load machines that ran late |
+
+A gateway's machine computed with 3.4 cores for the product, 0.7 for the emulation and 1.2 for the rest, waited for its disk with 0.15, lost 0.1 to other guests, and had 2.3 idle.
+It sent and received 163 MB/s, and wrote 69 MB/s. The job is within 4 % of its airtime, and the gateways take 34 cores: 9 times the floor.
+
+## What stands in the way
+
+- **CPU for each packet and wake-up.** Ciphers and system calls are about 40 % of a bulk byte's cost ([saturated downloads](saturated-downloads.md)), and a small write costs 65 to 85 µs against 8. No single function dominates.
+- **Threads wait for cores while a quarter of the machine is idle:** 2.0 s in each second, beside 2.3 idle cores. A gateway counts that wait as load, so it throttles early. Bursts at the write ticks are the guess; it was not traced.
+- **The emulation and the machines' tunnels take 1.9 of 8 cores.** Even without them, six gateways with one down would need 6.8 cores each at this cost.
