@@ -190,4 +190,7 @@ func (s *bufferedSource) FinishStreams(ctx context.Context, streams []inbox.Stre
 	return s.recorder.recordFiles(ctx, s.Info, streams, files)
 }
 
-func (*bufferedSource) DiscardStream(context.Context, inbox.Stream) error { return nil }
+// DiscardStream leaves that to an exporter, so that the forwarder confirms only what the bucket has.
+func (*bufferedSource) DiscardStream(context.Context, inbox.Stream) error {
+	return inbox.ErrNotForwarded
+}

@@ -45,10 +45,13 @@ type Service struct {
 	exportSlots chan struct{}
 }
 
+func newService(config Config) *Service {
+	return &Service{Config: config, exports: map[fleet.CustomerID]*customerExport{}, forwarders: map[leadertask.Key]*forwarder{}, exportSlots: make(chan struct{}, sharedStreamCount)}
+}
+
 // Start runs the exports of the shards that this gateway leads, until ctx ends.
 func Start(ctx context.Context, config Config) *Service {
-	s := &Service{Config: config, exports: map[fleet.CustomerID]*customerExport{}, exportSlots: make(chan struct{}, sharedStreamCount)}
-	s.forwarders = map[leadertask.Key]*forwarder{}
+	s := newService(config)
 	config.Shards.SetExportHandler(func(buffered shard.BufferedStream) { go s.forwardStream(ctx, buffered) })
 	go leadertask.NewRunner(ctx, config.Logger).FollowWork(config.Shards, config.GetRegistry, s.listTasks)
 	return s

@@ -87,7 +87,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		}
 		return idleTimeoutConnection{connection}, nil
 	}
-	var roundTripper http.RoundTripper = limitedTransport{transport}
+	var roundTripper http.RoundTripper = revokingTransport{limitedTransport{transport}}
 	isGoogle := strings.HasSuffix(strings.ToLower(endpoint.Hostname()), ".googleapis.com")
 	if isGoogle {
 		roundTripper = googleTransport{roundTripper, config.AccessKeyID, config.SecretAccessKey}

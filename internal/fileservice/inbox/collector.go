@@ -235,6 +235,9 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	if isFormatError(err) && !isMovedPart(stream) {
 		return c.storeRawStream(ctx, stream, err)
 	}
+	if errors.Is(err, errIncompleteCopy) {
+		err = c.confirmIncompleteCopy(ctx, stream)
+	}
 	if errors.Is(err, errIncompleteCopy) && len(files) > 0 {
 		err, storeErr = nil, nil // The stored files are reported with this stream. The agent sends the rest again.
 	}
@@ -245,6 +248,26 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 		err = c.Source.FinishStreams(ctx, []Stream{stream}, files)
 	}
 	return wrapError(stream, err)
+}
+
+// confirmIncompleteCopy reads stream again without a destination, so that only its own bytes can have it discarded.
+// It returns errIncompleteCopy, or another error if the stream must stay.
+func (c *Collector) confirmIncompleteCopy(ctx context.Context, stream Stream) error {
+	err := c.readStream(ctx, stream, func(header protocol.Receipt, content io.Reader) error {
+		switch header.Status {
+		case protocol.StatusBatch:
+			return protocol.ReadBatch(content, func(protocol.Receipt, io.Reader) error { return nil })
+		case protocol.StatusPart:
+			_, err := io.CopyN(io.Discard, content, header.PartBytes)
+			return err
+		default:
+			return protocol.CopyFrom(header.NewVerifyingReader(content))(io.Discard)
+		}
+	})
+	if errors.Is(err, errIncompleteCopy) {
+		return err
+	}
+	return sourceError{cmp.Or(err, errors.New("the stream is complete, although an earlier read ended early or had another SHA-256"))}
 }
 
 // isNetworkError reports whether a store is unreachable, so that each further file would only wait for its timeout.
@@ -294,12 +317,30 @@ func openStream(ctx context.Context, source Source, stream Stream) (content io.R
 	ctx, cancel := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	var copier sync.WaitGroup
-	copier.Go(func() { _ = writer.CloseWithError(hideCause(source.CopyStream(ctx, stream, writer))) })
+	copier.Go(func() {
+		output := &countingWriter{Writer: writer}
+		err := source.CopyStream(ctx, stream, output)
+		if err == nil && output.byteCount < stream.Bytes {
+			err = fmt.Errorf("the read ended after %d bytes, expected %d", output.byteCount, stream.Bytes)
+		}
+		_ = writer.CloseWithError(hideCause(err))
+	})
 	return reader, func() {
 		_ = reader.Close()
 		cancel()
 		copier.Wait()
 	}
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount uint64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.Writer.Write(data)
+	w.byteCount += uint64(byteCount)
+	return byteCount, err
 }
 
 // readStream passes read a stream's header and decompressed content.

@@ -232,3 +232,35 @@ func FuzzStream(f *testing.F) {
 		}
 	})
 }
+
+// corruptingSource inverts a byte of a stream in its first read.
+type corruptingSource struct {
+	*memoryStore
+	offset  int
+	wasRead atomic.Bool
+}
+
+func (s *corruptingSource) CopyStream(_ context.Context, stream Stream, output io.Writer) error {
+	content := slices.Clone(s.contents[stream.ID])
+	if !s.wasRead.Swap(true) {
+		content[s.offset] ^= 0xff
+	}
+	_, err := output.Write(content)
+	return err
+}
+
+func TestOnlyItsOwnBytesDiscardAStream(t *testing.T) {
+	for _, content := range [][]byte{encodeBatch("a", "b"), encodeStream(describeFile("a", "scene"), "scene")} {
+		for offset := range content {
+			source := &corruptingSource{memoryStore: newMemoryStore(content), offset: offset}
+			if _, _ = (&Collector{Source: source, Destination: source}).CollectStreams(t.Context(), slices.Clone(source.streams)); len(source.discardedIDs) > 0 {
+				t.Fatalf("a fault at offset %d of one read discarded the stream", offset)
+			}
+			store := newMemoryStore(content)
+			store.contents["0"] = content[:offset]
+			if _, _ = store.collectAll(t.Context()); len(store.discardedIDs) > 0 {
+				t.Fatalf("a read that ended after %d bytes without an error discarded the stream", offset)
+			}
+		}
+	}
+}

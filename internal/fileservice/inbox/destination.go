@@ -21,6 +21,7 @@ type Destination interface {
 	// FindDigest returns the SHA-256 of the file at name, or the zero digest if that is unknown.
 	FindDigest(ctx context.Context, name string) (digest protocol.Digest, isPresent bool, err error)
 	// CreateFile stores header.Bytes of content durably at name. If reading content fails, it stores nothing.
+	// No read of content outlasts the call.
 	// It replaces nothing: if name exists, it fails with fs.ErrExist.
 	CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error
 	// GetLocation returns the path or URL of name.
@@ -151,11 +152,11 @@ func (c *Collector) createFile(ctx context.Context, stream Stream, header protoc
 	}
 	err, contentErr := create(name)
 	switch {
+	case contentErr != nil:
+		return file, contentErr
 	case err == nil:
 		file.IsCreated = true
 		return file, nil
-	case contentErr != nil:
-		return file, contentErr
 	case errors.Is(err, fs.ErrInvalid):
 		c.rejectedNames.Store(name, err)
 	case errors.Is(err, fs.ErrExist):
