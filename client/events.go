@@ -19,11 +19,13 @@ type EventFilter struct {
 	Cursor string
 	// IncludesAll adds the events of the customer's other engineers.
 	IncludesAll bool
-	Limit       int
+	// Customer, for an operator, is the name of the only customer whose events are listed.
+	Customer string
+	Limit    int
 }
 
 func (f EventFilter) buildPath() string {
-	return "/v1/events" + buildQuery(map[string]any{"cursor": f.Cursor, "all": f.IncludesAll, "limit": f.Limit})
+	return "/v1/events" + buildQuery(map[string]any{"cursor": f.Cursor, "all": f.IncludesAll, "customer": f.Customer, "limit": f.Limit})
 }
 
 // ListEvents returns one page of events, oldest first.

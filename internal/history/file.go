@@ -24,8 +24,10 @@ var bucketName = []byte("history")
 // fileTable is a bbolt database, and a file with the checksums of its pages, whose replacement completes an update.
 // The database is open only during a call, because the pages of its mapping count as resident memory.
 type fileTable struct {
-	mutex sync.Mutex
-	path  string
+	// Reads share mutex, so that no scan delays the lookup of a key. loadMutex orders their loading of checksums.
+	mutex     sync.RWMutex
+	loadMutex sync.Mutex
+	path      string
 	// checksums is empty until it is loaded, and while there is no database.
 	checksums pageChecksums
 }
@@ -36,10 +38,14 @@ func NewFileTable(path string) Table { return &fileTable{path: path} }
 func (f *fileTable) getChecksumFile() vfs.FilePath { return vfs.FilePath(f.path + ".checksums") }
 
 func (f *fileTable) View(read func(Rows) error) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
 	return f.useRows(func(rows fileRows) error { return read(rows) })
 }
 
 func (f *fileTable) Update(build func(Rows) ([]Row, error)) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	return f.useRows(func(rows fileRows) error {
 		changes, err := build(rows)
 		if err != nil || len(changes) == 0 {
@@ -117,8 +123,6 @@ func (f *fileTable) Clear() error {
 
 // useRows wraps ErrDamaged around a panic, which is how an invalid page is reported, and around any error that a retry cannot cure.
 func (f *fileTable) useRows(use func(fileRows) error) (err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -129,18 +133,31 @@ func (f *fileTable) useRows(use func(fileRows) error) (err error) {
 		}
 	}()
 	file, err := os.Open(f.path)
-	if errors.Is(err, fs.ErrNotExist) && f.checksums.Values == nil {
-		return use(fileRows{})
-	} else if err != nil {
+	if err == nil {
+		defer file.Close()
+	}
+	checksums, err := f.getChecksums(err)
+	if err != nil {
 		return err
+	} else if file == nil {
+		return use(fileRows{})
 	}
-	defer file.Close()
-	if f.checksums.Values == nil {
-		if f.checksums, err = loadChecksums(f.getChecksumFile()); err != nil {
-			return err
-		}
+	return use(fileRows{file, checksums, map[uint64]page{}})
+}
+
+// getChecksums loads them on first use. openErr is that of the database, whose absence is valid only if it never had checksums.
+func (f *fileTable) getChecksums(openErr error) (_ pageChecksums, err error) {
+	f.loadMutex.Lock()
+	defer f.loadMutex.Unlock()
+	switch {
+	case f.checksums.Values != nil:
+		err = openErr
+	case openErr == nil:
+		f.checksums, err = loadChecksums(f.getChecksumFile())
+	case !errors.Is(openErr, fs.ErrNotExist):
+		err = openErr
 	}
-	return use(fileRows{file, f.checksums, map[uint64]page{}})
+	return f.checksums, err
 }
 
 func loadChecksums(file vfs.FilePath) (checksums pageChecksums, err error) {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,8 +129,7 @@ func TestListingDecodesOnlyTheStreamsOfItsSummary(t *testing.T) {
 				t.Errorf("summary %+v decoded %d streams, expected %d", summary, count, expectedCount)
 			}
 		}
-		reader.IsCancelled = &atomic.Bool{}
-		if reader.IsCancelled.Store(true); countDecoded(Scope{}) != 0 {
+		if reader.IsCancelled = func() bool { return true }; countDecoded(Scope{}) != 0 {
 			t.Error("a cancelled scan decoded streams")
 		}
 	})

@@ -47,7 +47,7 @@ type Scope struct {
 	Engineer   fleet.EngineerID
 	Spacecraft fleet.SpacecraftID
 	Label      string
-	// Summary applies only to streams.
+	// Of Summary, only Payload applies to events.
 	Summary StreamSummary
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
@@ -27,36 +26,45 @@ type Reader struct {
 	Table   Table
 	Batches []custody.HistoryBatch
 	// IsCancelled, unless nil, ends a scan early, with an incomplete result.
-	IsCancelled *atomic.Bool
+	IsCancelled func() bool
 }
 
 // scanRecords visits the records of the index rows with prefix, as Rows.Scan orders them, until visit returns false.
 func (r Reader) scanRecords(prefix, boundary string, isDescending bool, visit func(key string, found record) bool) error {
-	return r.scanSelectedRecords(prefix, boundary, isDescending, func(string) bool { return true }, visit)
+	return r.scanSelectedRecords(prefix, boundary, isDescending, func(Rows, string) (bool, string) { return true, "" }, visit)
 }
 
-// scanSelectedRecords is scanRecords for the rows whose key isKeySelected accepts.
-func (r Reader) scanSelectedRecords(prefix, boundary string, isDescending bool, isKeySelected func(string) bool, visit func(key string, found record) bool) (err error) {
-	for hasMore := len(r.Batches) > 0; hasMore && err == nil && (r.IsCancelled == nil || !r.IsCancelled.Load()); {
+// keySelector decides about an index row by its key. Unless nextBoundary is empty, a scan continues there after a row that is not selected.
+type keySelector func(rows Rows, key string) (isSelected bool, nextBoundary string)
+
+// scanSelectedRecords is scanRecords for the rows that selectKey accepts.
+func (r Reader) scanSelectedRecords(prefix, boundary string, isDescending bool, selectKey keySelector, visit func(key string, found record) bool) (err error) {
+	for hasMore := len(r.Batches) > 0; hasMore && err == nil && (r.IsCancelled == nil || !r.IsCancelled()); {
 		hasMore = false
 		err = r.Table.View(func(rows Rows) error {
 			if last := r.Batches[len(r.Batches)-1]; !hasBatch(rows, last) {
 				return fmt.Errorf("%w: it lacks the batch of entry %d", ErrDamaged, last.Index)
 			}
-			rowCount := 0
-			for row := range rows.Scan(boundary, isDescending) {
-				if hasMore = rowCount >= scanPageLength*skippedRowsPerRecord; hasMore || !strings.HasPrefix(row.Key, prefix) {
-					break
-				}
-				if isKeySelected(row.Key) {
-					var found record
-					if _, err := found.decode([]byte(getValue(rows, row.Value))); err != nil || !visit(row.Key, found) {
-						return err
+			for rowCount, isSeeking := 0, true; isSeeking; {
+				isSeeking = false
+				for row := range rows.Scan(boundary, isDescending) {
+					if hasMore = rowCount >= scanPageLength*skippedRowsPerRecord; hasMore || !strings.HasPrefix(row.Key, prefix) {
+						break
 					}
-					rowCount += skippedRowsPerRecord - 1
-				}
-				if boundary, rowCount = row.Key, rowCount+1; !isDescending {
-					boundary += "\x00"
+					isSelected, nextBoundary := selectKey(rows, row.Key)
+					if isSelected {
+						var found record
+						if _, err := found.decode([]byte(getValue(rows, row.Value))); err != nil || !visit(row.Key, found) {
+							return err
+						}
+						rowCount += skippedRowsPerRecord - 1
+					} else if isSeeking = nextBoundary != ""; isSeeking {
+						boundary, rowCount = nextBoundary, rowCount+skippedRowsPerRecord
+						break
+					}
+					if boundary, rowCount = row.Key, rowCount+1; !isDescending {
+						boundary += "\x00"
+					}
 				}
 			}
 			return nil
@@ -67,7 +75,8 @@ func (r Reader) scanSelectedRecords(prefix, boundary string, isDescending bool, 
 
 func (s Scope) matchesEvent(event *custody.Event) bool {
 	return cmp.Or(s.Customer, event.Customer) == event.Customer && cmp.Or(s.Engineer, event.Engineer) == event.Engineer &&
-		cmp.Or(s.Spacecraft, event.Stream.Spacecraft) == event.Stream.Spacecraft
+		cmp.Or(s.Spacecraft, event.Stream.Spacecraft) == event.Stream.Spacecraft &&
+		cmp.Or(s.Summary.Payload, event.PayloadAddress.Addr()) == event.PayloadAddress.Addr()
 }
 
 // getFirstRecentSequence returns a sequence above those of Batches. The table may have later batches too.
@@ -112,18 +121,43 @@ func (r Reader) ListLatestEvents(scope Scope, limit int) (events []custody.Event
 			return events, nil
 		}
 	}
-	prefix := scope.listPrefixes(rowEvent)[0]
-	err = r.scanRecords(prefix, appendIntegers(prefix, r.getFirstRecentSequence()), true, addEvent)
+	prefix, otherPrefix := scope.listPrefixes(rowEvent)[0], Scope{Spacecraft: scope.Spacecraft}.listPrefixes(rowEvent)[0]
+	if boundary := appendIntegers(prefix, r.getFirstRecentSequence()); scope.Spacecraft == 0 || prefix == otherPrefix {
+		err = r.scanRecords(prefix, boundary, true, addEvent)
+	} else {
+		err = r.scanSelectedRecords(prefix, boundary, true, buildIntersection(prefix, otherPrefix), addEvent)
+	}
 	return events, err
+}
+
+// buildIntersection selects, in a descending scan of prefix, the rows that the index of otherPrefix has too.
+// It skips to that index's next row, so the scan takes no more steps than the shorter index has rows.
+func buildIntersection(prefix, otherPrefix string) keySelector {
+	return func(rows Rows, key string) (isSelected bool, nextBoundary string) {
+		for row := range rows.Scan(otherPrefix+key[len(prefix):]+"\x00", true) {
+			if suffix, isInIndex := strings.CutPrefix(row.Key, otherPrefix); isInIndex {
+				return prefix+suffix == key, prefix + suffix + "\x00"
+			}
+			break
+		}
+		return false, prefix
+	}
 }
 
 // ListStreams returns at least the limit newest finished streams that isSelected accepts, in no order. It must reject those outside scope.
 func (r Reader) ListStreams(scope Scope, limit int, isSelected func(*custody.Stream) bool) (infos []custody.StreamInfo, err error) {
 	isRecent := map[fleet.StreamID]bool{}
+	var selected []*custody.Stream
 	for stream := range r.Recent.IterateStreams {
 		if isRecent[stream.ID] = true; isSelected(stream) {
-			infos = append(infos, stream.BuildInfo())
+			selected = append(selected, stream)
 		}
+	}
+	slices.SortFunc(selected, func(a, b *custody.Stream) int {
+		return cmp.Or(cmp.Compare(b.OpenedAt, a.OpenedAt), cmp.Compare(b.ID.Spacecraft, a.ID.Spacecraft), cmp.Compare(b.ID.Number, a.ID.Number))
+	})
+	for _, stream := range selected[:min(len(selected), limit)] {
+		infos = append(infos, stream.BuildInfo())
 	}
 	prefix, recentCount := scope.listPrefixes(rowStreamByTime)[0], len(infos)
 	err = r.scanSelectedRecords(prefix, prefix+afterIntegers, true, scope.buildKeyFilter(), func(_ string, found record) bool {

@@ -43,17 +43,17 @@ func encodeSummary(stream *custody.Stream) string {
 	return StreamSummary{stream.State, stream.IsAbandoned, payload.Port(), device, payload.Addr()}.encodeFields(stream.ID.Spacecraft)
 }
 
-// buildKeyFilter returns a function that is true for the rowStreamByTime of each stream in the scope.
-func (s Scope) buildKeyFilter() func(key string) bool {
+// buildKeyFilter returns a selector of the rowStreamByTime of each stream in the scope.
+func (s Scope) buildKeyFilter() keySelector {
 	expected := s.Summary.encodeFields(s.Spacecraft)
-	return func(key string) bool {
+	return func(_ Rows, key string) (bool, string) {
 		actual, start := key[len(key)-len(expected):], 0
 		for _, end := range summaryFieldEnds {
 			if field := expected[start:end]; field != actual[start:end] && strings.Trim(field, "\x00") != "" && actual[start:end] != severalDevices {
-				return false
+				return false, ""
 			}
 			start = end
 		}
-		return true
+		return true, ""
 	}
 }

@@ -33,7 +33,7 @@ var endpoints = []endpoint{
 	{"GET", "/v1/routes", call.AccessGranted, "target", call.RequireQuorum(statusapi.ListRoutes)},
 	{"GET", "/v1/queues", call.AccessGranted, "", statusapi.ListQueues},
 	{"GET", "/v1/passes", call.AccessGranted, "target limit next silent", statusapi.ListPasses},
-	{"GET", "/v1/events", call.AccessGranted, "cursor all limit follow", streamapi.ListEvents},
+	{"GET", "/v1/events", call.AccessGranted, "cursor all customer limit follow", streamapi.ListEvents},
 	{"GET", "/v1/events/latest", call.AccessGranted, "target limit", statusapi.ListLatestEvents},
 	{"GET", "/v1/routes/{target}", call.AccessGranted, "", call.RequireQuorum(statusapi.ExplainRoute)},
 	{"GET", "/v1/pass-reports", call.AccessGranted, "target from to limit", statusapi.ListPassReports},

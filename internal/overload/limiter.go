@@ -49,6 +49,8 @@ const (
 	// RebuildCost covers the attachment to an existing stream.
 	RebuildCost  = 4
 	bytesPerCost = 8 << 10
+	// listedItemsPerCost is high, because a listing is charged for its limit, and most have far fewer items.
+	listedItemsPerCost = 16
 )
 
 // ComputeWriteCost returns the cost of saving byteCount bytes of a stream, or a datagram.

@@ -112,7 +112,7 @@ func (l *Limiter) Finish(request *Request) {
 	}
 }
 
-// Wait blocks until a refusable or deferrable request is admitted. The caller then calls finish. It returns ErrRefused, or the cause of ctx.
+// Wait blocks until a request that is not pausable is admitted. The caller then calls finish. It returns ErrRefused, or the cause of ctx.
 func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, kind Kind, cost int) (finish func(), err error) {
 	decided := make(chan Verdict, 1)
 	request := &Request{Customer: id, Kind: kind, Notify: func(verdict Verdict) { decided <- verdict }}
@@ -129,6 +129,12 @@ func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, kind Kind, cost
 		return nil, ErrRefused
 	}
 	return func() { l.Finish(request) }, nil
+}
+
+// WaitForListing is Wait for a query of the shards for up to limit items. It is never refused.
+// A customer's listings have a share of their own, because they are how it learns that its traffic is refused.
+func (l *Limiter) WaitForListing(ctx context.Context, id fleet.CustomerID, limit int) (finish func(), err error) {
+	return l.Wait(ctx, ^id, KindRebuild, OpenCost+min(limit/listedItemsPerCost, maxWindowCost))
 }
 
 func (r *Request) enterQueue(index int) {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -19,7 +20,7 @@ type incoming struct {
 	key    callKey
 	groupMember
 	onCancel  func()
-	isRemoved bool
+	isRemoved atomic.Bool
 }
 
 // Incoming is a call that awaits its response.
@@ -61,6 +62,9 @@ func (i *Incoming[Request, Response]) ReplyInBackground(build func() Response) {
 	var content messageContent
 	router := i.call.router
 	router.config.Loop.RunInBackground(func() {
+		if !i.IsPending() {
+			return
+		}
 		if content.value = new(build()); i.call.key.from != router.config.Name {
 			content = messageContent{body: appendValue(nil, content.value)}
 		}
@@ -79,19 +83,18 @@ func (i *Incoming[Request, Response]) sendReply(content messageContent) {
 	}
 }
 
-// IsPending reports whether the call has been neither answered nor cancelled.
+// IsPending reports whether the call has been neither answered nor cancelled. It may be called from any goroutine.
 func (i *Incoming[Request, Response]) IsPending() bool {
-	return i.call != nil && !i.call.isRemoved
+	return i.call != nil && !i.call.isRemoved.Load()
 }
 
 // OnCancel sets a callback for when the caller cancels or dies, or the group is resigned, before Reply.
 func (i *Incoming[Request, Response]) OnCancel(callback func()) { i.call.onCancel = callback }
 
 func (c *incoming) removeCall() bool {
-	if c == nil || c.isRemoved {
+	if c == nil || c.isRemoved.Swap(true) {
 		return false
 	}
-	c.isRemoved = true
 	delete(c.router.incoming, c.key)
 	c.router.incomingByGroup.removeCall(c)
 	return true
@@ -129,7 +132,7 @@ func (r *Router) acceptCall(from string, head header, request messageContent) {
 		return
 	}
 	r.accepted.Add(head.Credential.Customer, int(cmp.Or(head.Cost, defaultCallCost)), func() {
-		if !call.isRemoved {
+		if !call.isRemoved.Load() {
 			handler(call, request)
 		}
 	})

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -33,6 +34,9 @@ type ReportFilter struct {
 	Spacecraft fleet.SpacecraftID
 	From, To   fleet.Time
 	Limit      int
+	// Engineer and Payload, unless zero, select events.
+	Engineer fleet.EngineerID
+	Payload  netip.Addr
 }
 
 // SpacecraftUsage is a usage record with its spacecraft.

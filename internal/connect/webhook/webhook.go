@@ -151,7 +151,10 @@ func (s *eventSender) fetchPage(ctx context.Context, cursor string) (api.EventPa
 	fetched := make(chan error, 1)
 	go func() {
 		fetched <- s.retryUntilSuccess(ctx, func() (err error) {
-			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: cursor, IncludesAll: true})
+			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: cursor, IncludesAll: true, Customer: s.Customer})
+			if client.HasCode(err, api.CodeNotFound) { // The customer may be added later.
+				page, err = api.EventPage{Cursor: cursor}, nil
+			}
 			return err
 		})
 	}()

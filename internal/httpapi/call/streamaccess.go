@@ -58,7 +58,7 @@ func (r *Request) AuthorizeStream(action StreamAction) (custody.StreamInfo, erro
 func (r *Request) FetchStreams(filter shard.StreamFilter) (infos []custody.StreamInfo, isTruncated bool, err error) {
 	limit := filter.Limit
 	filter.Limit++
-	infos, err = r.Shards.ListStreams(r.Context, filter)
+	infos, err = RunListing(r, limit, func() ([]custody.StreamInfo, error) { return r.Shards.ListStreams(r.Context, filter) })
 	return infos[:min(limit, len(infos))], len(infos) > limit, err
 }
 

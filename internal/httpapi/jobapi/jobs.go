@@ -144,9 +144,9 @@ func ListJobs(r *call.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload := r.FindPayload(r.Query.Get("target"))
+	payload := r.ParsePayloadFilter()
 	transfers = slices.DeleteFunc(r.SelectVisibleTransfers(transfers), func(t *job.Transfer) bool {
-		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && (!t.State.IsInstalled() || !t.Request.Operation.IsPush()) || r.Query.Has("path") && t.Request.Path != r.Query.Get("path")
+		return payload.IsValid() && t.PayloadAddress != payload || isInstalled && (!t.State.IsInstalled() || !t.Request.Operation.IsPush()) || r.Query.Has("path") && t.Request.Path != r.Query.Get("path")
 	})
 	if len(terms) > 0 {
 		if transfers, err = searchJobs(r, transfers, terms); err != nil {

@@ -46,7 +46,7 @@ func ListPassReports(r *call.Request) (any, error) {
 		return nil, err
 	}
 	filter.From, filter.To = r.Registry.ConvertFromUTC(filter.From), r.Registry.ConvertFromUTC(filter.To)
-	records, err := r.Shards.ListPasses(r.Context, filter)
+	records, err := call.RunListing(r, filter.Limit, func() ([]passlog.PassRecord, error) { return r.Shards.ListPasses(r.Context, filter) })
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func ListUsage(r *call.Request) (any, error) {
 			return nil, call.NewError(api.CodeInvalidRequest, "usage is counted by UTC day, so from and to must be dates, not %s", bound)
 		}
 	}
-	records, err := r.Shards.ListUsage(r.Context, filter)
+	records, err := call.RunListing(r, filter.Limit, func() ([]shard.SpacecraftUsage, error) { return r.Shards.ListUsage(r.Context, filter) })
 	usage := call.ConvertAll(records, func(record shard.SpacecraftUsage) api.Usage {
 		return api.Usage{
 			Date:     record.Day.ToTime().Format(time.DateOnly),
@@ -142,8 +142,11 @@ func ListLatestEvents(r *call.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	filter.From, filter.To = r.Registry.ConvertFromUTC(filter.From), r.Registry.ConvertFromUTC(filter.To)
-	events, err := r.Shards.ListLatestEvents(r.Context, filter)
+	if filter.Payload = r.ParsePayloadFilter(); r.Account.IsRestricted {
+		filter.Engineer = r.Account.ID
+	}
+	events, err := call.RunListing(r, filter.Limit, func() ([]custody.Event, error) { return r.Shards.ListLatestEvents(r.Context, filter) })
+	// A leader of release 0.4 ignores filter.Engineer.
 	events = slices.DeleteFunc(events, func(event custody.Event) bool { return !r.CanSeeRecordOf(event.Engineer) })
 	return api.EventList{Events: call.ConvertAll(events, r.ConvertEvent)}, err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -18,6 +19,12 @@ func ListEvents(r *call.Request) (any, error) {
 	filter := shard.EventFilter{
 		Customer: r.Account.Customer, Engineer: r.ParseEngineerFilter(), Cursor: r.Query.Get("cursor"), Limit: r.ParseLimit(),
 	}
+	if name := r.Query.Get("customer"); name != "" {
+		var isFound bool
+		if filter.Customer, isFound = r.FindCustomerByRecordedName(name); !isFound {
+			return nil, call.NewNotFoundError("customer", name)
+		}
+	}
 	var err error
 	if filter.Cursor == api.CursorNow {
 		_, filter.Cursor, err = r.Shards.ListEvents(r.Context, filter)
@@ -26,7 +33,11 @@ func ListEvents(r *call.Request) (any, error) {
 		return nil, err
 	}
 	for {
-		events, cursor, err := r.Shards.ListEvents(r.Context, filter)
+		var cursor string
+		events, err := call.RunListing(r, filter.Limit, func() (events []custody.Event, err error) {
+			events, cursor, err = r.Shards.ListEvents(r.Context, filter)
+			return events, err
+		})
 		// A gateway without quorum still serves the refusals that it made itself.
 		if err != nil && !errors.Is(err, shard.ErrUnavailable) {
 			return nil, err

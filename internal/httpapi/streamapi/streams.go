@@ -119,9 +119,7 @@ func parseStreamFilter(r *call.Request) shard.StreamFilter {
 		r.ParameterErr = call.NewError(api.CodeInvalidRequest,
 			"state is %q, expected queued, active, unconfirmed, delivered, truncated, expired, cancelled or failed", filter.State)
 	}
-	if payload := r.FindPayload(strings.TrimSuffix(r.Query.Get("target"), fleet.DNSSuffix)); payload != nil {
-		filter.Payload = payload.Address
-	}
+	filter.Payload = r.ParsePayloadFilter()
 	return filter
 }
 

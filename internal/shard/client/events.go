@@ -19,6 +19,9 @@ import (
 // ListEvents implements Service. The cursor holds the last sequence read from each shard.
 func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) ([]custody.Event, string, error) {
 	shards := s.ListShards(filter.Customer, 0)
+	if s.GetRegistry().GetTombstone(fleet.TombstoneKey{Customer: filter.Customer}).Name != "" { // A tombstone does not name the customer's shards.
+		shards = s.ListShards(0, 0)
+	}
 	if filter.Cursor == api.CursorNow {
 		cursor, err := s.findLatestCursor(ctx, shards)
 		return nil, cursor, err
@@ -33,7 +36,7 @@ func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) 
 		after, notices = nil, []custody.Event{protocol.BuildRestoreEvent(restoredAt)}
 	}
 	request := protocol.EventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, After: after, Limit: cmp.Or(max(filter.Limit, 0), shard.DefaultListLimit)}
-	pages, err := gatherFromShards(ctx, s.hostSet, shards, protocol.MethodListEvents, request)
+	pages, err := s.fetchEventPages(ctx, shards, request)
 	events := s.LocalEvents.listEvents(request)
 	for _, page := range pages {
 		events = append(events, page.Events...)
@@ -43,12 +46,41 @@ func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) 
 	return events, encodeCursor(after, events, pages), err
 }
 
+// fetchEventPages returns a page for each of shards. Together they have the request's first Limit events, in the order of interleaveEvents.
+func (s queryService) fetchEventPages(ctx context.Context, shards []fleet.GroupID, request protocol.EventsRequest) ([]protocol.EventPage, error) {
+	pages := make([]protocol.EventPage, len(shards))
+	for index, shard := range shards {
+		pages[index] = protocol.EventPage{Shard: shard, LastSequence: request.After[shard]}
+	}
+	return pages, mergeShards(ctx, s.hostSet, listing[protocol.EventsRequest, protocol.EventPage]{
+		shards: shards, method: protocol.MethodListEvents, limit: request.Limit,
+		buildRequest: func(index, itemCount int) protocol.EventsRequest {
+			next, page := request, &pages[index]
+			next.After, next.Limit = map[fleet.GroupID]uint64{page.Shard: page.LastSequence}, itemCount-len(page.Events)
+			return next
+		},
+		addReply: func(index int, reply []protocol.EventPage) []sortKey {
+			page := &pages[index]
+			for _, added := range reply {
+				page.Events, page.LastSequence = append(page.Events, added.Events...), added.LastSequence
+			}
+			keys, latestTime := make([]sortKey, len(page.Events)), fleet.Time(0)
+			for position := range keys {
+				latestTime = max(latestTime, page.Events[position].Time)
+				keys[position] = sortKey{int64(latestTime), int64(index), int64(position)}
+			}
+			return keys
+		},
+	})
+}
+
 func (s queryService) findLatestCursor(ctx context.Context, shards []fleet.GroupID) (string, error) {
-	request := protocol.EventsRequest{After: map[fleet.GroupID]uint64{}}
+	request := protocol.EventsRequest{After: map[fleet.GroupID]uint64{}, Limit: 1}
 	for _, shard := range shards {
 		request.After[shard] = math.MaxUint64
 	}
-	pages, err := gatherFromShards(ctx, s.hostSet, shards, protocol.MethodListEvents, request)
+	pages, err := s.fetchEventPages(ctx, shards, request)
+	pages = slices.DeleteFunc(pages, func(page protocol.EventPage) bool { return page.LastSequence == math.MaxUint64 })
 	after := map[fleet.GroupID]uint64{0: s.LocalEvents.getLastSequence(), protocol.RestoreCursorKey: uint64(s.GetRegistry().Recovery.RestoredAt)}
 	return encodeCursor(after, nil, pages), err
 }

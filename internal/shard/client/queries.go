@@ -13,22 +13,16 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// divisibleRequest has a part for each shard.
-type divisibleRequest[Request any] interface{ SelectShard(fleet.GroupID) Request }
-
 // callShards calls all shards at once, and passes handle each result as it arrives, on this goroutine.
 func callShards[Request, Item any](
-	ctx context.Context, hosts *hostSet, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
+	ctx context.Context, hosts *hostSet, shards []fleet.GroupID, method rpc.Method[Request, []Item], buildRequest func(index int) Request,
 	handle func(index int, items []Item, err error),
 ) error {
 	results, cancels := make(chan func(), len(shards)), make([]func(), len(shards))
 	options := hosts.getCallOptions()
 	options.Credential = rpc.GetCredential(ctx)
 	for index, shard := range shards {
-		host, request := hosts.GetHost(shard), request
-		if divisible, isDivisible := any(request).(divisibleRequest[Request]); isDivisible {
-			request = divisible.SelectShard(shard)
-		}
+		host, request := hosts.GetHost(shard), buildRequest(index)
 		host.config.Loop.Post(func() {
 			cancels[index] = method.CallUndecoded(host.router, shard, request, options, func(decode func() ([]Item, error)) {
 				results <- func() {
@@ -58,7 +52,7 @@ func gatherFromShards[Request, Item any](
 ) ([]Item, error) {
 	replies, errs := make([][]Item, len(shards)), make([]error, len(shards))
 	storeReply := func(index int, items []Item, err error) { replies[index], errs[index] = items, err }
-	if err := callShards(ctx, hosts, shards, method, request, storeReply); err != nil {
+	if err := callShards(ctx, hosts, shards, method, func(int) Request { return request }, storeReply); err != nil {
 		return nil, err
 	}
 	return slices.Concat(replies...), errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
@@ -90,7 +84,16 @@ func (h *Host) StartListConnections(spacecraft fleet.SpacecraftID, device fleet.
 
 // ListStreams implements Service.
 func (s queryService) ListStreams(ctx context.Context, filter shard.StreamFilter) ([]custody.StreamInfo, error) {
-	infos, err := gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListStreams, filter)
+	infos, err := gatherFirstItems(ctx, s.hostSet, listing[shard.StreamFilter, custody.StreamInfo]{
+		shards: s.ListShards(filter.Customer, filter.Spacecraft), method: protocol.MethodListStreams, limit: filter.GetLimit(),
+		buildRequest: func(_, itemCount int) shard.StreamFilter {
+			request := filter
+			request.Limit = itemCount
+			return request
+		},
+	}, func(info *custody.StreamInfo) sortKey {
+		return sortKey{-int64(info.OpenedAt), -int64(info.ID.Spacecraft), int64(^info.ID.Number ^ 1<<63)}
+	})
 	return filter.KeepNewest(infos), err
 }
 

@@ -20,10 +20,23 @@ func (s reportService) ListUsage(ctx context.Context, filter shard.ReportFilter)
 	return gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListUsage, filter)
 }
 
+// A shard lists its events in the order of its log, in which one from a spacecraft or from a gateway without a quorum has an earlier time
+// than its neighbors. The merge looks past lateEventCount consecutive ones.
+const lateEventCount = 12
+
 // ListLatestEvents implements Reporter.
 func (s reportService) ListLatestEvents(ctx context.Context, filter shard.ReportFilter) ([]custody.Event, error) {
-	events, err := gatherFromShards(ctx, s.hostSet, s.ListShards(filter.Customer, filter.Spacecraft), protocol.MethodListLatestEvents, filter)
-	if restoredAt := s.GetRegistry().Recovery.RestoredAt; restoredAt != 0 {
+	events, err := gatherFirstItems(ctx, s.hostSet, listing[shard.ReportFilter, custody.Event]{
+		shards: s.ListShards(filter.Customer, filter.Spacecraft), method: protocol.MethodListLatestEvents, limit: filter.Limit, lookaheadCount: lateEventCount,
+		buildRequest: func(_, itemCount int) shard.ReportFilter {
+			request := filter
+			request.Limit = itemCount
+			return request
+		},
+	}, func(event *custody.Event) sortKey {
+		return sortKey{-int64(event.Time), -int64(event.Shard), -int64(event.Sequence)}
+	})
+	if restoredAt := s.GetRegistry().Recovery.RestoredAt; restoredAt != 0 && filter.Engineer == 0 {
 		events = append(events, protocol.BuildRestoreEvent(restoredAt))
 	}
 	return filter.KeepLatest(events), err

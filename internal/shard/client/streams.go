@@ -71,6 +71,7 @@ func (h *Host) StartOpenContext(ctx context.Context, request shard.OpenRequest, 
 	open.Spec.Priority = *cmp.Or(request.Priority, &open.Spec.Priority)
 	open.Spec.Lifetime = min(cmp.Or(max(request.Lifetime, 0), open.Spec.Lifetime), fleet.MaxLifetime)
 	call.OwnerEpoch, call.IsKeyNew, open.ExpectedBytes = request.OwnerEpoch, request.IsKeyNew, request.ExpectedBytes
+	call.StartedAt = h.config.Clock.Now()
 	if limit := h.GetStreamLimit(); h.handleCount.Load() >= int64(limit) {
 		call.FullCallerLimit = limit
 	}

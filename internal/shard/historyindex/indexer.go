@@ -159,6 +159,7 @@ func tryReadHistory[Request, Response, Result any](
 		onIdle()
 		x.Loop.NewTimer(retry).Reset(indexPollInterval)
 	default:
+		reader.IsCancelled = func() bool { return !call.IsPending() }
 		x.useTable(func() (err error) {
 			result, err = read(reader)
 			return err
@@ -172,7 +173,7 @@ func tryReadHistory[Request, Response, Result any](
 	}
 }
 
-// ReplyFromHistory answers call with the result of read.
+// ReplyFromHistory answers call with the result of read, which visits a bounded number of records.
 func ReplyFromHistory[Request, Response any](x *Indexer, call *rpc.Incoming[Request, Response], read func(history.Reader) (Response, error)) {
 	ReadHistory(x, call, read, func(response Response) { call.ReplyInBackground(func() Response { return response }) })
 }

@@ -94,6 +94,8 @@ type OpenCall struct {
 	OwnerEpoch uint64
 	IsLiveOnly bool
 	IsKeyNew   bool `cbor:",omitempty"`
+	// StartedAt is the cluster time before the call was first sent. A gateway of release 0.4 leaves it 0.
+	StartedAt fleet.Time `cbor:",omitempty"`
 	// FullCallerLimit is the stream limit of the calling gateway if its attachments have reached it, else 0.
 	FullCallerLimit int `cbor:",omitempty"`
 }
@@ -214,12 +216,6 @@ type EventsRequest struct {
 	Engineer fleet.EngineerID
 	After    map[fleet.GroupID]uint64
 	Limit    int
-}
-
-// SelectShard omits the cursors of the other shards, with which a query's cost would grow with the square of their number.
-func (r EventsRequest) SelectShard(shard fleet.GroupID) EventsRequest {
-	r.After = map[fleet.GroupID]uint64{shard: r.After[shard]}
-	return r
 }
 
 // EventPage is one shard's reply. Events has all of the reader's events up to LastSequence.

@@ -148,7 +148,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 	}
 	if !isRepeat && q.admission.deferForInheritedCredit(&open.Spec, int64(open.ExpectedBytes), func() {
 		if call.IsPending() {
-			r.admitStream(call, recalled)
+			r.handleOpen(call)
 		}
 	}) {
 		return

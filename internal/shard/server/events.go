@@ -30,7 +30,7 @@ func (r *replica) handleListEvents(call *rpc.Incoming[protocol.EventsRequest, []
 			return pages
 		})
 	default:
-		historyindex.ReplyFromHistory(r.indexer, call, readPage)
+		historyindex.ReplyFromHistoryScan(r.host.historyScans, r.indexer, call, request.Customer, readPage)
 	}
 }
 

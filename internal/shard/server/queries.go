@@ -3,7 +3,6 @@ package server
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
@@ -76,15 +75,13 @@ func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []cus
 		}
 		return q.estimates.NewListingJob(filter)
 	}
-	var isCancelled atomic.Bool
-	cancelScans := scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
+	call.OnCancel(scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
 		if filter.IsPending || filter.IsUnfinished {
 			call.ReplyInBackground(func() []custody.StreamInfo { return filter.KeepNewest(infos) })
 			return
 		}
 		registry := r.host.config.GetRegistry()
 		historyindex.ReplyFromHistoryScan(r.host.historyScans, r.indexer, call, filter.Customer, func(reader history.Reader) ([]custody.StreamInfo, error) {
-			reader.IsCancelled = &isCancelled
 			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Label: filter.Label}
 			scope.Summary = history.StreamSummary{State: filter.State, IsAbandoned: filter.IsAbandoned, Port: filter.Port, Device: filter.Device, Payload: filter.Payload}
 			finished, err := reader.ListStreams(scope, filter.GetLimit(), func(stream *custody.Stream) bool {
@@ -92,11 +89,7 @@ func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []cus
 			})
 			return filter.KeepNewest(slices.Concat(infos, finished)), err
 		})
-	})
-	call.OnCancel(func() {
-		cancelScans()
-		isCancelled.Store(true)
-	})
+	}))
 }
 
 func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []shard.QueueInfo]) {

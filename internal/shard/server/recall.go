@@ -98,6 +98,10 @@ func (r *replica) recallForOpen(call *rpc.Incoming[protocol.OpenCall, protocol.S
 			call.Reply(protocol.StreamReply{KeyLoss: &shard.KeyLossError{LostUntil: lostUntil}}, nil)
 			return
 		}
+		if keyed == nil && r.hasOutlivedKey(&call.Request) {
+			call.Reply(protocol.StreamReply{Failure: protocol.Failure(custody.FailureSuperseded)}, nil)
+			return
+		}
 		for _, stream := range [...]*custody.Stream{keyed, cmp.Or(queue.GetStream(open.Dependency), archived.dependency)} {
 			if stream != nil && stream.FinishedAt != 0 && stream.Spec.Customer == open.Spec.Customer { // A recall is charged to the stream's customer.
 				recalled = append(recalled, *stream)
@@ -105,11 +109,7 @@ func (r *replica) recallForOpen(call *rpc.Incoming[protocol.OpenCall, protocol.S
 		}
 		done(recalled)
 	}
-	if len(batches) > 0 && custody.IsTransientKey(open.Key) && open.Dependency == 0 {
-		r.findTransientKey(call, func(keyed *custody.Stream) { finish(openLookup{keyed: keyed}) })
-		return
-	}
-	if len(batches) == 0 || !custody.IsDurableKey(open.Key) && open.Dependency == 0 {
+	if len(batches) == 0 || !isIndexedKey(open.Key) && open.Dependency == 0 {
 		finish(openLookup{})
 		return
 	}

@@ -35,9 +35,10 @@ func (h *Host) registerReportHandlers() {
 	})
 	protocol.MethodListLatestEvents.Handle(h.router, func(call *rpc.Incoming[shard.ReportFilter, []custody.Event]) {
 		filter, override := call.Request, h.replicas[call.Group].machine.GetOverrideEvent()
-		historyindex.ReplyFromHistory(h.replicas[call.Group].indexer, call, func(reader history.Reader) ([]custody.Event, error) {
-			events, err := reader.ListLatestEvents(history.Scope{Customer: filter.Customer, Spacecraft: filter.Spacecraft}, filter.Limit)
-			if override.Sequence != 0 {
+		historyindex.ReplyFromHistoryScan(h.historyScans, h.replicas[call.Group].indexer, call, filter.Customer, func(reader history.Reader) ([]custody.Event, error) {
+			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Summary: history.StreamSummary{Payload: filter.Payload}}
+			events, err := reader.ListLatestEvents(scope, filter.Limit)
+			if override.Sequence != 0 && filter.Engineer == 0 {
 				events = append(events, override)
 			}
 			return events, err
