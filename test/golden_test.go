@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,10 +76,14 @@ func (d *deployment) setNodeSetting(name, key string, value any) {
 }
 
 func forEachGoldenArchive(t *testing.T, run func(*deployment, goldenManifest)) {
+	forEachArchive(t, "testdata/golden", run)
+}
+
+func forEachArchive(t *testing.T, directory string, run func(*deployment, goldenManifest)) {
 	t.Parallel()
-	paths, _ := filepath.Glob("testdata/golden/*.zip")
+	paths, _ := filepath.Glob(directory + "/*.zip")
 	if len(paths) == 0 {
-		t.Fatal("testdata/golden has no archive")
+		t.Fatal(directory + " has no archive")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { run(extractGoldenArchive(t, path)) })
@@ -106,10 +111,14 @@ func TestGoldenDataIsDeliveredOnce(t *testing.T) {
 			requireCompletion = d.checkGoldenPendingWork()
 		}
 		d.startSpacecraftWithAgent("sat-001")
-		d.startSpacecraft("sat-002")
+		d.startSpacecraftWithAgent("sat-002")
 		d.openGoldenPasses(golden)
 		d.requireGoldenFiles(golden)
 		requireCompletion()
+		if len(golden.GatewayJobIDs) > 0 {
+			d.requireGoldenGrant()
+			d.requireGoldenJobs(golden)
+		}
 		d.requireGoldenDeliveries(engineer, golden)
 	})
 }
@@ -217,6 +226,12 @@ func TestGoldenBackupIsRestored(t *testing.T) {
 		if golden.HasPendingWork {
 			d.requireGoldenRevocation()
 		}
+		for _, id := range golden.GatewayJobIDs {
+			d.runAsEngineer(new(any), "job", "show", id)
+		}
+		if len(golden.GatewayJobIDs) > 0 {
+			d.requireGoldenGrant()
+		}
 	})
 }
 
@@ -252,7 +267,13 @@ func (d *deployment) requireUnknownFormat(role, name, pattern string, modify fun
 	for _, path := range paths {
 		writeFile(d.t, directory, filepath.Base(path), modify(readFile(d.t, path)))
 	}
-	paths, _ = filepath.Glob(filepath.Join(directory, "*"))
+	paths = nil
+	requireSuccess(d.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
 	hashFiles := func() (digests [][sha256.Size]byte) {
 		for _, path := range paths {
 			digests = append(digests, sha256.Sum256(readFile(d.t, path)))

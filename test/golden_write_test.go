@@ -49,6 +49,9 @@ type goldenManifest struct {
 	HasChangeLogKey bool
 	// HasPendingWork says that the archive has the states of golden_pending_test.go.
 	HasPendingWork bool
+	// GatewayJobIDs, by name, and ImageDigest describe the states of golden_jobs_test.go.
+	GatewayJobIDs map[string]string
+	ImageDigest   string
 }
 
 // buildGoldenContent compresses well, and still differs at each offset.
@@ -150,6 +153,7 @@ func (w *goldenWriter) finishStreams() {
 	w.sendLabeled("finished", "sat-001:9000", buildGoldenContent("finished", 3000), "--output", os.DevNull)
 	w.sendLabeled("unread-reply", "sat-001:7", buildGoldenContent("unread-reply", 3000))
 	w.pushFile("installed.bin", "--wait")
+	w.finishJobs()
 	w.runAsEngineer(new(any), "file", "list", "sat-001", "--wait")
 	// A history batch needs 256 records.
 	for range 150 {
@@ -183,6 +187,7 @@ func (w *goldenWriter) queueStreamsAroundCheckpoint() {
 	w.sendLabeled("queued-in-log", "sat-001:9000", buildGoldenContent("queued-in-log", 100_000), "--after", w.golden.Streams["queued-in-checkpoint"].ID)
 	w.pushFile("queued.bin")
 	w.queuePendingWork()
+	w.queueJobs()
 	w.runAsOperator(0, "fleet", "customer", "add", "added-in-log")
 	w.replacePlan(buildContact("gs-01", time.Now().Add(24*time.Hour), time.Hour, fastBPS))
 }
@@ -194,12 +199,20 @@ func replaceBootID(t *testing.T, directory string) {
 	writeFile(t, directory, "time", binary.LittleEndian.AppendUint32(stored, crc32.ChecksumIEEE(stored)))
 }
 
-func writeGoldenArchive(t *testing.T, path string) {
+// newGoldenWriter starts no node.
+func newGoldenWriter(t *testing.T) *goldenWriter {
 	d := newDeployment(t)
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, `"dead_gateway_timeout_s": 0`))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
 	d.setNodeSetting("sat-001", "counter_file", filepath.Join(d.root, "sat-001.counter"))
-	w := &goldenWriter{deployment: d, golden: goldenManifest{Root: d.root, HostPrefix: d.hostPrefix, Streams: map[string]api.Stream{}, JobIDs: map[string]string{}}}
+	return &goldenWriter{deployment: d, golden: goldenManifest{
+		Root: d.root, HostPrefix: d.hostPrefix, Streams: map[string]api.Stream{}, JobIDs: map[string]string{}, GatewayJobIDs: map[string]string{},
+	}}
+}
+
+func writeGoldenArchive(t *testing.T, path string) {
+	w := newGoldenWriter(t)
+	d := w.deployment
 	w.setWallClockOffsets(goldenClockError)
 	w.engineer = d.startGroundNodes()
 	stopPayload := d.startSpacecraftWithAgent("sat-001")
@@ -223,6 +236,12 @@ func writeGoldenArchive(t *testing.T, path string) {
 		requireSuccess(t, err)
 		w.golden.Streams[label] = stream
 	}
+	w.writeArchive(path, stopPayload)
+}
+
+// writeArchive first stops the nodes and the payload.
+func (w *goldenWriter) writeArchive(path string, stopPayload func()) {
+	d, t := w.deployment, w.t
 	d.stopNodes(syscall.SIGTERM, slices.Sorted(maps.Keys(d.nodes))...)
 	stopPayload()
 	w.golden.StoppedAt = time.Now()

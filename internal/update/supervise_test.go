@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // behavior is what a slot's process does. It has a heartbeat from startTime on, and crashes at crashTime unless that is zero.
@@ -214,4 +217,22 @@ func TestUpdateThatEndsInRescueModeIsReportedAsFailed(t *testing.T) {
 	m.startProcess(CauseStart)
 	m.requireOutcome(s, protocol.StatusFailed, []byte("two"))
 	m.requireOutcome(newSender(t, 3, []byte("three"), nil, ""), protocol.StatusOK, []byte("three"))
+}
+
+// The directory has the store of release 0.4 after newUpdatedMachine, and a fallback from "two" to "one".
+func TestStoreOfEarlierReleaseKeepsItsSlotsAndOutcomes(t *testing.T) {
+	const directory = "testdata/slots-0.4"
+	m := newMachine(t)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		data, readErr := os.ReadFile(filepath.Join(directory, entry.Name()))
+		err = errors.Join(err, readErr, vfs.AtomicFile{FS: m.disk, Name: entry.Name()}.Save(data))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireExecutables(t, m.superviseFor(time.Minute, nil), firstDigest)
+	m.startProcess(CauseStart)
+	m.requireOutcome(newSender(t, 1, []byte("one"), nil, ""), protocol.StatusOK, []byte("two"))
+	m.requireOutcome(newSender(t, 3, []byte("three"), []byte("two"), ""), protocol.StatusOK, []byte("three"))
 }
