@@ -81,6 +81,9 @@ type planner struct {
 // PlanMoves changes at most one replica of each group. Groups leave dead and
 // draining gateways first. Only a cluster at rest is balanced by daily load, one group at a time.
 func PlanMoves(state ClusterState) Moves {
+	if reductions := planPairReductions(state); len(reductions) > 0 {
+		return Moves{Placements: reductions}
+	}
 	p := newPlanner(state)
 	if repairs := p.planRepairs(); len(repairs) > 0 {
 		return Moves{Placements: repairs}
@@ -119,20 +122,38 @@ func PlanMoves(state ClusterState) Moves {
 }
 
 // PlanClockSources returns a placement of the control group with a live majority, which cluster time needs for its start, or nil if it has one or none exists.
-// The group's voters can elect a leader without a majority of its placement: during a move, and after a demotion or a recovery override.
-// It drops only silent gateways that do not vote, and adds only live ones that do.
 func PlanClockSources(state ClusterState) []fleet.Placement {
-	placed, voters := state.View.Registry.GetPlacement(fleet.ControlGroup).Replicas, state.Members[fleet.ControlGroup].Voters
-	replicas := slices.DeleteFunc(slices.Clone(placed), func(name string) bool { return !slices.Contains(voters, name) && !slices.Contains(state.Live, name) })
-	for _, name := range voters {
-		if !slices.Contains(replicas, name) && slices.Contains(state.Live, name) {
+	return state.followVoters(*state.View.Registry.GetPlacement(fleet.ControlGroup))
+}
+
+// planPairReductions removes the lost gateway from each placement of two whose group continues with the other alone.
+// No move could replace it, because a gateway counts as dead only while the placements have a quorum.
+func planPairReductions(state ClusterState) (placements []fleet.Placement) {
+	for _, placement := range state.View.Registry.Groups {
+		if len(placement.Replicas) == 2 {
+			placements = append(placements, state.followVoters(placement)...)
+		}
+	}
+	return placements
+}
+
+// followVoters gives placement a live majority, or returns nil. A group's voters can elect a leader without a majority of its placement:
+// during a move, and after a demotion or a recovery override. It drops only silent gateways that do not vote, and adds only live ones that do.
+func (s *ClusterState) followVoters(placement fleet.Placement) []fleet.Placement {
+	placed, members := placement.Replicas, s.Members[placement.Group]
+	replicas := slices.DeleteFunc(slices.Clone(placed), func(name string) bool {
+		return !slices.Contains(members.Voters, name) && !slices.Contains(s.Live, name)
+	})
+	for _, name := range members.Voters {
+		if !slices.Contains(replicas, name) && slices.Contains(s.Live, name) {
 			replicas = append(replicas, name)
 		}
 	}
-	if state.hasLiveMajority(placed) || !state.hasLiveMajority(replicas) || len(replicas) < shardReplicaCount || len(replicas) > maxControlReplicaCount {
+	isTooSmall := len(replicas) < shardReplicaCount && len(placed) >= shardReplicaCount
+	if len(members.Voters) == 0 || s.hasLiveMajority(placed) || !s.hasLiveMajority(replicas) || isTooSmall || len(replicas) > maxControlReplicaCount {
 		return nil
 	}
-	return []fleet.Placement{{Group: fleet.ControlGroup, Replicas: replicas}}
+	return []fleet.Placement{{Group: placement.Group, Replicas: replicas}}
 }
 
 func (s *ClusterState) hasLiveMajority(names []string) bool {

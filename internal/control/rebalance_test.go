@@ -166,6 +166,8 @@ func TestClockSourcesFollowTheVotersOnlyWithoutALiveMajority(t *testing.T) {
 		"live majority":                {"abcd", "abc", "abc", ""},
 		"voters without a majority":    {"abcd", "abcd", "cd", ""},
 		"fewer than three would stay":  {"abc", "a", "a", ""},
+		"override of a pair":           {"ab", "a", "a", "a"},
+		"pair of voters":               {"ab", "ab", "a", ""},
 		"more than five would be kept": {"abcde", "abcdefg", "defg", ""},
 	} {
 		state := ClusterState{Live: strings.Split(test.live, ""), Members: map[fleet.GroupID]GroupMembers{fleet.ControlGroup: {Voters: strings.Split(test.voters, "")}}}
@@ -177,6 +179,15 @@ func TestClockSourcesFollowTheVotersOnlyWithoutALiveMajority(t *testing.T) {
 		if actual != test.expected {
 			t.Errorf("%s: replicas = %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestPairLosesAGatewayOnlyIfItsLeaderCommitsAlone(t *testing.T) {
+	state := ClusterState{Live: []string{"a"}, Members: map[fleet.GroupID]GroupMembers{0: {Voters: []string{"a", "b"}}, 1: {Voters: []string{"a"}, Learners: []string{"b"}}}}
+	pair := []string{"b", "a"}
+	state.View.Registry = fleet.NewRegistry(fleet.Records{Groups: []fleet.Placement{{Group: 0, Replicas: pair}, {Group: 1, Replicas: pair}, {Group: 2, Replicas: pair}}})
+	if actual := PlanMoves(state).Placements; len(actual) != 1 || actual[0].Group != 1 || !slices.Equal(actual[0].Replicas, []string{"a"}) {
+		t.Errorf("placements = %+v, expected group 1 on gateway a", actual)
 	}
 }
 

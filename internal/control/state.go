@@ -72,6 +72,8 @@ type Command struct {
 	TrafficMark fleet.Time `cbor:",omitempty"`
 	// TrafficRun accompanies TrafficMark, as TrafficMark.Run.
 	TrafficRun uint64 `cbor:",omitempty"`
+	// SoleCommits has the latest commits of the shards whose only voter is the proposer. It excludes every change but TrafficMark.
+	SoleCommits SoleCommits `cbor:",omitempty"`
 	// LaterStations also excludes the other changes. They have proved that this log is an old copy.
 	LaterStations []string `cbor:",omitempty"`
 	// TracksJoins says that the replicas of the shards that the command adds commit a Join before they vote.
@@ -153,7 +155,8 @@ func (s *State) Apply(command Command) (Result, error) {
 		s.recordOverride(command)
 	case command.SupersededRevision != 0:
 		s.skipSupersededRevision(command.SupersededRevision)
-	case command.TrafficMark != 0:
+	case command.TrafficMark != 0 || command.SoleCommits != nil:
+		s.recordSoleCommits(command.SoleCommits)
 		s.recordMark(TrafficMark{Run: command.TrafficRun, Time: command.TrafficMark})
 	case command.LaterStations != nil:
 		s.recordLaterStations(command.LaterStations)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -16,14 +17,36 @@ type TrafficMark struct {
 	Time fleet.Time
 }
 
-// markHistory decides whether a log has a mark. Its slices are immutable.
+// LogPosition identifies an entry of a shard's log.
+type LogPosition struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Index uint64
+}
+
+// SoleCommits has, by shard, the last entry that is known to have been committed by a sole voter.
+type SoleCommits map[fleet.GroupID]LogPosition
+
+// markHistory decides whether a log has a mark. Its slices and its map are immutable.
 type markHistory struct {
 	// Runs has the last mark of each process, oldest first.
 	Runs []TrafficMark `cbor:",omitempty"`
 	// Horizon is the time up to which a missing mark proves nothing, because of a restore, an override or maxMarkedRunCount.
 	Horizon fleet.Time `cbor:",omitempty"`
 	// LaterStations have proved a rollback since the last override.
-	LaterStations []string `cbor:",omitempty"`
+	LaterStations []string    `cbor:",omitempty"`
+	SoleCommits   SoleCommits `cbor:",omitempty"`
+}
+
+// GetSoleCommits returns the merged Command.SoleCommits. The result is read-only.
+func (s *State) GetSoleCommits() SoleCommits { return s.marks.SoleCommits }
+
+func (s *State) recordSoleCommits(commits SoleCommits) {
+	if len(commits) > 0 {
+		merged := SoleCommits{}
+		maps.Copy(merged, s.marks.SoleCommits)
+		maps.Copy(merged, commits)
+		s.marks.SoleCommits = merged
+	}
 }
 
 // GetLatestMarkTime returns the time that the next mark must exceed.

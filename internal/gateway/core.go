@@ -109,7 +109,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
-		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership,
+		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership, IsSoleVoter: func() bool { return core.Replication.IsSoleVoter(fleet.ControlGroup) },
 		GetShardLeader: func(id fleet.GroupID) string { return core.getRouter(id).GetLeader(id) },
 	})
 	if config.IsSeedUsed || fleet.GetGeneration(config.Seed.Records.Version) > 0 { // The cluster has run, so the stations may have kept its time.
@@ -130,7 +130,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled, GetSilenceAllowance: core.getSilenceAllowance,
 		IsSaturated: core.wasRecentlySaturated, MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
-		OnlyCopyMarker: config.OnlyCopyMarker, Sleep: config.Sleep,
+		OnlyCopyMarker: config.OnlyCopyMarker, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
 	})
 	if err != nil {
 		return nil, err

@@ -124,13 +124,15 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 
 func (c *Core) describeGroups(status *api.Status) {
 	localStates := map[fleet.GroupID]replication.ReplicaState{}
-	var leaderless, onlyLogs []fleet.GroupID
+	var leaderless, onlyLogs, rolledBack []fleet.GroupID
 	var awaited []string
 	var hasEmptyReplica bool
 	for _, replica := range c.Replication.GetStatus() {
 		localStates[replica.Group], awaited = replica.State, append(awaited, replica.Awaited...)
 		hasEmptyReplica = hasEmptyReplica || replica.IsEmpty && len(replica.Awaited) > 0
-		if replica.HasOnlyLog {
+		if replica.IsRolledBack {
+			rolledBack = append(rolledBack, replica.Group)
+		} else if replica.HasOnlyLog {
 			onlyLogs = append(onlyLogs, replica.Group)
 		}
 	}
@@ -146,6 +148,10 @@ func (c *Core) describeGroups(status *api.Status) {
 	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
 	incompatible := c.describeIncompatiblePeers(status)
 	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying, hasEmptyReplica)
+	if len(rolledBack) > 0 {
+		remedy := "start it on its current disk, or continue without those commits with `passvpn cluster override-recovery " + c.config.Name + "`"
+		addProblem(status, api.SeverityError, "gateway_rolled_back", remedy, "the disk of %s lacks commits that it made as the only voter of groups %v", c.config.Name, rolledBack)
+	}
 	if len(onlyLogs) > 0 && len(incompatible) == 0 {
 		remedy := "start every gateway; only if this lasts while all of them run, run `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "%s has the logs of groups %v, and the gateways that have answered have none", c.config.Name, onlyLogs)

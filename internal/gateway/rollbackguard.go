@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -50,12 +52,15 @@ func (g *rollbackGuard) buildAuthorizer(registry *fleet.Registry, isCurrent bool
 	}
 }
 
-// countShardCommits sums the applied indexes of this gateway's shards.
-func (c *Core) countShardCommits() (count uint64) {
-	for _, replica := range c.Replication.GetStatus() {
-		if replica.Group != fleet.ControlGroup {
-			count += replica.AppliedIndex
-		}
+func (c *Core) listSoleCommits() control.SoleCommits {
+	commits := control.SoleCommits{}
+	for id, commit := range c.Replication.ListSoleCommits() {
+		commits[id] = control.LogPosition{Term: commit.Term, Index: commit.Index}
 	}
-	return count
+	return commits
+}
+
+func (c *Core) getWitnessedCommit(id fleet.GroupID) (raftlog.Position, bool) {
+	commit, isKnown := c.Control.GetWitnessedCommit(id)
+	return raftlog.Position{Term: commit.Term, Index: commit.Index}, isKnown
 }

@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.HasQuorum, Lifetime: lifetime})
-	core.Control.EnableStationWait(core.countShardCommits, stopLoop)
+	core.Control.EnableStationWait(core.listSoleCommits, stopLoop)
 	core.Control.StartChangeLog(pki.GeneratePrivateKey())
 	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
 	core.followPeers(runtime.Transport, config.Peers, guard)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -143,6 +144,8 @@ type testCluster struct {
 	// joinRecords, if not nil, stands for the control group's record of the replicas that have not joined.
 	joinRecords   map[fleet.GroupID][]string
 	isJoinBlocked bool
+	// witnessedCommits, if not nil, stands for the control group's record of the sole voters' commits.
+	witnessedCommits map[fleet.GroupID]raftlog.Position
 	// divergedNode may apply commands that an override has lost.
 	divergedNode *testNode
 }
@@ -227,6 +230,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		}
 		if c.joinRecords != nil {
 			config.JoinGroups = c.buildJoinFunction(node)
+		}
+		if c.witnessedCommits != nil {
+			config.GetWitnessedCommit = func(id fleet.GroupID) (raftlog.Position, bool) { return c.witnessedCommits[id], true }
 		}
 		if c.hasMachineLoops {
 			machineLoop := node.loop.NewChild()

@@ -57,6 +57,9 @@ type Config struct {
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool
+	// GetWitnessedCommit, if not nil, returns the last of a shard's ListSoleCommits before this process, or the zero value.
+	// Call SetPlacements when isKnown becomes true.
+	GetWitnessedCommit func(fleet.GroupID) (commit raftlog.Position, isKnown bool)
 	// JoinGroups, if not nil, durably records that this node may vote in the groups. It passes done, on Loop, the replicas
 	// of each group's first placement that had no such record before, or fewer of them, and none of a group that has moved.
 	JoinGroups func(groups []fleet.GroupID, done func(unjoined map[fleet.GroupID][]string, err error))
@@ -278,6 +281,8 @@ type GroupStatus struct {
 	Awaited []string
 	// HasOnlyLog says that a recovering replica has a log, and waits because every voter has answered without one.
 	HasOnlyLog bool
+	// IsRolledBack says that a recovering replica lacks commits that it made as the only voter, and waits for an override.
+	IsRolledBack bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
 	// IsRebuilding says that the replica lacks entries or bodies, and waits for no silent voter. A leader can lack bodies too.
@@ -304,6 +309,9 @@ func (h *Host) GetStatus() []GroupStatus {
 		case g.node == nil:
 			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
 			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
+			if len(status.Awaited) == 0 && !g.recovery.isStarting {
+				_, status.IsRolledBack = g.checkSoleCopy()
+			}
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))
 		case g.isOtherVoterLost():
@@ -311,7 +319,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		case !g.mayCampaign() || !g.isComplete():
 			status.State = StateRebuilding
 		}
-		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && len(status.Awaited) == 0 ||
+		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && len(status.Awaited) == 0 && !status.IsRolledBack ||
 			status.State == StateLeader && !g.isComplete()
 		statuses = append(statuses, status)
 	}

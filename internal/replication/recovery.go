@@ -314,6 +314,9 @@ func (g *group) tryFinishRecovery() {
 	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
 		return
 	}
+	if mayStart, _ := g.checkSoleCopy(); !mayStart && !state.isOverridden {
+		return
+	}
 	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.
 	isForced := state.isOverridden && g.listPlacedIDs()[0] == g.host.id && len(g.listAwaitedVoters()) == 0
 	isNewGroup := g.storage.GetLast().Index == 0 && (g.host.placements[g.id].Epoch <= 1 || isForced)

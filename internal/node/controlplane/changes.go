@@ -34,7 +34,7 @@ const catchUpTimeout = 5 * time.Second
 // The command may be proposed more than once, so it needs a RequestID.
 func (s *Service) SubmitCommand(command control.Command, done func(control.Result, error)) {
 	options := rpc.Options{Body: wire.Encode(command), Timeout: callTimeout}
-	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, err error) {
+	proposeMethod.Call(s.config.Router, fleet.ControlGroup, proposeRequest{}, options, func(reply response, _ []byte, err error) {
 		done(reply.Result, reply.getError(err))
 	})
 }
@@ -126,7 +126,7 @@ func (s *Service) GetPlanVersion(ctx context.Context, version uint64) (*plan.Pla
 func (s *Service) commitCommand(ctx context.Context, command control.Command) (control.Result, error) {
 	command.Time = s.config.Clock.Now()
 	options := rpc.Options{Body: wire.Encode(command), Timeout: callTimeout}
-	reply, _, err := invokeMethod(ctx, s, proposeMethod, struct{}{}, options)
+	reply, _, err := invokeMethod(ctx, s, proposeMethod, proposeRequest{}, options)
 	if err != nil {
 		return control.Result{}, err
 	}

@@ -76,8 +76,9 @@ func startService(t *testing.T, name string, nodeLoop loop.Loop, memory *transpo
 	network, registry := memory.AddNode(transport.Peer{Name: name, Role: fleet.RoleGateway}, nodeLoop), fleet.NewRegistry(seed.Records)
 	service := New(Config{
 		Name: name, Loop: nodeLoop, Network: network, Store: &memoryStore{}, Seed: seed, Logger: discardLogger,
-		Clock:  fleet.ClockFunc(func() fleet.Time { return testNow }),
-		Router: rpc.NewRouter(rpc.Config{Name: name, Loop: nodeLoop, Network: network, Random: rand.New(rand.NewPCG(1, uint64(nodeLoop.Now()))), GetRegistry: func() *fleet.Registry { return registry }}),
+		IsSoleVoter: func() bool { return name == leaderName },
+		Clock:       fleet.ClockFunc(func() fleet.Time { return testNow }),
+		Router:      rpc.NewRouter(rpc.Config{Name: name, Loop: nodeLoop, Network: network, Random: rand.New(rand.NewPCG(1, uint64(nodeLoop.Now()))), GetRegistry: func() *fleet.Registry { return registry }}),
 	})
 	if name == leaderName {
 		group := &localGroup{loop: nodeLoop}

@@ -35,7 +35,7 @@ func TestUnknownCommandIsNotProposed(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.leader.machine.group = &haltingGroup{} // Its Propose panics.
 	var actual response
-	proposeMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, struct{}{}, rpc.Options{Body: unknownCommand}, func(reply response, _ []byte, _ error) { actual = reply })
+	proposeMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, proposeRequest{}, rpc.Options{Body: unknownCommand}, func(reply response, _ []byte, _ error) { actual = reply })
 	if cluster.RunFor(time.Second); actual.Error == nil {
 		t.Errorf("response = %+v, expected an error", actual)
 	}

@@ -42,7 +42,7 @@ func FuzzLeaderCall(f *testing.F) {
 		if router, options := cluster.leader.config.Router, (rpc.Options{Body: body}); isPlanChange {
 			changePlanMethod.Call(router, fleet.ControlGroup, "request", options, done)
 		} else {
-			proposeMethod.Call(router, fleet.ControlGroup, struct{}{}, options, done)
+			proposeMethod.Call(router, fleet.ControlGroup, proposeRequest{}, options, done)
 		}
 		if cluster.RunFor(time.Second); actual == nil || actual.Error != nil && !bytes.Equal(before, cluster.leader.machine.Snapshot()()) {
 			t.Fatalf("the response is %+v, expected success, or an error without a change", actual)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// The body of proposeMethod is an encoded control.Command, which the leader checks and proposes unchanged.
-	proposeMethod rpc.Method[struct{}, response] = "control.propose"
+	proposeMethod rpc.Method[proposeRequest, response] = "control.propose"
 	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the body,
 	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
@@ -26,10 +26,16 @@ const (
 	clockPollInterval  = 50 * time.Millisecond
 )
 
+type proposeRequest struct {
+	// StartingGateway is set in the barrier that a gateway sends at its start. The response then has SoleCommits.
+	StartingGateway string `cbor:",omitempty"`
+}
+
 type response struct {
-	Result   control.Result
-	Error    *remoteError          `cbor:",omitempty"`
-	Versions []control.PlanVersion `cbor:",omitempty"`
+	Result      control.Result
+	Error       *remoteError          `cbor:",omitempty"`
+	Versions    []control.PlanVersion `cbor:",omitempty"`
+	SoleCommits control.SoleCommits   `cbor:",omitempty"`
 }
 
 // remoteError is an error of package control in transit. Cause is the text of its sentinel.
@@ -240,6 +246,9 @@ func (m *machine) serveIfCurrent() {
 	config.Router.Serve(fleet.ControlGroup, fence)
 }
 
+// isServing reports whether this replica leads, and has executed the entries of earlier terms.
+func (m *machine) isServing() bool { return m.planQueue != nil && m.unservedFence == nil }
+
 func (m *machine) StopLeading() {
 	if m.unservedFence == nil {
 		m.service.config.Router.Resign(fleet.ControlGroup)
@@ -247,7 +256,7 @@ func (m *machine) StopLeading() {
 	m.unservedFence, m.planQueue = nil, nil
 }
 
-func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
+func (s *Service) handlePropose(call *rpc.Incoming[proposeRequest, response]) {
 	// A committed command that cannot be decoded would halt every replica.
 	command, err := decodeCommand(call.Body)
 	if err == nil {
@@ -259,8 +268,16 @@ func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 	}
 	s.machine.group.Propose(call.Body, nil, func(result any, err error) {
 		// After a loss of leadership the caller repeats the call to the next leader.
-		if err == nil {
-			result.(*pendingEntry).done = func(reply response) { call.Reply(reply, nil) }
+		if err != nil {
+			return
+		}
+		result.(*pendingEntry).done = func(reply response) {
+			if gateway := call.Request.StartingGateway; gateway != "" {
+				reply.SoleCommits = s.machine.state.GetSoleCommits()
+				s.answerStartBarrier(gateway, func() { call.Reply(reply, nil) })
+			} else {
+				call.Reply(reply, nil)
+			}
 		}
 	})
 }

@@ -94,7 +94,7 @@ func TestProposedFragmentIsRejected(t *testing.T) {
 	cluster := newTestCluster(t)
 	var actual response
 	options := rpc.Options{Body: []byte{flagFragment | flagFirst}}
-	proposeMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) { actual = reply })
+	proposeMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, proposeRequest{}, options, func(reply response, _ []byte, _ error) { actual = reply })
 	if cluster.RunFor(time.Second); actual.Error == nil || cluster.leader.machine.fragments != nil {
 		t.Errorf("response = %+v with fragments %v, expected an error and no fragment", actual, cluster.leader.machine.fragments)
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Router     *rpc.Router
 	// GetShardLeader returns the gateway that serves a shard, or "".
 	GetShardLeader func(fleet.GroupID) string
+	// IsSoleVoter reports whether this gateway's log of the control group names no other voter. Only EnableStationWait needs it.
+	IsSoleVoter func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -65,6 +67,11 @@ type Service struct {
 	stationReports map[string]message
 	stationWait    atomic.Pointer[fleet.StationWait]
 	isWaitEnded    bool
+	// deferredBarriers has the reply to each gateway that has started during the wait.
+	deferredBarriers map[string]func()
+	// witnessedCommits is from the reply to sendBarrier, once hasStartBarrier.
+	witnessedCommits control.SoleCommits
+	hasStartBarrier  bool
 	// onRollback is that of EnableStationWait.
 	onRollback func(error)
 }
@@ -170,7 +177,11 @@ func (s *Service) isPreferredSource(gateway string) bool {
 // It repeats while the view is above the result, because an override may have lost that view (machine.checkRevision).
 func (s *Service) sendBarrier() {
 	options := rpc.Options{Body: wire.Encode(control.Command{})}
-	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) {
+	proposeMethod.Call(s.config.Router, fleet.ControlGroup, proposeRequest{StartingGateway: s.config.Name}, options, func(reply response, _ []byte, err error) {
+		if !s.hasStartBarrier && reply.getError(err) == nil {
+			s.witnessedCommits, s.hasStartBarrier = reply.SoleCommits, true
+			s.notifyTimer.Reset(0)
+		}
 		if revision := reply.Result.GetRevision(); revision != 0 && revision < s.GetView().GetRevision() && !s.IsCurrent() {
 			s.config.Loop.NewTimer(s.sendBarrier).Reset(startupSubscribeInterval)
 		} else {

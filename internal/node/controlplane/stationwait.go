@@ -2,7 +2,6 @@ package controlplane
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -13,10 +12,18 @@ import (
 // EnableStationWait keeps the view of a restarted sole voter from becoming current until a read quorum of stations has reported,
 // and no station has reported a later revision or a lost traffic mark. Call it before the loop runs.
 // If a station proves a rollback after that wait, onRollback must end the process. The next one waits for an override.
-func (s *Service) EnableStationWait(countShardCommits func() uint64, onRollback func(error)) {
-	s.startTrafficMarks(countShardCommits)
-	s.stationReports, s.onRollback = map[string]message{}, onRollback
+func (s *Service) EnableStationWait(listSoleCommits func() control.SoleCommits, onRollback func(error)) {
+	s.startTrafficMarks(listSoleCommits)
+	s.OnChange(s.answerDeferredBarriers)
+	s.stationReports, s.deferredBarriers, s.onRollback = map[string]message{}, map[string]func(){}, onRollback
 	s.mayBecomeCurrent = func() bool {
+		// Another gateway's notice can precede the replay of this one's log, which has the marks.
+		if s.needsStationReports() && !s.machine.isServing() {
+			return false
+		}
+		if !s.config.IsSoleVoter() { // Its peers have confirmed its disk.
+			s.stationReports = nil
+		}
 		wait := s.computeStationWait()
 		previous := s.stationWait.Swap(wait)
 		if wait != nil && previous == nil {
@@ -47,11 +54,25 @@ func (s *Service) needsStationReports() bool {
 
 // checksStationReports is false during a suspension, whose replay has its own read quorum.
 func (s *Service) checksStationReports() bool {
-	return s.stationReports != nil && !s.GetRegistry().Recovery.IsSuspended() && s.isSoleVoter()
+	return s.stationReports != nil && !s.GetRegistry().Recovery.IsSuspended() && s.config.IsSoleVoter()
 }
 
-func (s *Service) isSoleVoter() bool {
-	return slices.Equal(s.ListControlGateways(), []string{s.config.Name})
+// answerStartBarrier lets no other gateway become current from this one's log before the stations have confirmed that log.
+func (s *Service) answerStartBarrier(gateway string, sendReply func()) {
+	if gateway != s.config.Name && s.needsStationReports() {
+		s.deferredBarriers[gateway] = sendReply
+	} else {
+		sendReply()
+	}
+}
+
+func (s *Service) answerDeferredBarriers() {
+	if !s.needsStationReports() {
+		for _, sendReply := range s.deferredBarriers {
+			sendReply()
+		}
+		clear(s.deferredBarriers)
+	}
 }
 
 // recordStationReport also checks each station's first report after the wait. A mark has no write quorum, so the read quorum can miss it.

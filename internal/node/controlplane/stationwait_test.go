@@ -10,13 +10,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
+func listNoCommits() control.SoleCommits { return nil }
+
 // restartLeader starts the only voter again from snapshot, with EnableStationWait.
 // The result gets the error with which the process would exit.
 func (c *testCluster) restartLeader(snapshot []byte) (exitErr *error) {
 	exitErr = new(error)
 	c.leader.config.Loop.(interface{ Kill() }).Kill()
 	c.leader = startService(c.t, leaderName, c.NewLoop(), c.memory, func(service *Service) {
-		service.EnableStationWait(func() uint64 { return 0 }, func(err error) { *exitErr = err })
+		service.EnableStationWait(listNoCommits, func(err error) { *exitErr = err })
 		if err := service.machine.Restore(snapshot); err != nil {
 			c.t.Fatal(err)
 		}
@@ -27,7 +29,7 @@ func (c *testCluster) restartLeader(snapshot []byte) (exitErr *error) {
 
 // markTraffic lets the leader see one commit of a shard.
 func (c *testCluster) markTraffic() {
-	c.leader.startTrafficMarks(func() uint64 { return 1 })
+	c.leader.startTrafficMarks(func() control.SoleCommits { return control.SoleCommits{1: {Term: 1, Index: 7}} })
 	c.RunFor(2 * trafficMarkInterval)
 }
 
@@ -125,5 +127,55 @@ func TestClusterWithoutAChangeLogStartsOne(t *testing.T) {
 	cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
 	if cluster.RunFor(time.Minute); len(cluster.station.GetRegistry().ChangeLog) != 2 {
 		t.Errorf("the station has %d changes, expected 2", len(cluster.station.GetRegistry().ChangeLog))
+	}
+}
+
+func TestFormerSoleVoterDistributesNoMark(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.markTraffic()
+	cluster.leader.config.IsSoleVoter = func() bool { return false }
+	cluster.RunFor(time.Second)
+	later := control.TrafficMark{Run: 1, Time: testNow.Add(time.Hour)}
+	cluster.station.mark.recordMark(later)
+	if cluster.RunFor(5 * time.Second); cluster.station.mark.latest != later {
+		t.Errorf("the station has the mark %v, expected %v", cluster.station.mark.latest, later)
+	}
+}
+
+func TestGatewayThatIsPlacedAloneButDoesNotVoteChecksNoMark(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 2})
+	cluster.RunFor(5 * time.Second)
+	snapshot := cluster.leader.machine.Snapshot()()
+	cluster.markTraffic()
+	cluster.leader.config.Loop.(interface{ Kill() }).Kill()
+	service := startService(t, leaderName, cluster.NewLoop(), cluster.memory, func(service *Service) {
+		service.config.IsSoleVoter = func() bool { return false }
+		service.EnableStationWait(listNoCommits, func(err error) { t.Error(err) })
+		if err := service.machine.Restore(snapshot); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if cluster.RunFor(time.Minute); !service.IsCurrent() {
+		t.Errorf("the gateway waits for %+v, expected no wait", service.GetStationWait())
+	}
+}
+
+func TestStartingGatewayLearnsTheSoleCommitsOnlyFromAConfirmedLog(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 2})
+	cluster.RunFor(5 * time.Second)
+	cluster.markTraffic()
+	cluster.stationLoop.Kill()
+	cluster.restartLeader(cluster.leader.machine.Snapshot()())
+	other := startService(t, outsideName, cluster.NewLoop(), cluster.memory)
+	cluster.RunFor(time.Minute)
+	if _, isKnown := other.GetWitnessedCommit(1); isKnown {
+		t.Fatal("isKnown is true during the leader's wait for the stations")
+	}
+	cluster.restartStation()
+	cluster.RunFor(time.Minute)
+	if commit, isKnown := other.GetWitnessedCommit(1); !isKnown || commit.Index != 7 || !other.IsCurrent() {
+		t.Errorf("GetWitnessedCommit = %v, %t, and IsCurrent = %t, expected index 7, true and true", commit, isKnown, other.IsCurrent())
 	}
 }

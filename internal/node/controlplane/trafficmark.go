@@ -4,42 +4,61 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // A view's revision reveals only a rollback that loses a registry or plan change, and only until the next such change. So a sole voter
 // also commits a traffic mark after its other commits, and the stations store it. A disk that lacks a station's mark is old.
+// The control group does the same for the sole voter of a shard.
 
 const trafficMarkInterval = 250 * time.Millisecond
 
-// startTrafficMarks commits a mark in each interval in which countShardCommits or the revision has changed, while this gateway serves as the sole voter.
-func (s *Service) startTrafficMarks(countShardCommits func() uint64) {
-	var markedCount uint64
+// startTrafficMarks commits, in each interval, the changes of listSoleCommits. While this gateway is the
+// control group's sole voter, it adds a mark to those, and also commits one after a change of the revision.
+func (s *Service) startTrafficMarks(listSoleCommits func() control.SoleCommits) {
+	var markedRevision uint64
 	var isSubmitting bool
-	run := rand.Uint64()
+	run, recorded := rand.Uint64(), control.SoleCommits{}
 	loop.StartTicker(s.config.Loop, trafficMarkInterval, func() {
-		if isSubmitting || !s.IsCurrent() || !s.isSoleVoter() || s.machine == nil {
+		isSoleVoter := s.config.IsSoleVoter()
+		if !isSoleVoter { // The stations would take this mark for that of a later sole voter.
+			markedRevision, s.distributor.trafficMark = 0, control.TrafficMark{}
+		}
+		if isSubmitting || !s.IsCurrent() {
 			return
 		}
-		count := countShardCommits() + s.GetView().GetRevision()
-		if count == markedCount {
+		command, revision := control.Command{SoleCommits: listSoleCommits()}, s.GetView().GetRevision()
+		maps.DeleteFunc(command.SoleCommits, func(id fleet.GroupID, commit control.LogPosition) bool { return recorded[id] == commit })
+		if len(command.SoleCommits) == 0 && (!isSoleVoter || revision == markedRevision) {
 			return
 		}
-		// A time, unlike a count, exceeds the marks from before a restore or an override.
-		markTime := max(s.config.Clock.Now(), s.machine.state.GetLatestMarkTime()+1)
+		if isSoleVoter {
+			// A time, unlike a count, exceeds the marks from before a restore or an override.
+			command.TrafficMark, command.TrafficRun = max(s.config.Clock.Now(), s.machine.state.GetLatestMarkTime()+1), run
+		}
 		isSubmitting = true
-		s.SubmitCommand(control.Command{TrafficMark: markTime, TrafficRun: run}, func(_ control.Result, err error) {
-			if isSubmitting = false; err == nil {
-				markedCount, s.distributor.trafficMark = count, control.TrafficMark{Run: run, Time: markTime}
+		s.SubmitCommand(command, func(_ control.Result, err error) {
+			if isSubmitting = false; err != nil {
+				return
+			}
+			if maps.Copy(recorded, command.SoleCommits); isSoleVoter {
+				markedRevision, s.distributor.trafficMark = revision, control.TrafficMark{Run: run, Time: command.TrafficMark}
 				s.distributor.notifySubscribers()
 			}
 		})
 	})
+}
+
+// GetWitnessedCommit returns the entry of shard id in the control group's control.SoleCommits, as of the start of this process.
+func (s *Service) GetWitnessedCommit(id fleet.GroupID) (commit control.LogPosition, isKnown bool) {
+	return s.witnessedCommits[id], s.hasStartBarrier
 }
 
 // markFile keeps a station's latest traffic mark. A disk error is only logged, since other stations and the memory have it too.
