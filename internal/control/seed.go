@@ -17,9 +17,16 @@ type Bootstrap struct {
 	// Horizon is how far the plan is known. 0 means the latest end in Contacts.
 	Horizon fleet.Time      `json:"horizon,omitempty"`
 	History RegistryHistory `json:"history,omitzero"`
-	// IdempotencyKeys is a list of custody.KeyRecord, which the shards restore.
+	// IdempotencyKeys is a list of custody.KeyRecord, which the shards restore. It can exceed the memory,
+	// so readers and writers keep only a placeholder here, and use package jsonarray.
 	IdempotencyKeys json.RawMessage `json:"idempotency_keys,omitempty"`
 }
+
+// The JSON keys that lead to Bootstrap.IdempotencyKeys, in a bootstrap file and in an api.Backup.
+var (
+	BootstrapKeysPath = []string{"idempotency_keys"}
+	BackupKeysPath    = []string{"content", "idempotency_keys"}
+)
 
 // RegistryHistory is what the current records do not show of earlier changes.
 type RegistryHistory struct {

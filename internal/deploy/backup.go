@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -12,14 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/node"
 )
-
-// BackupFile is a backup, with the authority of the cluster that made it.
-type BackupFile struct {
-	api.Backup
-	CACertificate string `json:"ca_certificate"`
-}
 
 // DecodeBackup returns the content of a backup, with its secrets.
 func (d *Deployment) DecodeBackup(backup api.Backup) (content control.Bootstrap, err error) {
@@ -44,18 +38,19 @@ func (d *Deployment) DecodeBackup(backup api.Backup) (content control.Bootstrap,
 	return content, nil
 }
 
-// readBackup returns the backup at path, with the directory's own registry if that is later. An empty path gives no plan.
-func (d *Directory) readBackup(path string) (content control.Bootstrap, err error) {
-	if path != "" {
+// readBackup returns the backup in file, with the directory's own registry if that is later, and the text of its keys or nil. A nil file gives no plan.
+func (d *Directory) readBackup(file *os.File) (content control.Bootstrap, keys *io.SectionReader, err error) {
+	if file != nil {
 		var backup BackupFile
-		if err := node.ReadJSONFile(path, &backup); err != nil {
-			return content, err
+		path := file.Name()
+		if backup, keys, err = decodeBackupFile(file); err != nil {
+			return content, nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if backup.CACertificate != d.Authority.Certificate {
-			return content, fmt.Errorf("%s belongs to another cluster than %s", path, d.path)
+			return content, nil, fmt.Errorf("%s belongs to another cluster than %s", path, d.path)
 		}
 		if content, err = d.DecodeBackup(backup.Backup); err != nil {
-			return content, fmt.Errorf("%s: %w", path, err)
+			return content, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	var latestEnd fleet.Time
@@ -72,7 +67,7 @@ func (d *Directory) readBackup(path string) (content control.Bootstrap, err erro
 			return registry.GetStation(contact.Station) == nil || registry.GetSpacecraftByName(contact.Spacecraft) == nil
 		})
 	}
-	return content, nil
+	return content, keys, nil
 }
 
 func listStationNames(records *fleet.Records) (names []string) {
@@ -84,8 +79,15 @@ func listStationNames(records *fleet.Records) (names []string) {
 
 // RestoreBackup writes gateway directories that seed an empty cluster from the backup at path.
 // gateways, unless nil, replaces the backup's, also in the directories of the stations and recorders.
-func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
-	content, err := d.readBackup(path)
+func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) (err error) {
+	var file *os.File
+	if path != "" {
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	content, keys, err := d.readBackup(file)
 	if err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	// Overdue leases start a grace period, for stations that have expired during the outage.
 	d.ClockOffset = -d.certificateLifetime / 2
 	for _, record := range records.Gateways {
-		err = errors.Join(err, d.writeGateway(&record, content))
+		err = errors.Join(err, d.writeGateway(&record, func(path string) error { return writeRestoredBootstrap(path, content, keys) }))
 	}
 	if gateways != nil {
 		err = errors.Join(err, d.UpdateSiteNodes())

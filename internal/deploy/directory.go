@@ -83,7 +83,7 @@ func InitializeDirectory(path string, file *FleetFile) (*Directory, error) {
 			if index := slices.IndexFunc(file.Recorders, func(entry RecorderEntry) bool { return entry.Name == name }); index >= 0 {
 				return d.WriteRecorder(registry.GetRecorder(name), file.Recorders[index].LimitBytes)
 			}
-			return d.writeNode(registry, name, control.Bootstrap{Records: d.Records})
+			return d.writeNode(registry, name, buildBootstrapWriter(control.Bootstrap{Records: d.Records}))
 		})
 	}
 	for _, account := range description.Accounts {

@@ -237,7 +237,10 @@ func TestRestoreKeepsOnlyAStatedHorizon(t *testing.T) {
 		requireSuccess(t, err)
 		path := filepath.Join(t.TempDir(), "backup.json")
 		requireSuccess(t, WriteJSONFile(path, BackupFile{api.Backup{Version: api.BackupVersion, Content: content}, directory.Authority.Certificate}))
-		restored, err := directory.readBackup(path)
+		file, err := os.Open(path)
+		requireSuccess(t, err)
+		restored, _, err := directory.readBackup(file)
+		requireSuccess(t, file.Close())
 		if requireSuccess(t, err); len(restored.Contacts) != 0 || restored.Horizon != expected {
 			t.Errorf("the backup has %d contacts and the horizon %d, expected none and %d", len(restored.Contacts), restored.Horizon, expected)
 		}

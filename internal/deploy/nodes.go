@@ -29,7 +29,14 @@ const bootstrapFile = "bootstrap.json"
 // WriteNode writes a node's directory from Records, with a new certificate for its key.
 // A gateway's bootstrap file names only its peers, because it joins a running cluster.
 func (d *Directory) WriteNode(name string) error {
-	return d.writeNode(fleet.NewRegistry(d.Records), name, d.buildPeerBootstrap())
+	return d.writeNode(fleet.NewRegistry(d.Records), name, buildBootstrapWriter(d.buildPeerBootstrap()))
+}
+
+// bootstrapWriter writes a gateway's bootstrap file.
+type bootstrapWriter func(path string) error
+
+func buildBootstrapWriter(bootstrap control.Bootstrap) bootstrapWriter {
+	return func(path string) error { return WriteJSONFile(path, bootstrap) }
 }
 
 func (d *Directory) buildPeerBootstrap() control.Bootstrap {
@@ -54,14 +61,24 @@ func (d *Directory) ReplaceUsedBootstrapFiles() error {
 // WriteNodeOffline is WriteNode for a cluster that may not have started yet.
 // It keeps the bootstrap file of InitializeDirectory or RestoreBackup, unless Records shows that the cluster has run since.
 func (d *Directory) WriteNodeOffline(name string) error {
-	var existing control.Bootstrap
-	if err := node.ReadJSONFile(filepath.Join(d.GetNodePath(name), bootstrapFile), &existing); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	existing, err := readBootstrapFile(filepath.Join(d.GetNodePath(name), bootstrapFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; correct or delete that file, and repeat the command", err)
 	}
 	if existing.HasOnlyPeers() || existing.Records.Version < d.Records.Version {
 		return d.WriteNode(name)
 	}
-	return d.writeNode(fleet.NewRegistry(d.Records), name, existing)
+	return d.writeNode(fleet.NewRegistry(d.Records), name, func(string) error { return nil })
+}
+
+// readBootstrapFile omits the idempotency keys.
+func readBootstrapFile(path string) (control.Bootstrap, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return control.Bootstrap{}, err
+	}
+	defer file.Close()
+	return gateway.DecodeBootstrapFile(file, checkKeyRecord)
 }
 
 // UpdateSiteNodes writes the directories of the stations and recorders again, so that one which is installed from its directory finds a registered gateway.
@@ -82,10 +99,10 @@ func (d *Directory) UpdateSiteNodes() error {
 	return nil
 }
 
-func (d *Directory) writeNode(registry *fleet.Registry, name string, bootstrap control.Bootstrap) error {
+func (d *Directory) writeNode(registry *fleet.Registry, name string, writeBootstrap bootstrapWriter) error {
 	switch {
 	case registry.GetGateway(name) != nil:
-		return d.writeGateway(registry.GetGateway(name), bootstrap)
+		return d.writeGateway(registry.GetGateway(name), writeBootstrap)
 	case registry.GetStation(name) != nil:
 		return d.writeStation(name)
 	case registry.GetRecorder(name) != nil:
@@ -131,8 +148,8 @@ func getListenAddress(advertised string) string {
 	return ":" + port
 }
 
-func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootstrap) error {
-	if err := WriteJSONFile(filepath.Join(d.GetNodePath(record.Name), bootstrapFile), bootstrap); err != nil {
+func (d *Directory) writeGateway(record *fleet.Gateway, writeBootstrap bootstrapWriter) error {
+	if err := writeBootstrap(filepath.Join(d.GetNodePath(record.Name), bootstrapFile)); err != nil {
 		return err
 	}
 	hosts := []string{"127.0.0.1"} // for the health check of a floating address

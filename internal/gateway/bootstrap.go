@@ -1,26 +1,24 @@
 package gateway
 
 import (
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
-	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
+	"github.com/kovarra-orbital/passvpn/internal/wire/jsonarray"
 )
 
 // startupState is what a gateway knows of its cluster without its data directory. The fields are as in CoreConfig.
 type startupState struct {
 	seed           *control.Seed
-	restoredKeys   map[fleet.GroupID][]custody.KeyRecord
+	restoredKeys   restoredKeyIndex
 	isSeedUsed     bool
 	membership     control.Membership
 	generationFile controlplane.Store
@@ -28,8 +26,8 @@ type startupState struct {
 }
 
 // readStartupState reads bootstrap_file and generation_file.
-func readStartupState(config *Config) (startupState, error) {
-	state, err := readBootstrap(config.BootstrapFile)
+func readStartupState(config *Config, bootstrapFile *os.File) (startupState, error) {
+	state, err := readBootstrap(bootstrapFile)
 	if err != nil || config.GenerationFile == "" {
 		return state, err
 	}
@@ -54,39 +52,39 @@ func hasLog(dataDirectory string) bool {
 	return len(segments) > 0
 }
 
-func readBootstrap(path string) (state startupState, err error) {
-	var bootstrap control.Bootstrap
-	if err := node.ReadJSONFile(path, &bootstrap); err != nil {
-		return state, err
-	}
-	var keys []custody.KeyRecord
-	state.seed, err = control.PrepareSeed(bootstrap)
-	if err == nil && bootstrap.IdempotencyKeys != nil {
-		err = json.Unmarshal(bootstrap.IdempotencyKeys, &keys)
+// DecodeBootstrapFile returns a bootstrap file without its idempotency keys, which it passes to visitKey.
+func DecodeBootstrapFile(file *os.File, visitKey jsonarray.Visitor) (bootstrap control.Bootstrap, err error) {
+	remainder, _, err := jsonarray.SplitDocument(file, control.BootstrapKeysPath, visitKey)
+	if err == nil {
+		err = node.DecodeJSON(remainder, &bootstrap)
 	}
 	if err != nil {
-		return state, fmt.Errorf("%s: %w", path, err)
+		return bootstrap, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	state.restoredKeys = server.GroupKeysByShard(keys, fleet.NewRegistry(state.seed.Records))
+	return bootstrap, nil
+}
+
+// readBootstrap keeps file in the result, to read the keys later.
+func readBootstrap(file *os.File) (state startupState, err error) {
+	var locations []keyLocation
+	bootstrap, err := DecodeBootstrapFile(file, func(element []byte, offset int64) error {
+		location, err := locateKey(element, offset)
+		locations = append(locations, location)
+		return err
+	})
+	if err != nil {
+		return state, err
+	}
+	if state.seed, err = control.PrepareSeed(bootstrap); err != nil {
+		return state, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	state.restoredKeys = newRestoredKeyIndex(file, locations, fleet.NewRegistry(state.seed.Records))
 	state.seed.Records.Recovery.RestoredKeyCounts = map[fleet.GroupID]int{}
-	for group, records := range state.restoredKeys {
-		state.seed.Records.Recovery.RestoredKeyCounts[group] = len(records)
+	for group, keys := range state.restoredKeys.byShard {
+		state.seed.Records.Recovery.RestoredKeyCounts[group] = len(keys)
 	}
 	if bootstrap.HasOnlyPeers() {
 		state.isSeedUsed, state.membership = true, control.ExtractMembership(&bootstrap.Records)
 	}
 	return state, nil
-}
-
-// getRestoredKeys implements server.Config.GetRestoredKeys. It ignores a bootstrap file from which this cluster did not start.
-func (c *Core) getRestoredKeys(group fleet.GroupID) (keys server.RestoredKeys, isKnown bool) {
-	return selectRestoredKeys(&c.config, c.Control.GetRegistry(), group)
-}
-
-func selectRestoredKeys(config *CoreConfig, registry *fleet.Registry, group fleet.GroupID) (keys server.RestoredKeys, isKnown bool) {
-	keys.ExpectedCount = registry.Recovery.RestoredKeyCounts[group]
-	if fleet.GetGeneration(registry.Version) == fleet.GetGeneration(config.Seed.Records.Version) {
-		keys.Records = config.RestoredKeys[group]
-	}
-	return keys, registry.Version != 0
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -51,8 +50,8 @@ type CoreConfig struct {
 	OpenHistoryTable      func(fleet.GroupID) history.Table
 	BusyWriterCount       int
 	MinHistoryBatchLength int
-	// RestoredKeys has the idempotency keys of Seed's backup.
-	RestoredKeys map[fleet.GroupID][]custody.KeyRecord
+	// restoredKeys has the idempotency keys of Seed's backup.
+	restoredKeys restoredKeyIndex
 	// IsSeedUsed and Membership are as in controlplane.Config.
 	IsSeedUsed bool
 	Membership control.Membership

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"runtime/pprof"
 	"slices"
@@ -48,7 +49,12 @@ const (
 
 // Run runs a gateway until ctx ends, and then hands over its leadership and its clients.
 func Run(ctx context.Context, config Config) error {
-	startup, err := readStartupState(&config)
+	bootstrapFile, err := os.Open(config.BootstrapFile)
+	if err != nil {
+		return err
+	}
+	defer bootstrapFile.Close()
+	startup, err := readStartupState(&config, bootstrapFile)
 	if err != nil {
 		return err
 	}
@@ -95,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		Name:  config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: cmp.Or(int(config.StreamLimit), computeStreamLimit(memoryLimitBytes)), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
-		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
+		IsSeedUsed: startup.isSeedUsed, restoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
 		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime,
 	})

@@ -294,7 +294,7 @@ func TestConcurrentRequestsWithOneJobIDStoreOneJob(t *testing.T) {
 func TestCancelledRetryOfARestoredJobStaysInDoubt(t *testing.T) {
 	f := startGapFixture(t)
 	requireSuccess(f.CreateJob(t.Context(), f.newPush("job", generateContent(1000, 1), f.payloads[0])))
-	restored := requireResult(decodeTransfer(requireResult(f.ExportJobs(t.Context()))[0].Job.Record))
+	restored := requireResult(decodeTransfer(requireResult(f.ExportJobs(t.Context(), 0))[0].Job.Record))
 	restored.JobID = "restored"
 	requireSuccess(f.saveTransfer(t.Context(), restored))
 	requireSuccess(f.RetryJob(t.Context(), requireResult(f.LoadJob(t.Context(), 1, restored.JobID)), Retry{Sender: testSender}))

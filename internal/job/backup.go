@@ -36,9 +36,9 @@ func (s *Service) dropSatisfiedDependency(ctx context.Context, t *Transfer) erro
 	return err
 }
 
-// ExportJobs returns every job, oldest first, as a restore is to store it. A backup has no traffic, so a job without an outcome fails, with an event.
-func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, err error) {
-	transfers, err := s.ListTransfers(ctx, 0, 0, "")
+// ExportJobs returns every job of spacecraft, oldest first, as a restore is to store it. A backup has no traffic, so a job without an outcome fails, with an event.
+func (s *Service) ExportJobs(ctx context.Context, spacecraft fleet.SpacecraftID) (records []custody.KeyRecord, err error) {
+	transfers, err := s.ListTransfers(ctx, 0, spacecraft, "")
 	for _, t := range slices.Backward(transfers) {
 		put := custody.PutRecord{LimitBytes: limitBytesByKind[kindTransfer]}
 		if err := s.dropSatisfiedDependency(ctx, t); err != nil {
@@ -53,7 +53,7 @@ func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, 
 		put.Record.Version = 0
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: t.GetStreamID(0)}, Job: &put})
 	}
-	replies, replyErr := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindReply}})
+	replies, replyErr := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindReply, Spacecraft: spacecraft}})
 	for _, reply := range replies {
 		put := custody.PutRecord{Record: recordtable.Record{RecordScope: reply.RecordScope, Key: reply.Key, Value: reply.Value}, LimitBytes: limitBytesByKind[kindReply]}
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: reply.Spacecraft}}, Job: &put})

@@ -35,7 +35,7 @@ func TestBackupDropsOnlyADeliveredDependency(t *testing.T) {
 		if err := service.saveTransfer(t.Context(), stored); err != nil {
 			t.Fatal(err)
 		}
-		records, err := service.ExportJobs(t.Context())
+		records, err := service.ExportJobs(t.Context(), 0)
 		if err != nil || len(records) != 1 {
 			t.Fatalf("ExportJobs = %+v, %v; expected one job", records, err)
 		}

@@ -135,7 +135,7 @@ func TestOverrideOfTheJobRecordHaltsTheRollout(t *testing.T) {
 
 func TestRestoredRolloutStartsNothingUntilItsRetry(t *testing.T) {
 	f := startRolloutFixture(t, 0)
-	records := requireResult(f.ExportJobs(t.Context()))
+	records := requireResult(f.ExportJobs(t.Context(), 0))
 	f.Shards = shardtest.Start(t, f.cluster.Registry.Load().Records).Ground
 	for _, record := range records {
 		requireSuccess(f.Shards.PutRecord(t.Context(), *record.Job))

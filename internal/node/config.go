@@ -74,7 +74,7 @@ func LoadConfig(path string, config RoleConfig) error {
 
 // ParseConfig is LoadConfig for the content of a file.
 func ParseConfig(text []byte, config RoleConfig) error {
-	if err := decodeJSON(text, config); err != nil {
+	if err := DecodeJSON(text, config); err != nil {
 		return err
 	}
 	return validateConfig(config)
@@ -96,7 +96,7 @@ func ReadJSONFile(path string, value any) error {
 	defer file.Close()
 	text, err := table.ReadText(file)
 	if err == nil {
-		err = decodeJSON(text, value)
+		err = DecodeJSON(text, value)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -104,7 +104,8 @@ func ReadJSONFile(path string, value any) error {
 	return nil
 }
 
-func decodeJSON(text []byte, value any) error {
+// DecodeJSON is ReadJSONFile for the content of a file.
+func DecodeJSON(text []byte, value any) error {
 	findLine := func(offset int64) int { return 1 + bytes.Count(text[:min(int(offset), len(text))], []byte("\n")) }
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

@@ -56,7 +56,7 @@ func FuzzAcceptedConfigHasAName(f *testing.F) {
 	f.Add([]byte(validSettings + `, "peers": {"b": "h:1"}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var config testConfig
-		if decodeJSON(text, &config) == nil && config.validateCommon() == nil && config.Name == "" {
+		if DecodeJSON(text, &config) == nil && config.validateCommon() == nil && config.Name == "" {
 			t.Fatalf("accepted %q", text)
 		}
 	})

@@ -115,8 +115,8 @@ type Service interface {
 	SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority, requestID string) (custody.StreamInfo, error)
 	// ListEvents returns events after filter.Cursor, oldest first, and the next cursor.
 	ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error)
-	// ExportKeys returns every stream with a durable idempotency key, for RestoredKeys. It fails unless all shards answer.
-	ExportKeys(ctx context.Context) ([]custody.KeyRecord, error)
+	// ExportKeys passes every stream with a durable idempotency key to writePage, for RestoredKeys. It fails unless all shards answer.
+	ExportKeys(ctx context.Context, writePage func([]custody.KeyRecord) error) error
 	// ListQueues returns the queues that hold traffic. Customer 0 means all spacecraft.
 	ListQueues(ctx context.Context, customer fleet.CustomerID) ([]QueueInfo, error)
 }

@@ -46,13 +46,20 @@ func SyncOpenDirectory(directory *os.File) error {
 
 // ReplaceFile replaces a file on the real disk atomically and durably. Only its owner can read it.
 func ReplaceFile(path string, content []byte) error {
+	return ReplaceFileWith(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// ReplaceFileWith is ReplaceFile for the content that writeContent gives an empty file. After an error, path is unchanged.
+func ReplaceFileWith(path string, writeContent func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".passvpn-")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name()) // It no longer exists after the rename.
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return renameDurably(file.Name(), path)

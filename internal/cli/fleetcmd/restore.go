@@ -11,11 +11,7 @@ import (
 )
 
 func writeBackup(s *session.Session) error {
-	backup, err := s.Client.GetBackup(s.Context, true)
-	if err != nil {
-		return err
-	}
-	return deploy.WriteJSONFile(s.Arguments[0], deploy.BackupFile{Backup: backup, CACertificate: s.Profile.CACertificate})
+	return deploy.WriteBackupFile(s.Arguments[0], s.Profile.CACertificate, func(file *os.File) error { return s.Client.DownloadBackup(s.Context, file) })
 }
 
 func newClusterRestoreCommand() *cobra.Command {

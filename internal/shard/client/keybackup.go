@@ -11,25 +11,41 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
-// ExportKeys implements Service. It reads in the order in which a stream moves: unfinished, finished, archived.
-func (s queryService) ExportKeys(ctx context.Context) ([]custody.KeyRecord, error) {
-	records := map[fleet.StreamID]custody.KeyRecord{}
-	addRecords := func(page []custody.KeyRecord) {
-		for _, record := range page {
-			records[record.Stream.ID] = record
-		}
-	}
+// ExportKeys implements Service.
+func (s queryService) ExportKeys(ctx context.Context, writePage func([]custody.KeyRecord) error) error {
 	for _, shard := range s.ListShards(0, 0) {
-		page, err := protocol.MethodListRecentKeys.Invoke(ctx, s.GetHost(shard).router, shard, struct{}{}, s.getCallOptions())
-		addRecords(page)
-		for page = make([]custody.KeyRecord, 1); err == nil && len(page) > 0; addRecords(page) {
-			page, err = protocol.MethodListArchivedKeys.Invoke(ctx, s.GetHost(shard).router, shard, page[len(page)-1], s.getCallOptions())
-		}
-		if err != nil {
-			return nil, err
+		if err := s.exportShardKeys(ctx, shard, writePage); err != nil {
+			return err
 		}
 	}
-	return slices.SortedFunc(maps.Values(records), func(a, b custody.KeyRecord) int {
+	return nil
+}
+
+// exportShardKeys reads in the order in which a stream moves: unfinished, finished, archived.
+// It writes the archived streams first, so that a later stream with the same key replaces one of them.
+func (s queryService) exportShardKeys(ctx context.Context, shard fleet.GroupID, writePage func([]custody.KeyRecord) error) error {
+	router, recent := s.GetHost(shard).router, map[fleet.StreamID]custody.KeyRecord{}
+	page, err := protocol.MethodListRecentKeys.Invoke(ctx, router, shard, struct{}{}, s.getCallOptions())
+	if err != nil {
+		return err
+	}
+	for _, record := range page {
+		recent[record.Stream.ID] = record
+	}
+	for after := (custody.KeyRecord{}); ; after = page[len(page)-1] {
+		if page, err = protocol.MethodListArchivedKeys.Invoke(ctx, router, shard, after, s.getCallOptions()); err != nil {
+			return err
+		} else if len(page) == 0 {
+			break
+		}
+		for index := range page {
+			delete(recent, page[index].Stream.ID)
+		}
+		if err := writePage(page); err != nil {
+			return err
+		}
+	}
+	return writePage(slices.SortedFunc(maps.Values(recent), func(a, b custody.KeyRecord) int {
 		return cmp.Or(cmp.Compare(a.Stream.ID.Spacecraft, b.Stream.ID.Spacecraft), cmp.Compare(a.Stream.ID.Number, b.Stream.ID.Number))
-	}), nil
+	}))
 }

@@ -128,13 +128,6 @@ func TestLostBodyEndsItsDirectionOnTheGround(t *testing.T) {
 	}
 }
 
-func TestRestoredKeysIncludeARemovedSpacecraft(t *testing.T) {
-	registry := fleet.NewRegistry(fleet.Records{Tombstones: []fleet.Tombstone{{Key: fleet.TombstoneKey{Spacecraft: 1}, Shard: 2}}})
-	if groups := GroupKeysByShard([]custody.KeyRecord{{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}}}}, registry); len(groups[2]) != 1 {
-		t.Errorf("got %+v, expected one record in shard 2", groups)
-	}
-}
-
 func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 	const uploadCount, uploadBytes = 6, 512 << 10
 	for unreadBytes, expected := range map[uint64]bool{0: true, receive.GuaranteedReceiveBytes / uploadCount: false} {

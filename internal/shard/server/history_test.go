@@ -192,7 +192,8 @@ func TestRestoredKeyIsNotSentAgain(t *testing.T) {
 		if g.RunFor(time.Second); g.replicas[1].IsServing() {
 			t.Fatal("the leader serves without the backup's keys")
 		}
-		keys.Records = GroupKeysByShard(callLocalLeader(lost, protocol.MethodListRecentKeys, struct{}{}), g.config.GetRegistry())[1]
+		records := callLocalLeader(lost, protocol.MethodListRecentKeys, struct{}{})
+		keys.Count, keys.ReadRecords = len(records), func(start, end int) ([]custody.KeyRecord, error) { return records[start:end], nil }
 		g.RunFor(time.Second)
 		g.restartFromSnapshot()
 		info := g.requireOpen("api:key").GetInfo()

@@ -5,12 +5,10 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
-	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
 // This file takes idempotency keys into a backup and out of it.
@@ -44,9 +42,10 @@ func (r *replica) handleListArchivedKeys(call *rpc.Incoming[custody.KeyRecord, [
 
 // RestoredKeys is a shard's part of the backup that the cluster was restored from.
 type RestoredKeys struct {
-	// Records come from this gateway's bootstrap file, and ExpectedCount from the one that started the cluster.
-	Records       []custody.KeyRecord
-	ExpectedCount int
+	// Count is from this gateway's bootstrap file, and ExpectedCount from the one that started the cluster.
+	Count, ExpectedCount int
+	// ReadRecords returns the records from index start to before end. It blocks.
+	ReadRecords func(start, end int) ([]custody.KeyRecord, error)
 }
 
 // restoreKeys reports whether the shard's RestoredKeys are committed. If not, it commits the next slice or waits, and runs startServing again.
@@ -55,26 +54,24 @@ func (r *replica) restoreKeys() bool {
 		return true
 	}
 	keys, isKnown := r.host.config.GetRestoredKeys(r.id)
-	records, offset := keys.Records, r.machine.CountRestoredKeys()
-	if !isKnown || max(offset, len(records)) < keys.ExpectedCount {
+	offset := r.machine.CountRestoredKeys()
+	if !isKnown || max(offset, keys.Count) < keys.ExpectedCount {
 		r.startTimer.Reset(clockPollInterval)
 		return false
 	}
-	if offset >= len(records) {
+	if offset >= keys.Count {
 		return true
 	}
-	command := &custody.RestoreKeys{Offset: offset, Records: records[offset:min(offset+loop.SliceLength, len(records))]}
-	r.ProposeCommand(custody.Command{Operation: command}, nil, func(*custody.Result) { r.startServing() })
-	return false
-}
-
-// GroupKeysByShard returns each shard's RestoredKeys.Records for the result of ExportKeys and the registry of the same backup.
-func GroupKeysByShard(records []custody.KeyRecord, registry *fleet.Registry) map[fleet.GroupID][]custody.KeyRecord {
-	groups, view := map[fleet.GroupID][]custody.KeyRecord{}, protocol.RegistryView{GetRegistry: func() *fleet.Registry { return registry }}
-	for _, record := range records {
-		if shard := view.FindShard(record.Stream.ID.Spacecraft); shard != 0 {
-			groups[shard] = append(groups[shard], record)
+	command, fence := &custody.RestoreKeys{Offset: offset}, r.fence
+	var err error
+	r.host.config.Loop.RunInBackground(func() { command.Records, err = keys.ReadRecords(offset, min(offset+loop.SliceLength, keys.Count)) }, func() {
+		switch {
+		case r.fence != fence: // A later leadership has its own read. Without one, the proposal fails.
+		case err != nil:
+			r.group.Halt(err)
+		default:
+			r.ProposeCommand(custody.Command{Operation: command}, nil, func(*custody.Result) { r.startServing() })
 		}
-	}
-	return groups
+	})
+	return false
 }
