@@ -26,7 +26,7 @@ type GroupMembers struct {
 	Voters, Learners []string
 	// Lagging lists the members that are unreachable, catching up or unable to write.
 	Lagging []string
-	// Reachable has, for each gateway that has reported, those with which it has a connection in both directions.
+	// Reachable has, for each gateway that has reported, those with which it has a direct connection in both directions.
 	Reachable map[string][]string `cbor:"-"`
 	// CongestedLeader names the leader if its commits wait for its disk, network or processors.
 	CongestedLeader string
@@ -81,9 +81,6 @@ type planner struct {
 // PlanMoves changes at most one replica of each group. Groups leave dead and
 // draining gateways first. Only a cluster at rest is balanced by daily load, one group at a time.
 func PlanMoves(state ClusterState) Moves {
-	if reductions := planPairReductions(state); len(reductions) > 0 {
-		return Moves{Placements: reductions}
-	}
 	p := newPlanner(state)
 	if repairs := p.planRepairs(); len(repairs) > 0 {
 		return Moves{Placements: repairs}
@@ -126,10 +123,15 @@ func PlanClockSources(state ClusterState) []fleet.Placement {
 	return state.followVoters(*state.View.Registry.GetPlacement(fleet.ControlGroup))
 }
 
-// planPairReductions removes the lost gateway from each placement of two whose group continues with the other alone.
+// PlanPairReductions removes the lost gateway from each placement of two whose group continues with the other alone.
 // No move could replace it, because a gateway counts as dead only while the placements have a quorum.
-func planPairReductions(state ClusterState) (placements []fleet.Placement) {
-	for _, placement := range state.View.Registry.Groups {
+// With that quorum and a replicated control group, a silent learner keeps its place, and so what it has copied.
+func PlanPairReductions(state ClusterState) (placements []fleet.Placement) {
+	registry := state.View.Registry
+	if registry.HasQuorum(state.Live) && len(registry.GetPlacement(fleet.ControlGroup).Replicas) > 1 {
+		return nil
+	}
+	for _, placement := range registry.Groups {
 		if len(placement.Replicas) == 2 {
 			placements = append(placements, state.followVoters(placement)...)
 		}

@@ -186,7 +186,7 @@ func TestPairLosesAGatewayOnlyIfItsLeaderCommitsAlone(t *testing.T) {
 	state := ClusterState{Live: []string{"a"}, Members: map[fleet.GroupID]GroupMembers{0: {Voters: []string{"a", "b"}}, 1: {Voters: []string{"a"}, Learners: []string{"b"}}}}
 	pair := []string{"b", "a"}
 	state.View.Registry = fleet.NewRegistry(fleet.Records{Groups: []fleet.Placement{{Group: 0, Replicas: pair}, {Group: 1, Replicas: pair}, {Group: 2, Replicas: pair}}})
-	if actual := PlanMoves(state).Placements; len(actual) != 1 || actual[0].Group != 1 || !slices.Equal(actual[0].Replicas, []string{"a"}) {
+	if actual := PlanPairReductions(state); len(actual) != 1 || actual[0].Group != 1 || !slices.Equal(actual[0].Replicas, []string{"a"}) {
 		t.Errorf("placements = %+v, expected group 1 on gateway a", actual)
 	}
 }

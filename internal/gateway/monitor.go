@@ -112,6 +112,9 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 		isLive := slices.Contains(c.Router.ListLiveGateways(), gateway.Name)
 		if status.Gateways = append(status.Gateways, api.NodeStatus{Name: gateway.Name, IsReachable: isLive}); !isLive {
 			addProblem(status, api.SeverityWarning, "gateway_unreachable", remedy, "%s does not answer", gateway.Name)
+		} else if _, hasReported := reports[gateway.Name]; !hasReported {
+			addProblem(status, api.SeverityWarning, "gateway_unreachable", "check its load and its network; stop no other gateway meanwhile",
+				"%s has not reported in time, so the state of its disk and its replicas is unknown", gateway.Name)
 		}
 	}
 	for _, station := range c.Control.GetRegistry().Stations {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
@@ -45,11 +47,9 @@ func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers])
 
 // ListMembers is collectMembers, with GroupMembers.Reachable and the members' own reports.
 func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers {
-	membersByGroup, reachable := c.collectMembers(ctx), map[string][]string{}
+	membersByGroup := c.collectMembers(ctx)
 	reports, _ := c.collectRouteReports(ctx) // It fails only when ctx ends.
-	for name, report := range reports {
-		reachable[name] = report.Replicas.ReachableGateways
-	}
+	reachable := reports.listDirectPeers()
 	for id, members := range membersByGroup {
 		members.Reachable, members.Lagging = reachable, reports.listLagging(members)
 		membersByGroup[id] = members
@@ -82,12 +82,13 @@ type placementDriver struct {
 	silentSince                     map[string]time.Time
 	deferredSince, passesBalancedAt time.Time
 	congestion                      control.CongestionTracker
-	reports                         routeReports
-	reportedAt                      time.Time
+	// reports are those of the last query. lastReports also keeps those of the gateways that missed it.
+	reports, lastReports routeReports
+	reportedAt           time.Time
 }
 
 func (c *Core) runPlacement(ctx context.Context, deadTimeout time.Duration) {
-	driver := &placementDriver{Core: c, deadTimeout: deadTimeout}
+	driver := &placementDriver{Core: c, deadTimeout: deadTimeout, lastReports: routeReports{}}
 	for ticks := time.Tick(placementInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -122,6 +123,7 @@ func (d *placementDriver) getRoundTrips(ctx context.Context) map[string]map[stri
 	if time.Since(d.reportedAt) >= roundTripInterval {
 		d.reports, _ = d.collectRouteReports(ctx) // It fails only when ctx ends.
 		d.reportedAt = time.Now()
+		maps.Copy(d.lastReports, d.reports)
 	}
 	if len(d.reports) < len(d.Router.ListLiveGateways()) {
 		return nil
@@ -131,21 +133,23 @@ func (d *placementDriver) getRoundTrips(ctx context.Context) map[string]map[stri
 
 func (d *placementDriver) runStep(ctx context.Context) {
 	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.UTC().Now(), Live: d.Router.ListLiveGateways()}
-	state.Dead = d.updateDeadGateways(d.reports.selectWritable(state.Live))
+	state.Dead = d.updateDeadGateways(d.lastReports.selectWritable(state.Live))
 	leader, _ := loop.Call(ctx, d.config.Loop, func() string { return d.Router.GetLeader(fleet.ControlGroup) })
 	if leader != d.config.Name || !d.Control.IsCurrent() {
 		d.reports = nil
+		clear(d.lastReports)
 		return
 	}
 	if state.Now == 0 {
 		d.repairClockSources(ctx, state)
 		return
 	}
+	d.reducePairs(ctx, state)
 	d.retireExpiredSessions(ctx)
 	state.View = d.Control.GetView()
 	state.Members, state.MayBalancePasses = d.collectMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
 	state.StationRoundTrips = d.getRoundTrips(ctx)
-	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // collectMembers waits for failed gateways.
+	state.Live = d.lastReports.selectWritable(d.Router.ListLiveGateways()) // collectMembers waits for failed gateways.
 	state.Congested = d.congestion.AddSample(state.Now, state.Members)
 	if d.repeatLostRemovals(ctx, state) {
 		return
@@ -186,6 +190,18 @@ func (d *placementDriver) repairClockSources(ctx context.Context, state control.
 		state.Members = map[fleet.GroupID]control.GroupMembers{fleet.ControlGroup: members}
 		d.commitMoves(ctx, state, control.Moves{Placements: control.PlanClockSources(state)})
 	}
+}
+
+// reducePairs commits control.PlanPairReductions for the groups that this gateway leads. Overridden shards answer no call until the end of the replay.
+func (d *placementDriver) reducePairs(ctx context.Context, state control.ClusterState) {
+	replicas, _ := loop.Call(ctx, d.config.Loop, d.Replication.GetStatus) // It fails only when ctx ends.
+	state.Members = map[fleet.GroupID]control.GroupMembers{}
+	for _, replica := range replicas {
+		if replica.State == replication.StateLeader {
+			state.Members[replica.Group] = control.GroupMembers{Voters: replica.Voters}
+		}
+	}
+	d.commitMoves(ctx, state, control.Moves{Placements: control.PlanPairReductions(state)})
 }
 
 func (d *placementDriver) commitMoves(ctx context.Context, state control.ClusterState, moves control.Moves) {

@@ -61,7 +61,7 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 		case replication.DiskFull:
 			addProblem(status, api.SeverityError, "disk_full", spaceRemedy+"; stop no other gateway meanwhile", "%s has no disk space, and stores no further traffic", name)
 		case replication.DiskStalled:
-			addProblem(status, api.SeverityError, "disk_stalled", "repair its disk; stop no other gateway meanwhile", "the disk of %s completes no write", name)
+			addProblem(status, api.SeverityError, "disk_stalled", "repair its disk; stop no other gateway meanwhile", "the disk of %s does not complete a write or a read", name)
 		}
 		if r[name].Replicas.LacksDescriptors {
 			addProblem(status, api.SeverityError, "disk_stalled", "raise its limit of open files; stop no other gateway meanwhile", "%s has no free file descriptor for its next log segment", name)
@@ -86,13 +86,23 @@ func (r routeReports) selectWritable(gateways []string) []string {
 	return slices.DeleteFunc(slices.Clone(gateways), func(name string) bool { return r[name].Replicas.Disk >= replication.DiskFull })
 }
 
-// listLagging adds to members.Lagging those without a free file descriptor, which their leader notices only at the end of a segment.
+// listLagging adds to members.Lagging those that have not reported, and those without a free
+// file descriptor, which their leader notices only at the end of a segment.
 func (r routeReports) listLagging(members control.GroupMembers) []string {
 	lagging := slices.Clone(members.Lagging)
 	for _, name := range slices.Concat(members.Voters, members.Learners) {
-		if r[name].Replicas.LacksDescriptors && !slices.Contains(lagging, name) {
+		if report, hasReported := r[name]; (!hasReported || report.Replicas.LacksDescriptors) && !slices.Contains(lagging, name) {
 			lagging = append(lagging, name)
 		}
 	}
 	return lagging
+}
+
+// listDirectPeers returns GroupMembers.Reachable. A relayed path does not count, because it ends with its relay.
+func (r routeReports) listDirectPeers() map[string][]string {
+	peers := map[string][]string{}
+	for name, report := range r {
+		peers[name] = slices.DeleteFunc(slices.Clone(report.Replicas.ReachableGateways), func(peer string) bool { return report.Paths[peer].Relay != "" })
+	}
+	return peers
 }

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 func TestStatusAndPlacementUseEveryGatewaysReplicaHealth(t *testing.T) {
@@ -27,5 +29,15 @@ func TestStatusAndPlacementUseEveryGatewaysReplicaHealth(t *testing.T) {
 	}
 	if actual, expected := reports.selectWritable([]string{"a", "b", "c", "d", "e"}), []string{"a", "b", "e"}; !slices.Equal(actual, expected) {
 		t.Errorf("the writable gateways are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRelayedPathAndMissingReportMakeAStopUnsafe(t *testing.T) {
+	reports := routeReports{"a": {}, "b": {Replicas: replicaHealth{ReachableGateways: []string{"a", "c"}}, Paths: map[string]transport.Path{"c": {Relay: "a"}}}}
+	if actual := reports.listDirectPeers()["b"]; !slices.Equal(actual, []string{"a"}) {
+		t.Errorf("the direct peers of b are %v, expected a", actual)
+	}
+	if actual := reports.listLagging(control.GroupMembers{Voters: []string{"a", "b", "c"}}); !slices.Equal(actual, []string{"c"}) {
+		t.Errorf("the lagging members are %v, expected c", actual)
 	}
 }

@@ -27,6 +27,8 @@ const (
 
 	// routeQueryTimeout bounds the wait for a gateway that has just failed. The other replicas have its routes too.
 	routeQueryTimeout = 500 * time.Millisecond
+	// A gateway that is still live gets up to this many of those timeouts.
+	maxRouteTimeoutCount = 4
 )
 
 type routeRequest struct {
@@ -110,6 +112,7 @@ type routeReports map[string]routeReport
 // routeQuery runs one query at a time. Callers that arrive meanwhile share the next one.
 type routeQuery struct {
 	id              uint64
+	timeoutCount    int
 	awaited         []string
 	reports         routeReports
 	callers, queued []func(routeReports, error)
@@ -118,7 +121,7 @@ type routeQuery struct {
 
 func (c *Core) startRouteReports() {
 	query := &c.routeQuery
-	query.timer = c.config.Loop.NewTimer(c.finishRouteQuery)
+	query.timer = c.config.Loop.NewTimer(c.handleRouteTimeout)
 	routeRequestNotification.Handle(c.Router, c.answerRouteRequest)
 	routeReportNotification.Handle(c.Router, func(report routeReport) {
 		if index := slices.Index(query.awaited, report.From); index >= 0 && report.QueryID == query.id {
@@ -144,11 +147,21 @@ func (c *Core) startRouteQuery() {
 	if len(query.callers) > 0 || len(query.queued) == 0 {
 		return
 	}
-	query.callers, query.queued = query.queued, nil
+	query.callers, query.queued, query.timeoutCount = query.queued, nil, 0
 	query.id, query.reports, query.awaited = c.config.Random.Uint64(), routeReports{}, slices.Clone(c.Router.ListTwoWayGateways())
 	query.timer.Reset(routeQueryTimeout + transport.GetBaseRoundTrip(c.config.Network, query.awaited...))
 	for _, name := range query.awaited {
 		routeRequestNotification.Send(c.Router, name, routeRequest{From: c.config.Name, QueryID: query.id})
+	}
+}
+
+func (c *Core) handleRouteTimeout() {
+	query := &c.routeQuery
+	isLive := func(name string) bool { return slices.Contains(c.Router.ListTwoWayGateways(), name) }
+	if query.timeoutCount++; query.timeoutCount < maxRouteTimeoutCount && slices.ContainsFunc(query.awaited, isLive) {
+		query.timer.Reset(routeQueryTimeout)
+	} else {
+		c.finishRouteQuery()
 	}
 }
 

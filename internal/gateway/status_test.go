@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +55,8 @@ func TestRemediesFollowTheRegistryAndThePeersVersion(t *testing.T) {
 	incompatiblePeers = []string{"b"}
 	expectRemedy("gateway_version_refused", transport.UpgradeRemedy)
 	expectRemedy("no_leader", transport.UpgradeRemedy)
+	var status api.Status
+	if core.describeNodes(&status, routeReports{}); !strings.HasPrefix(status.Problems[0].Message, "a has not reported") {
+		t.Errorf("the problems are %+v, expected one for the missing report of a", status.Problems)
+	}
 }

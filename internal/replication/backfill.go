@@ -119,7 +119,9 @@ func (g *group) handleBackfill(from uint64, received *peerprotocol.Backfill, bod
 func (g *group) answerBackfill(to uint64, indexes []uint64) {
 	answers, reply := g.backfill.answers, &peerprotocol.Message{Backfill: &peerprotocol.Backfill{Indexes: indexes, IsAnswer: true}}
 	if previous := answers[to]; previous != nil && slices.Equal(previous.Backfill.Indexes, indexes) {
-		g.sendMessage(to, reply)
+		if previous.Bodies != nil || g.host.reads.GetStallTime() < maxDiskStall { // Otherwise the silence makes the peer ask another member.
+			g.sendMessage(to, reply)
+		}
 		return
 	}
 	answers[to] = reply

@@ -18,7 +18,7 @@ const (
 	// The first candidate waits this much longer, and each further one as much again.
 	candidateSpacingTicks = 2
 	maxElectionBackoff    = 6
-	// A node whose disk takes longer than this for one batch does not lead.
+	// A node whose disk takes longer than this for one batch of writes or reads does not lead.
 	maxDiskStall = 2 * time.Second
 )
 
@@ -107,7 +107,7 @@ func (g *group) mayCampaign() bool {
 
 func (g *group) mayLead() bool {
 	isStalled := g.host.config.IsMachineStalled
-	return !g.host.isLeaving && g.host.log.GetStallTime() < maxDiskStall && (isStalled == nil || !isStalled(g.id))
+	return !g.host.isLeaving && !g.host.isDiskStalled() && (isStalled == nil || !isStalled(g.id))
 }
 
 func (g *group) startCampaign() {

@@ -40,6 +40,8 @@ type group struct {
 	// omittedChecksums is as arrived, for the entries that came without their bodies.
 	omittedChecksums map[raftlog.Position]uint32
 	damaged          map[uint64]*damagedBody
+	// nextRepairIndex is the lowest key of damaged whose turn is next.
+	nextRepairIndex uint64
 	// writtenVote and writtenLast include the writes that are not yet durable.
 	writtenVote raftlog.Vote
 	writtenLast raftlog.Position

@@ -285,7 +285,7 @@ type GroupStatus struct {
 	IsRolledBack bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
-	// IsRebuilding says that the replica lacks entries or bodies, and waits for no silent voter. A leader can lack bodies too.
+	// IsRebuilding says that the replica is empty, or lacks entries or bodies and waits for no silent voter. A leader can lack bodies too.
 	IsRebuilding bool
 	// IsEmpty says that the replica has no log.
 	IsEmpty bool
@@ -319,7 +319,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		case !g.mayCampaign() || !g.isComplete():
 			status.State = StateRebuilding
 		}
-		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && len(status.Awaited) == 0 && !status.IsRolledBack ||
+		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack ||
 			status.State == StateLeader && !g.isComplete()
 		statuses = append(statuses, status)
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
@@ -33,10 +35,12 @@ func (g *group) needsLineageCheck(term uint64) bool {
 	return commitEpoch > 0 && !isSuperseded && getEpoch(term) > max(commitEpoch, state.comparedEpoch)
 }
 
-// admitTerm reports whether Raft may see term from peer. If not, tickRecovery asks that peer.
-func (g *group) admitTerm(peer, term uint64) bool {
-	lineage := &g.recovery.lineage
-	if !g.needsLineageCheck(term) || getEpoch(term) == lineage.admittedEpochs[peer] {
+// admitTerm reports whether Raft may see the term of a message from peer. If not, tickRecovery asks that peer.
+func (g *group) admitTerm(peer uint64, received *peerprotocol.RaftMessage) bool {
+	lineage, term := &g.recovery.lineage, received.Term
+	// A granted pre-vote repeats this candidate's term, and says nothing of the peer's.
+	isEcho := received.Type == raftpb.MsgPreVoteResp && !received.IsRejected
+	if isEcho || !g.needsLineageCheck(term) || getEpoch(term) == lineage.admittedEpochs[peer] {
 		return true
 	}
 	g.ignorePeer(peer, lineage.ignoredPeers[peer].isDiverged)

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -140,6 +143,20 @@ func TestGatewayThatMissedASecondOverrideOfItsLogRejoins(t *testing.T) {
 			c.overrideFrom(c.nodes[0], c.nodes[1], c.histories[0], 1<<27+100*epoch)
 			c.startNodes(c.nodes[2])
 			c.requireConvergence()
+		}
+	}
+}
+
+func TestGrantedPreVoteNeedsNoLineageCheck(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.requireConvergence()
+	c.overrideFrom(c.nodes[0], c.nodes[1], c.histories[0], 1<<27)
+	candidate, voter := c.nodes[0].host.groups[0], c.nodes[1].host.id
+	for _, isRejected := range []bool{false, true} {
+		// Only a rejection has the voter's own term.
+		response := &peerprotocol.RaftMessage{Type: raftpb.MsgPreVoteResp, Term: (1<<27 + 100) << epochShift, IsRejected: isRejected}
+		if candidate.admitTerm(voter, response) == isRejected {
+			c.failTest("with isRejected %t, admitTerm is %[1]t", isRejected)
 		}
 	}
 }

@@ -418,7 +418,7 @@ func (g *group) receiveMessage(from uint64, received *peerprotocol.Message) {
 		g.handlePull(from, received.Pull)
 	case received.Part != nil:
 		g.handlePart(received.Part, received.Bodies)
-	case input != nil && g.admitTerm(from, input.Term) && g.admitRaftMessage(from, input):
+	case input != nil && g.admitTerm(from, input) && g.admitRaftMessage(from, input):
 		g.host.peers[from].completeGroups[g.id] = input.IsComplete
 		if g.markHeard(from); input.Type == raftpb.MsgHeartbeat {
 			g.maintenance.leaderBaseIndex, g.maintenance.isBlocked = input.Index, input.IsBlocked

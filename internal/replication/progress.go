@@ -25,12 +25,16 @@ const (
 func (h *Host) getDisk(member uint64) peerprotocol.DiskReport {
 	if member == h.id {
 		freeBytes := h.sampleFreeBytes()
-		return peerprotocol.DiskReport{FreeBytes: freeBytes - min(freeBytes, uint64(h.log.CountPendingBytes())), IsStalled: freeBytes == 0 || h.log.GetStallTime() >= maxDiskStall}
+		return peerprotocol.DiskReport{FreeBytes: freeBytes - min(freeBytes, uint64(h.log.CountPendingBytes())), IsStalled: freeBytes == 0 || h.isDiskStalled()}
 	}
 	if remote := h.peers[member]; remote != nil && remote.incarnation != 0 {
 		return remote.disk
 	}
 	return peerprotocol.DiskReport{FreeBytes: unlimitedBytes}
+}
+
+func (h *Host) isDiskStalled() bool {
+	return max(h.log.GetStallTime(), h.reads.GetStallTime()) >= maxDiskStall
 }
 
 // GetDiskStallTime returns how long the log's current write has taken so far.
@@ -148,7 +152,7 @@ func (h *Host) GetGroupFreeBytes(id fleet.GroupID) uint64 {
 // IsReplicaStale reports whether this node's replica of group id has lost its leader, cannot follow it, or lacks bodies. It may be called from any goroutine.
 func (h *Host) IsReplicaStale(id fleet.GroupID) bool { return h.progress.Load().groups[id].isStale }
 
-// IsStalledAlone reports whether this node's disk completes no write, while that of a peer does. It may be called from any goroutine.
+// IsStalledAlone reports whether this node's disk is stalled, while that of a peer does. It may be called from any goroutine.
 func (h *Host) IsStalledAlone() bool { return h.progress.Load().isStalledAlone }
 
 // DiskState says what a node's disk takes. Higher values are worse.
@@ -159,7 +163,7 @@ const (
 	DiskHealthy DiskState = iota
 	DiskLow               // it is close to its reserve, so the node leads only if no other replica has space
 	DiskFull              // it takes no bodies
-	DiskStalled           // it completes no write
+	DiskStalled           // it does not complete a write or a read
 )
 
 // GetDiskState describes this node's disk.

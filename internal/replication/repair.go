@@ -150,8 +150,8 @@ func (g *group) tickRepairs() {
 	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *peerprotocol.Message) bool {
 		return sent.Bodies != nil && !g.host.peers[key.peer].isInTransit(sent)
 	})
-	windowBytes := repairWindowBytes
-	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
+	windowBytes, indexes := repairWindowBytes, slices.Sorted(maps.Keys(g.damaged))
+	for _, index := range indexes {
 		damaged := g.damaged[index]
 		switch {
 		case g.isDropped || g.storage.Bodies.GetLocation(index) != damaged.location:
@@ -160,7 +160,7 @@ func (g *group) tickRepairs() {
 				g.ReadBody(index, done)
 			}
 			damaged.readers = nil
-		case damaged.isWriting || damaged.ageTicks == 0 && windowBytes <= 0:
+		case damaged.isWriting || damaged.ageTicks == 0:
 		case damaged.ageTicks >= repairTimeoutTicks:
 			// The peers may have freed it. A lagging member then needs a snapshot instead of the entry.
 			if index > g.storage.Base.Index {
@@ -173,14 +173,29 @@ func (g *group) tickRepairs() {
 			damaged.ageTicks, damaged.damagedPeers = 0, nil
 			damaged.finishReads(nil, err)
 		default:
-			if damaged.ageTicks%repairRetryTicks == 0 {
-				g.requestRepair(index)
-				g.retryLocalRead(index, damaged)
-			}
-			damaged.ageTicks++
+			g.advanceRepair(index, damaged)
 		}
-		windowBytes -= int(damaged.location.Length)
+		// No copy is on its way once every member has reported none. A lost body counts, which limits the rate of its retries.
+		if damaged.isWriting || damaged.ageTicks > 0 && (damaged.isLost || !g.isDamagedOnAllMembers(damaged)) {
+			windowBytes -= int(damaged.location.Length)
+		}
 	}
+	// The bodies take turns, so that those without a copy do not keep the others from an attempt.
+	position, _ := slices.BinarySearch(indexes, g.nextRepairIndex)
+	for _, index := range slices.Concat(indexes[position:], indexes[:position]) {
+		if damaged := g.damaged[index]; windowBytes > 0 && damaged != nil && !damaged.isWriting && damaged.ageTicks == 0 {
+			g.advanceRepair(index, damaged)
+			windowBytes, g.nextRepairIndex = windowBytes-int(damaged.location.Length), index+1
+		}
+	}
+}
+
+func (g *group) advanceRepair(index uint64, damaged *damagedBody) {
+	if damaged.ageTicks%repairRetryTicks == 0 {
+		g.requestRepair(index)
+		g.retryLocalRead(index, damaged)
+	}
+	damaged.ageTicks++
 }
 
 func (g *group) isDamagedOnAllMembers(damaged *damagedBody) bool {

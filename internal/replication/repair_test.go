@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 func TestBodyIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
@@ -68,4 +70,21 @@ func TestSnapshotTransfersALostBodyAsDamaged(t *testing.T) {
 		c.crashNodes(lagging)
 		c.startNodes(lagging)
 	}
+}
+
+func TestLostBodiesBeyondTheRepairWindowGetAnAttempt(t *testing.T) {
+	const bodyBytes, bodyCount = 60_000, 3 * repairWindowBytes / 60_000
+	c := startCluster(t, 1, 1)
+	c.commitCommands(0, bodyCount, bodyBytes, false)
+	c.commitCommands(0, 5, 0, false)
+	c.RunFor(2 * checkpointDelay)
+	c.crashNodes(c.nodes...)
+	for _, node := range c.nodes[:2] {
+		for id := range uint64(bodyCount) {
+			c.damageBody(node, id+1)
+		}
+	}
+	c.nodes[2].disk = vfs.NewMemory()
+	c.startNodes(c.nodes...)
+	c.waitUntil("the end of the rebuild", 2*time.Minute, c.isSettled)
 }

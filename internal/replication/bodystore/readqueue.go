@@ -1,6 +1,9 @@
 package bodystore
 
 import (
+	"slices"
+	"time"
+
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
@@ -24,9 +27,10 @@ type ReadQueue struct {
 	onSharedRead func(wal.Location, []byte)
 
 	// reads has those that wait or are in progress.
-	reads    map[wal.Location]*bodyRead
-	waiting  []*bodyRead
-	jobCount int
+	reads   map[wal.Location]*bodyRead
+	waiting []*bodyRead
+	// jobStartTimes has an element for each job in progress, in ascending order.
+	jobStartTimes []time.Duration
 }
 
 type bodyRead struct {
@@ -51,8 +55,18 @@ func (q *ReadQueue) AddRead(location wal.Location, done func([]byte, error)) {
 	q.startJobs()
 }
 
+// GetStallTime returns how long the oldest job in progress has taken so far.
+func (q *ReadQueue) GetStallTime() time.Duration {
+	if len(q.jobStartTimes) == 0 {
+		return 0
+	}
+	return q.loop.Now() - q.jobStartTimes[0]
+}
+
 func (q *ReadQueue) startJobs() {
-	for ; q.jobCount < maxReadJobCount && len(q.waiting) > 0; q.jobCount++ {
+	for len(q.jobStartTimes) < maxReadJobCount && len(q.waiting) > 0 {
+		startTime := q.loop.Now()
+		q.jobStartTimes = append(q.jobStartTimes, startTime)
 		var batch []*bodyRead
 		limitBytes := uint64(maxJobReadBytes)
 		if len(q.waiting) > maxReadJobCount {
@@ -66,11 +80,11 @@ func (q *ReadQueue) startJobs() {
 			for _, read := range batch {
 				read.body, read.err = q.readBody(read.location)
 			}
-		}, func() { q.finishJob(batch) })
+		}, func() { q.finishJob(batch, startTime) })
 	}
 }
 
-func (q *ReadQueue) finishJob(batch []*bodyRead) {
+func (q *ReadQueue) finishJob(batch []*bodyRead, startTime time.Duration) {
 	for _, read := range batch {
 		if delete(q.reads, read.location); read.err == nil && len(read.readers) > 1 {
 			q.onSharedRead(read.location, read.body)
@@ -79,6 +93,7 @@ func (q *ReadQueue) finishJob(batch []*bodyRead) {
 			done(read.body, read.err)
 		}
 	}
-	q.jobCount--
+	index := slices.Index(q.jobStartTimes, startTime)
+	q.jobStartTimes = slices.Delete(q.jobStartTimes, index, index+1)
 	q.startJobs()
 }

@@ -111,7 +111,7 @@ func (r *replica) findBlob(location shard.BlobLocation) *blobtable.Blob {
 // ReadBlob implements client.LocalReplica. A leader removes a blob of which no replica can read a chunk.
 func (r *replica) ReadBlob(location shard.BlobLocation, done func(data []byte)) {
 	blob := r.findBlob(location)
-	if blob == nil {
+	if blob == nil || r.isStaleFollower() {
 		done(nil)
 		return
 	}

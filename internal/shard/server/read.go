@@ -144,7 +144,7 @@ func (r *replica) HasStream(id fleet.StreamID) bool { return r.machine.GetStream
 
 func (r *replica) FindLocalExtents(request *protocol.ReadRequest) []custody.Extent {
 	extents, _ := findReadable(r.machine.GetStream(request.Stream), request)
-	if isStale := r.host.config.IsReplicaStale; r.isReadOverdue(request) || !r.IsServing() && isStale != nil && isStale(r.id) {
+	if r.isReadOverdue(request) || r.isStaleFollower() {
 		return nil
 	}
 	return extents
@@ -156,4 +156,10 @@ func (r *replica) readBuffer(request *protocol.ReadRequest) [][]byte {
 		return q.receiver.ReadBuffer(stream, request.Offset, request.MaxBufferedBytes)
 	}
 	return nil
+}
+
+// isStaleFollower reports whether a read should go to the leader instead of this replica.
+func (r *replica) isStaleFollower() bool {
+	isStale := r.host.config.IsReplicaStale
+	return !r.IsServing() && isStale != nil && isStale(r.id)
 }
