@@ -113,6 +113,7 @@ These decisions shape everything else.
 | [Consensus](consensus.md) | etcd's Raft, in groups of about 12 spacecraft that share a log | Batching gains a factor of 50 |
 | [Segment log](segment-log.md) | Payloads are written once, beside their entries | 378 to 409 MB/s on a disk of about 400 |
 | [Storage speed](storage-speed.md) | Direct I/O, and bulk payloads wait outside the log | Ingest: about 190 to 300 MB/s |
+| [Sole voters](sole-voters.md) | The control group records the commits of a shard with one voter | A rollback of over 0.25 s is detected |
 | [Replica recovery](replica-recovery.md) | A starting replica asks its peers before it votes | A new leader 80 ms after a crash, at the median |
 | [Voter demotion](voter-demotion.md) | Demote a dead voter, instead of using witnesses | Commits take 1.4 ms, against 81 ms |
 | [Follower lag](follower-lag.md) | Throttle bulk writes for a slow follower, and send a late one entries without payloads | Longest stall with a slow disk: 13.5 to 0.89 s. After a second fault: 29 to 2.4 s |
@@ -190,6 +191,7 @@ These decisions shape everything else.
 | [Revocation](revocation.md) | The leader checks each call's credential, and cancels a revoked device's streams | Its first version raised command delay from 0.3 to 0.77 s |
 | [Traffic after an override](traffic-after-override.md) | Pending traffic fails in doubt, as after a restore | Simulated overrides with a violation: 19 of 100, then 0 of 1,500 |
 | [Station quorum](station-quorum.md) | A recovery resumes on a read quorum of stations, and sibling overrides erase nothing | A revocation waits up to 2 s |
+| [Streamed backups](streamed-backups.md) | Keep the format, and scan its list of keys | A backup of 361 MiB adds under 70 MiB to a gateway |
 | [Restore](restore.md) | A new generation, and a replay of the changes that stations store | Longer stream numbers cost about 0.4 % of a frame |
 | [Certificate renewal](certificate-renewal.md) | A permanent identity, and a lease from any gateway | Tested with outages of up to twice the lifetime |
 | [Link key rotation](link-key-rotation.md) | Certificates from an offline key, with a minimum serial | 112 bytes in each initiation |
