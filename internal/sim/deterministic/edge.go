@@ -76,7 +76,9 @@ func (o observedService) OpenStream(request shard.OpenRequest, done func(shard.E
 		if err != nil {
 			o.process.node.logger.Debug("open failed", "transfer", owner, "error", err)
 			// Custody cancels a stream that is committed after its refusal, even if the RST is lost and the SYN repeated.
-			if owner.hadFailedOpen = true; !errors.Is(err, shard.ErrFenced) {
+			// The edge ignores a late SYN that its client no longer repeats here, which fails no traffic.
+			isAbandoned := errors.Is(err, shard.ErrUnavailable) && request.IsClientWaiting != nil && !request.IsClientWaiting()
+			if owner.hadFailedOpen = true; !errors.Is(err, shard.ErrFenced) && !isAbandoned {
 				o.simulation.recordRefusal(o.process, request.PayloadAddress, err)
 			}
 			done(nil, err)
