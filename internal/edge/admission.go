@@ -77,7 +77,7 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 			p.Loop.Post(func() {
 				release()
 				p.refuseDatagram(datagram, shard.ReasonOverloaded)
-				p.recordRefusedDatagram()
+				p.recordRefusedDatagram(shard.ReasonOverloaded)
 			})
 			return
 		}
@@ -88,6 +88,9 @@ func (p *peer) admitDatagram(datagram shard.Datagram, release func()) {
 				p.rejectDatagram(packet, reply.Forbidden, forbiddenPackets)
 			} else if err != nil && !errors.Is(err, shard.ErrOutcomeUnknown) {
 				p.rejectDatagram(packet, reply.Refused, refusedDatagrams)
+			}
+			if refusal, isRefused := errors.AsType[*shard.RefusalError](err); isRefused && refusal.Reason == shard.ReasonSlowCommit {
+				p.recordRefusedDatagram(refusal.Reason)
 			}
 		})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxPendingFrames bounds the datagrams that wait for a stalled loop, by shard.CountFrames. Each peer may have minPendingFrames regardless.
+	// maxPendingFrames bounds the datagrams that wait for a stalled loop, by shard.CountFrames. A peer may have twice as many as are free, and minPendingFrames regardless.
 	maxPendingFrames = 32768
 	minPendingFrames = 64
 )
@@ -56,8 +56,9 @@ func (p *peer) saveDatagram(packet header.IPv4) {
 	}
 	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
 	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, shard.CountFrames(packet)
-	if p.edge.pendingFrames >= maxPendingFrames && p.pendingFrames >= minPendingFrames {
-		p.refuseDatagram(datagram, shard.ReasonQueueFull)
+	if p.pendingFrames >= max(2*(maxPendingFrames-p.edge.pendingFrames), minPendingFrames) {
+		p.refuseDatagram(datagram, shard.ReasonSlowCommit)
+		p.recordRefusedDatagram(shard.ReasonSlowCommit)
 		return
 	}
 	p.edge.pendingFrames, p.pendingFrames = p.edge.pendingFrames+frameCount, p.pendingFrames+frameCount

@@ -10,20 +10,23 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// This file refuses the datagrams of a flooding device in bulk. With a copy, an event and an ICMP error for each,
+// This file refuses the datagrams of a flooding device or payload in bulk. With a copy, an event and an ICMP error for each,
 // the reader would fall behind, and its socket would delay the other customers.
 
 // maxAnsweredRefusals datagrams of a device get an ICMP error in each Timing.FloodInterval (RFC 1812, section 4.3.2.8).
 const maxAnsweredRefusals = 64
 
-// floodState covers the Timing.FloodInterval that began with a device's first refusal for overload.
+// floodState covers the Timing.FloodInterval that began with a device's first refusal for overload, or for its backlog of uncommitted datagrams.
 type floodState struct {
 	answeredCount int
+	// reason is that of the latest answered refusal.
+	reason string
 	// counts has the datagrams that followed the answered ones, by destination.
 	counts map[netip.AddrPort]uint64
 }
 
-func (p *peer) recordRefusedDatagram() {
+func (p *peer) recordRefusedDatagram(reason string) {
+	p.flood.reason = reason
 	if p.flood.answeredCount++; p.flood.answeredCount == 1 {
 		p.Loop.NewTimer(p.endFloodInterval).Reset(p.timing.FloodInterval)
 	}
@@ -46,7 +49,7 @@ func (p *peer) refuseIfFlooding(packet header.IPv4) bool {
 func (p *peer) endFloodInterval() {
 	for _, destination := range slices.SortedFunc(maps.Keys(p.flood.counts), netip.AddrPort.Compare) {
 		p.edge.service.ReportRefusal(shard.Refusal{
-			DeviceAddress: netip.AddrPortFrom(p.address, 0), PayloadAddress: destination, Reason: shard.ReasonOverloaded, IsDatagram: true, Count: p.flood.counts[destination],
+			DeviceAddress: netip.AddrPortFrom(p.address, 0), PayloadAddress: destination, Reason: p.flood.reason, IsDatagram: true, Count: p.flood.counts[destination],
 		})
 	}
 	p.flood = floodState{}

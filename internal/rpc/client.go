@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
-// Bodies above this size travel in the bulk or uplink class.
+// Bodies above this size travel in the bulk class, unless Options.IsUplink is set.
 const maxUrgentBodyBytes = 16 << 10
 
 const (
@@ -26,12 +26,12 @@ type Method[Request, Response any] string
 type Options struct {
 	// Body is passed to the handler without being encoded.
 	Body []byte
-	// IsUplink lets a large Body overtake downlink data.
+	// IsUplink marks a Body of bulk data. It waits for its customer's turn and for urgent calls, and overtakes downlink data.
 	IsUplink bool
 	// Timeout fails the call with ErrUnavailable. Each page of a reply restarts it. Zero waits indefinitely.
 	Timeout time.Duration
 	// SlowLeaderTimeout, if longer, replaces Timeout while the leader and this node hear each other.
-	// It does not apply to a call with a token, for which a user waits.
+	// It does not apply to a call with a token, for which a user waits. With IsUplink it is unlimited, because a repeat would only join the end of the same queues.
 	SlowLeaderTimeout time.Duration
 	// IsLongPoll marks a call that may wait for hours, and that needs no order relative to other calls.
 	IsLongPoll bool
@@ -57,10 +57,10 @@ type messageContent struct {
 
 func (b messageContent) selectClass() transport.Class {
 	switch {
-	case b.countBodyBytes() <= maxUrgentBodyBytes:
-		return transport.ClassUrgent
 	case b.isUplink:
 		return transport.ClassUplink
+	case b.countBodyBytes() <= maxUrgentBodyBytes:
+		return transport.ClassUrgent
 	default:
 		return transport.ClassBulk
 	}
@@ -101,6 +101,8 @@ type outgoing struct {
 	pages   [][]byte
 	done    func(messageContent, error)
 	onSend  func()
+	// window is set while the call waits in it.
+	window *sendWindow
 
 	isLongPoll, isRepeatDue bool
 }
@@ -143,7 +145,8 @@ func (r *Router) startCall(method string, group fleet.GroupID, request any, opti
 	if options.Timeout > 0 {
 		deadline := r.config.Loop.Now() + options.SlowLeaderTimeout
 		call.timer = r.config.Loop.NewTimer(func() {
-			if r.config.Loop.Now() < deadline && call.credential.TokenHash == "" && slices.Contains(r.ListTwoWayGateways(), r.GetLeader(group)) {
+			mayWait := call.request.isUplink || r.config.Loop.Now() < deadline && call.credential.TokenHash == ""
+			if mayWait && slices.Contains(r.ListTwoWayGateways(), r.GetLeader(group)) {
 				call.timer.Reset(time.Second)
 				return
 			}
@@ -176,7 +179,16 @@ func (r *Router) sendCall(call *outgoing) {
 	if call.leader.name != r.leaders[call.group].name {
 		r.sendCancel(call)
 	}
-	if call.leader = r.leaders[call.group]; call.leader.name != "" && call.onSend != nil {
+	if call.leader = r.leaders[call.group]; call.request.isUplink && call.leader.name != "" && call.leader.name != r.config.Name {
+		r.getSendWindow(call.leader.name).addCall(call)
+		return
+	}
+	call.window = nil
+	r.transmitCall(call)
+}
+
+func (r *Router) transmitCall(call *outgoing) {
+	if call.leader.name != "" && call.onSend != nil {
 		call.onSend()
 	}
 	head := header{Kind: kindCall, CallID: call.id, Group: call.group, Method: call.method, Credential: call.credential, Cost: call.cost}
@@ -254,6 +266,9 @@ func (r *Router) removeCall(id uint64) *outgoing {
 	}
 	if call.timer != nil {
 		call.timer.Stop()
+	}
+	if call.window != nil {
+		call.window, call.request = nil, messageContent{}
 	}
 	delete(r.outgoing, id)
 	r.outgoingByGroup.removeCall(call)

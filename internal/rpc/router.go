@@ -102,6 +102,7 @@ type peer struct {
 	hasLostReplies bool
 	hasLostCalls   bool
 	outbox         []byte
+	window         *sendWindow
 }
 
 type messageKind uint8

@@ -141,7 +141,7 @@ func (r *Request) ConvertEvent(event custody.Event) api.Event {
 	if converted.IsPause = event.Reason == shard.ReasonOverloadPause; converted.IsPause {
 		converted.Reason = shard.ReasonOverloaded
 	}
-	converted.IsPause = converted.IsPause || event.Kind == custody.EventRefused && event.Reason == shard.ReasonSlowCommit
+	converted.IsPause = converted.IsPause || event.Kind == custody.EventRefused && event.Reason == shard.ReasonSlowCommit && !event.IsDatagram
 	return converted
 }
 

@@ -41,6 +41,7 @@ func ReadReply(r *call.Request) (any, error) {
 	} else if r.ContentLength != "" {
 		endOffset = info.ReplySavedBytes
 	}
+	r.Context = shard.WithReadableEnd(r.Context, info.ReplySavedBytes)
 	return nil, copyStreamBytes(r, r.Shards.ReadReply, info.ID, offset, endOffset)
 }
 

@@ -20,7 +20,7 @@ func (s *hostSet) GetBlobHost(customer fleet.CustomerID) *Host {
 // StartBlobCommand implements shard.BlobShards.
 func (s recordService) StartBlobCommand(ctx context.Context, command blobtable.Command, body []byte) (wait func() (blobtable.Result, error)) {
 	host, options := s.GetBlobHost(command.Customer), s.getCallOptions()
-	options.Credential, options.Body, options.IsUplink = rpc.GetCredential(ctx), body, true
+	options.Credential, options.Body, options.IsUplink = rpc.GetCredential(ctx), body, len(body) > 0
 	return loop.Start(ctx, host.config.Loop, func(done func(blobtable.Result, error)) func() {
 		return protocol.MethodChangeBlobs.Call(host.router, s.FindBlobShard(command.Customer), command, options, func(reply protocol.BlobReply, _ []byte, err error) {
 			done(reply.Result, (&protocol.StreamReply{Refusal: reply.Refusal}).GetError(err))

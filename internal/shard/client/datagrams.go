@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -11,21 +12,23 @@ import (
 )
 
 const (
-	// These bound the datagrams that wait for a commit, by CountFrames: of one sender, and of all. Each sender may have minPendingDatagrams regardless.
+	// These bound the datagrams that wait for a commit, by CountFrames: of one sender, and of all, which customers share
+	// as a credit.Budget. Each sender may have minPendingDatagrams regardless.
 	MaxUnsentDatagrams  = 2048
-	MaxPendingDatagrams = 16384
+	MaxPendingDatagrams = 24576
 	minPendingDatagrams = 32
 )
 
 // datagramClient takes a node's datagrams to their leaders.
 type datagramClient struct {
-	host         *Host
-	senders      map[senderKey]*datagramSender
-	pendingCount int
+	host    *Host
+	senders map[senderKey]*datagramSender
+	// pending counts frames instead of bytes.
+	pending credit.Accounts
 }
 
 func newDatagramClient(host *Host) *datagramClient {
-	return &datagramClient{host: host, senders: map[senderKey]*datagramSender{}}
+	return &datagramClient{host: host, senders: map[senderKey]*datagramSender{}, pending: credit.NewAccounts(credit.NewBudget(MaxPendingDatagrams))}
 }
 
 // senderKey includes the customer, so that its datagrams neither delay nor displace another's.
@@ -83,13 +86,13 @@ func (c *datagramClient) QueueDatagram(datagram shard.Datagram, deadline fleet.T
 		c.senders[key] = sender
 		defer c.sendDatagramBatch(key)
 	}
-	if count := sender.frameCount; count >= MaxUnsentDatagrams || count >= minPendingDatagrams && c.pendingCount >= MaxPendingDatagrams {
-		return c.host.LocalEvents.RefuseLocally(call.Spacecraft, request.BuildRefusalEvent(), shard.ReasonQueueFull)
+	if count := sender.frameCount; count >= MaxUnsentDatagrams || count >= minPendingDatagrams && c.pending.IsExhausted(key.customer) {
+		return c.host.LocalEvents.RefuseLocally(call.Spacecraft, request.BuildRefusalEvent(), shard.ReasonSlowCommit)
 	}
 	sender.requests, sender.packets = append(sender.requests, request), append(sender.packets, packet)
 	sender.callbacks = append(sender.callbacks, done)
 	sender.frameCount += shard.CountFrames(packet)
-	c.pendingCount += shard.CountFrames(packet)
+	c.pending.ChargeBytes(key.customer, int64(shard.CountFrames(packet)))
 	return nil
 }
 
@@ -102,7 +105,7 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 	c.senders[key] = &datagramSender{}
 	wasSent := false
 	finishBatch := func(refusals []*shard.RefusalError, err error) {
-		c.pendingCount -= batch.frameCount
+		c.pending.ChargeBytes(key.customer, -int64(batch.frameCount))
 		for index, done := range batch.callbacks {
 			switch {
 			case err != nil && wasSent:
@@ -125,6 +128,7 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 	timeout.start()
 	request, options := protocol.DatagramBatch{Spacecraft: spacecraft, Datagrams: batch.requests}, buildOptions(key.customer)
 	options.Body, options.Cost, options.OnSend = bytes.Join(batch.packets, nil), uint32(2*len(batch.requests)), func() { wasSent = true }
+	options.IsUplink = len(options.Body) > protocol.MaxSmallBodyBytes
 	cancel = protocol.MethodSendDatagrams.Call(c.host.router, c.host.FindShard(spacecraft), request, options, func(refusals []*shard.RefusalError, _ []byte, err error) {
 		timeout.stop()
 		finishBatch(refusals, err)

@@ -68,7 +68,7 @@ func (n *Node) FlushDatagrams(ctx context.Context) {
 		}
 	}
 	for _, host := range n.Hosts {
-		waitOnLoop(host, func() bool { return host.Datagrams.pendingCount == 0 && len(host.Notices.pending) == 0 })
+		waitOnLoop(host, func() bool { return host.Datagrams.pending.CountUsedBytes() == 0 && len(host.Notices.pending) == 0 })
 	}
 	waitOnLoop(n.LocalEvents.host, n.LocalEvents.FlushEvents)
 }

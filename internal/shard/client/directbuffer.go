@@ -277,7 +277,7 @@ func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, er
 		timer.Reset(0)
 		return timer.Stop
 	}
-	cancelRead := h.host.StartReadRequest(protocol.ReadRequest{Stream: h.info.ID, Offset: offset, MaxBufferedBytes: maxBufferedBytes, Customer: h.info.Spec.Customer}, func(data []byte, err error) {
+	cancelRead := h.host.StartReadRequest(protocol.ReadRequest{Stream: h.info.ID, Offset: offset, MaxBufferedBytes: maxBufferedBytes, Customer: h.info.Spec.Customer}, h.status.Readable, func(data []byte, err error) {
 		h.direct.retryRead = nil
 		done(data, err)
 	})

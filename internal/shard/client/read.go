@@ -33,16 +33,19 @@ type reader struct {
 
 // StartRead is Service.ReadReply for code on the loop.
 func (h *Host) StartRead(id fleet.StreamID, offset uint64, done func([]byte, error)) (cancel func()) {
-	return h.StartReadRequest(protocol.ReadRequest{Stream: id, Offset: offset}, done)
+	return h.StartReadRequest(protocol.ReadRequest{Stream: id, Offset: offset}, 0, done)
 }
 
 // StartReadRequest reads a follower's replica only with the leader's consent if request.IsProbe is set.
-func (h *Host) StartReadRequest(request protocol.ReadRequest, done func([]byte, error)) (cancel func()) {
+// The bytes below readableEnd are known to have arrived.
+func (h *Host) StartReadRequest(request protocol.ReadRequest, readableEnd uint64, done func([]byte, error)) (cancel func()) {
 	read := &reader{host: h, shard: h.FindShard(request.Stream.Spacecraft), request: request, done: done, cancelStep: func() {}}
+	// A read that may wait for hours must hold no window, so it asks for few bytes first.
+	mayWait := !request.IsOutbound && request.Offset >= readableEnd && request.MaxBufferedBytes <= protocol.MaxSmallBodyBytes
 	if local := h.config.FindReplica(read.shard); read.shard == 0 || h.GetHost(read.shard) != h {
 		h.config.Loop.Post(func() { done(nil, shard.ErrNotFound) })
 	} else if local == nil || request.IsProbe && !local.IsServing() || !read.tryLocalRead(local) {
-		read.askLeader(local != nil && !local.IsServing() && local.HasStream(request.Stream))
+		read.askLeader((local == nil || !local.IsServing()) && (mayWait || local != nil && local.HasStream(request.Stream)))
 	}
 	return func() {
 		read.isCancelled = true
@@ -95,10 +98,12 @@ func (r *reader) askLeader(isProbe bool) {
 		leaveWindow()
 		if err = cmp.Or(err, protocol.FailureErrors[reason]); err != nil {
 			r.done(nil, err)
-		} else if isProbe && len(data) == 0 {
-			r.waitForFollower(r.host.config.FindReplica(r.shard))
-		} else {
+		} else if !isProbe || len(data) > 0 {
 			r.done(data, nil)
+		} else if local := r.host.config.FindReplica(r.shard); local != nil {
+			r.waitForFollower(local)
+		} else {
+			r.askLeader(false)
 		}
 	}
 	leaveWindow = r.enterWindow(func() {
@@ -131,7 +136,10 @@ func (r *reader) waitForFollower(local LocalReplica) {
 
 func (h *Host) readBytes(ctx context.Context, request protocol.ReadRequest) ([]byte, error) {
 	request.IsProbe = ctx.Value(shard.LeaderCheckKey{}) != nil
-	return loop.Await(ctx, h.config.Loop, func(done func([]byte, error)) func() { return h.StartReadRequest(request, done) })
+	request.Customer = rpc.GetCredential(ctx).Customer
+	return loop.Await(ctx, h.config.Loop, func(done func([]byte, error)) func() {
+		return h.StartReadRequest(request, shard.GetReadableEnd(ctx), done)
+	})
 }
 
 // ReadReply implements Service.

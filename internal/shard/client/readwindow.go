@@ -9,11 +9,11 @@ import (
 // that queue full. So a node limits the bytes that it requests from each leader at once.
 // See journal/downlink-overload.md.
 
-// enterWindow calls start once the read has credit. Small reads, and those from this node, need none.
+// enterWindow calls start once the read has credit. Probes for few bytes, and reads from this node, need none.
 // The returned function ends or cancels the read, and may be called repeatedly.
 func (r *reader) enterWindow(start func()) (leave func()) {
 	h, leader := r.host, r.host.router.GetLeader(r.shard)
-	if leader == "" || leader == h.config.Name || r.request.MaxBufferedBytes <= protocol.MaxSmallBodyBytes {
+	if leader == "" || leader == h.config.Name || r.request.IsProbe && r.request.MaxBufferedBytes <= protocol.MaxSmallBodyBytes {
 		start()
 		return func() {}
 	}

@@ -183,7 +183,7 @@ func (h *Handle) sendAppend(request protocol.AppendRequest, body []byte) {
 	}
 	h.lastCallID++
 	callID, options, batch := h.lastCallID, buildOptions(h.info.Spec.Customer), protocol.AppendBatch{Appends: []protocol.AppendRequest{request}}
-	options.Body, options.Cost, options.IsUplink = body, 1, true
+	options.Body, options.Cost, options.IsUplink = body, 1, protocol.IsBulkBody(request.Append.Offset, len(body))
 	h.Calls[callID] = protocol.MethodAppend.Call(h.host.router, h.writes.customer.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		delete(h.Calls, callID)
 		h.finishAppend(new(replies.DecodeReply(0)), err)

@@ -10,8 +10,19 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
+// datagramSliceLength datagrams of a call are proposed in each turn. A whole batch would delay every other customer's next commit by its CPU time.
+const datagramSliceLength = 32
+
+// datagramCall is a batch whose first proposedCount datagrams are in the log. Those that are applied have their element of refusals.
+type datagramCall struct {
+	*rpc.Incoming[protocol.DatagramBatch, []*shard.RefusalError]
+	proposedCount int
+	// packets are those of the remaining datagrams.
+	packets  []byte
+	refusals []*shard.RefusalError
+}
+
 func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch, []*shard.RefusalError]) {
-	var refusals []*shard.RefusalError
 	q, packets := r.queues[call.Request.Spacecraft], call.Body
 	if q != nil && len(call.Request.Datagrams) > 0 && q.admission.deferForInheritedCredit(&call.Request.Datagrams[0].Spec, int64(len(packets)), func() {
 		if call.IsPending() {
@@ -20,15 +31,27 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch,
 	}) {
 		return
 	}
-	for _, request := range call.Request.Datagrams {
+	r.proposeDatagrams(&datagramCall{Incoming: call, packets: packets})
+}
+
+func (r *replica) proposeDatagrams(call *datagramCall) {
+	if !call.IsPending() {
+		return
+	}
+	q := r.queues[call.Request.Spacecraft]
+	for index, request := range call.Request.Datagrams[call.proposedCount:] {
 		length, spec := request.Save.Datagram.Length, &request.Spec
-		if q == nil || length <= 0 || length > len(packets) {
+		if q == nil || length <= 0 || length > len(call.packets) {
 			break
+		} else if index == datagramSliceLength {
+			call.proposedCount += index
+			r.host.config.Loop.NewTimer(func() { r.proposeDatagrams(call) }).Reset(0)
+			return
 		}
 		reason, free := q.admission.findDatagramRefusalReason(spec, uint64(length), request.IsLiveOnly), func() {}
 		var refusal *shard.RefusalError
-		packet := packets[:length:length]
-		if packets = packets[length:]; reason == "" {
+		packet := call.packets[:length:length]
+		if call.packets = call.packets[length:]; reason == "" {
 			free = q.writers.reservations.reserveForDatagram(spec, length)
 			deadline := r.host.config.Clock.Now().Add(r.host.getMaxClockLag() + min(spec.Lifetime, fleet.MaxLifetime))
 			request.Save.Datagram.Deadline = cmp.Or(request.Save.Datagram.Deadline, deadline)
@@ -47,8 +70,8 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[protocol.DatagramBatch,
 			} else if reason := cmp.Or(result.RefusalReason, shard.ReasonQueueFull); refusal == nil || refusal.Reason != reason {
 				refusal = q.admission.buildRefusal(spec.Customer, reason) // An earlier copy of the call was refused.
 			}
-			refusals = append(refusals, refusal)
+			call.refusals = append(call.refusals, refusal)
 		})
 	}
-	r.ProposeCommand(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
+	r.ProposeCommand(custody.Command{}, nil, func(*custody.Result) { call.Reply(call.refusals, nil) })
 }

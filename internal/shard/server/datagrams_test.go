@@ -1,14 +1,17 @@
 package server
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -103,5 +106,53 @@ func TestDatagramWaitsForTheReplayOfItsPayload(t *testing.T) {
 		if l.RunFor(time.Second); takenCount != len(replayedPayloads) {
 			t.Errorf("%d datagrams were taken after the replay, expected %d", takenCount, len(replayedPayloads))
 		}
+	}
+}
+
+func TestDatagramFloodToManySpacecraftLeavesAnotherCustomerItsShare(t *testing.T) {
+	const spacecraftCount, burstLength = 16, 1000
+	records := fleet.Records{Groups: []fleet.Placement{{}, {Group: 1}}}
+	for index := range byte(spacecraftCount + 1) {
+		id := fleet.SpacecraftID(index + 1)
+		records.Spacecraft = append(records.Spacecraft, fleet.Spacecraft{ID: id, Shard: 1})
+		records.Payloads = append(records.Payloads, fleet.Payload{Spacecraft: id, Customer: fleet.CustomerID(1 + index/spacecraftCount), Address: netip.AddrFrom4([4]byte{10, 128, index, 2})})
+	}
+	registry := fleet.NewRegistry(records)
+	l := startLocalLeader(1, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	refusals := map[fleet.CustomerID]map[string]int{1: {}, 2: {}}
+	for _, payload := range records.Payloads {
+		for range map[fleet.CustomerID]int{1: client.MaxUnsentDatagrams, 2: burstLength}[payload.Customer] {
+			datagram := shard.Datagram{PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Packet: []byte{1}}
+			if refusal, isRefused := errors.AsType[*shard.RefusalError](l.Datagrams.QueueDatagram(datagram, 0, func(error) {})); isRefused {
+				refusals[payload.Customer][refusal.Reason]++
+			}
+		}
+	}
+	if len(refusals[1]) != 1 || refusals[1][shard.ReasonSlowCommit] == 0 || len(refusals[2]) > 0 {
+		t.Errorf("the refusals by customer are %v, expected only slow_commit, for customer 1", refusals)
+	}
+}
+
+func TestBatchOfDatagramsLetsAnotherCommandIntoTheLog(t *testing.T) {
+	l := startLocalLeader(1, nil)
+	_, payloadAddress := l.addFlow()
+	r, precedingCount, savedCount := l.group.machine.(*replica), -1, 0
+	for index := range client.MaxUnsentDatagrams + 1 { // The first is a batch of its own.
+		l.SendDatagram(shard.Datagram{PayloadAddress: payloadAddress, Packet: []byte{1}}, func(err error) {
+			if savedCount++; err != nil {
+				t.Fatalf("datagram %d: %v", index, err)
+			} else if index > 0 {
+				return
+			}
+			l.config.Loop.NewTimer(func() {
+				options := rpc.Options{Credential: rpc.Credential{Customer: 9}}
+				protocol.MethodListQueues.Call(l.router, 1, 0, options, func([]shard.QueueInfo, []byte, error) {
+					r.ProposeCommand(custody.Command{}, nil, func(*custody.Result) { precedingCount = r.machine.GetQueue(1).GetCustomerUsage(1).DatagramCount })
+				})
+			}).Reset(0)
+		})
+	}
+	if l.RunFor(time.Second); savedCount != client.MaxUnsentDatagrams+1 || precedingCount < 0 || precedingCount > client.MaxUnsentDatagrams/4 {
+		t.Errorf("%d of %d datagrams preceded another customer's command, expected a few slices", precedingCount, savedCount)
 	}
 }

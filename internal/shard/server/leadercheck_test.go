@@ -17,7 +17,7 @@ func TestCheckedReadOnAFollowerWaitsForTheLeader(t *testing.T) {
 			d.host.replicas[1].StopLeading()
 		}
 		var actual []byte
-		d.host.StartReadRequest(protocol.ReadRequest{Stream: d.handle.GetInfo().ID, IsProbe: true}, func(data []byte, _ error) { actual = data })
+		d.host.StartReadRequest(protocol.ReadRequest{Stream: d.handle.GetInfo().ID, IsProbe: true}, 0, func(data []byte, _ error) { actual = data })
 		if d.scheduler.RunFor(time.Second); (len(actual) > 0) != isLeading {
 			t.Errorf("with isLeading %t and no other leader, the read returned %d bytes", isLeading, len(actual))
 		}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/api"
-
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -22,8 +20,8 @@ import (
 // wait while a follower of their shard lags, or while storing them would add to congestion.
 
 const (
-	// A sender needs its ACKs, so an upload without a turn for maxTurnInterval has ProgressPieceBytes saved regardless.
-	// The sender's retransmission timeout grows to several times that interval.
+	// A sender needs its ACKs, so an upload without a turn for maxTurnInterval has ProgressPieceBytes saved through a second window,
+	// which waits for no follower. The sender's retransmission timeout grows to several times that interval.
 	ProgressPieceBytes = 8 << 10
 	maxTurnInterval    = time.Second
 
@@ -50,6 +48,9 @@ type bulkQueue struct {
 	// transfer is nil unless the first proposal waits for credit.
 	transfer  *credit.Transfer
 	turnTimer loop.Timer
+	// progress is the upload's only piece, from its request for credit until its commit.
+	progress          *credit.Transfer
+	isProgressStarted bool
 }
 
 type bulkProposal struct {
@@ -80,7 +81,7 @@ func (p *Proposer) ProposeBody(number, offset uint64, command custody.Command, b
 		return
 	}
 	if queue == nil {
-		queue = &bulkQueue{turnTimer: p.HostLoop.NewTimer(func() { p.proposeProgress(number) })}
+		queue = &bulkQueue{turnTimer: p.HostLoop.NewTimer(func() { p.requestProgress(number) })}
 		p.waiting[number] = queue
 		queue.turnTimer.Reset(maxTurnInterval)
 	}
@@ -124,6 +125,9 @@ func (p *Proposer) isDelayed(number, offset uint64) bool {
 func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 	next := p.takeProposal(number)
 	done, byteCount, isUpload := next.done, len(next.body), custody.IsOperation[custody.Append](next.command)
+	if stream := p.Queue.GetStream(number); isUpload && stream != nil && next.offset < stream.Out.Saved && stream.Out.Saved < next.offset+uint64(byteCount) {
+		next = next.sliceBody(stream, stream.Out.Saved, next.offset+uint64(byteCount)) // Pieces have saved the rest.
+	}
 	inFlightBytes := p.window.CountInFlightBytes()
 	p.Shard.SubmitProposal(*next.command, next.body, func(result *custody.Result) {
 		if result != nil {
@@ -132,34 +136,6 @@ func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 		}
 		returnCredit()
 	})
-}
-
-// proposeProgress proposes an upload's next ProgressPieceBytes. Of a longer body it proposes a copy, which that body overlaps later.
-// A body that ends within those bytes is proposed too, because its writer sends no further partial append before the answer.
-func (p *Proposer) proposeProgress(number uint64) {
-	queue, stream := p.waiting[number], p.Queue.GetStream(number)
-	if queue.turnTimer.Reset(maxTurnInterval); stream == nil {
-		return
-	}
-	for offset, limit := stream.Out.Saved, stream.Out.Saved+ProgressPieceBytes; len(queue.proposals) > 0; {
-		next := queue.proposals[0]
-		write, end := custody.GetOperation[custody.Append](next.command), next.offset+uint64(len(next.body))
-		if write == nil || next.offset > offset {
-			return
-		}
-		if pieceEnd := min(end, limit); offset < pieceEnd && (offset > next.offset || pieceEnd < end) {
-			command, first, last := *next.command, int(offset-next.offset), int(pieceEnd-next.offset)
-			command.Operation = new(SliceAppend(*write, next.body, first, last, stream.Out.IsHashed))
-			p.Shard.ProposeCommand(command, next.body[first:last], nil)
-		}
-		if end > limit {
-			return
-		}
-		offset = max(offset, end)
-		if p.proposeNext(number, func() {}); queue.transfer != nil && len(queue.proposals) > 0 {
-			queue.transfer.ByteCount = int64(len(queue.proposals[0].body)) // The next body keeps the turn.
-		}
-	}
 }
 
 func (p *Proposer) takeProposal(number uint64) bulkProposal {
@@ -175,10 +151,13 @@ func (p *Proposer) takeProposal(number uint64) bulkProposal {
 
 func (p *Proposer) removeQueue(number uint64) {
 	queue := p.waiting[number]
-	if queue.turnTimer.Stop(); queue.transfer != nil {
+	delete(p.waiting, number)
+	if queue.turnTimer.Stop(); queue.progress != nil && !queue.isProgressStarted {
+		queue.progress.Finish()
+	}
+	if queue.transfer != nil {
 		queue.transfer.Finish()
 	}
-	delete(p.waiting, number)
 }
 
 // DropSavedProposals removes a stream's bodies below savedOffset, whose ACK was committed while they waited.
@@ -208,17 +187,4 @@ func (p *Proposer) DiscardAll() {
 	for number := range p.waiting {
 		p.removeQueue(number)
 	}
-}
-
-// SliceAppend returns the append of body[start:end], given that of the whole body.
-func SliceAppend(whole custody.Append, body []byte, start, end int, isHashed bool) custody.Append {
-	part, hash := whole, api.ContentHash(whole.StartHash)
-	part.Offset, part.IsFIN = whole.Offset+uint64(start), whole.IsFIN && end == len(body)
-	if isHashed {
-		_, _ = hash.Write(body[:start])
-		part.StartHash = uint64(hash)
-		_, _ = hash.Write(body[start:end])
-		part.EndHash = uint64(hash)
-	}
-	return part
 }

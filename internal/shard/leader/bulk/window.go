@@ -25,14 +25,16 @@ const (
 // Window admits the large bodies of one direction to a shard's log, and adapts to its commit times.
 type Window struct {
 	*credit.Window
-	loop    loop.Loop
-	flusher *commandlog.Flusher
-	log     *commandlog.Log
+	// progress has the pieces of uploads that wait for Window. It has the same budget, and half the limit.
+	progress *credit.Window
+	loop     loop.Loop
+	flusher  *commandlog.Flusher
+	log      *commandlog.Log
 }
 
 // NewWindow takes a log of flusher.
 func NewWindow(target loop.Loop, budget *credit.Budget, flusher *commandlog.Flusher, log *commandlog.Log) *Window {
-	window := &Window{credit.NewWindow(target, budget), target, flusher, log}
+	window := &Window{credit.NewWindow(target, budget), credit.NewWindow(target, budget), target, flusher, log}
 	window.LimitBytes = initialLimitBytes
 	return window
 }
@@ -43,6 +45,13 @@ func (w *Window) AddBulkTransfer(transfer *credit.Transfer) {
 	w.ExtendCapacity(int64(bulkBytesPerSecond*shortest.Seconds()), w.loop.Now())
 	if w.AddTransfer(transfer); w.HasBacklog() {
 		w.flusher.EndDeferral() // Only commits return credit.
+	}
+}
+
+func (w *Window) addProgressTransfer(transfer *credit.Transfer) {
+	w.progress.LimitBytes = max(w.LimitBytes/2, 1)
+	if w.progress.AddTransfer(transfer); w.progress.HasBacklog() {
+		w.flusher.EndDeferral()
 	}
 }
 

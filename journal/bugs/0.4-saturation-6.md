@@ -1,0 +1,8 @@
+# saturation-6: a payload's datagram flood makes another customer's commands expire
+
+- **Found by:** a model tester, on release 0.4.
+- **Symptom:** On a spacecraft with a quarter of a core, 30,000 datagrams a second made 55 to 61 of another customer's 80 expedited commands expire during a pass.
+- **Cause:** Every commit had a batch of up to 2,048 datagrams, and a dial needs several commits in a row. Each refused datagram also cost a copy and an ICMP error, because only the limiter's refusals started the bulk refusal, and a spacecraft has no limiter.
+- **Fix:** A leader proposes 32 datagrams of a batch in each turn, so that other commands commit between them. Refusals with `slow_commit` start the bulk refusal too; by itself, that changed nothing (60 of 80 expired). A smaller batch was rejected, because it would limit the rate on a slow disk.
+- **Test:** `TestBatchOfDatagramsLetsAnotherCommandIntoTheLog`.
+- **Cost:** None known. All 80 commands arrive, but up to 9 s late: reading the flood still takes a third of the process's CPU time, and the payloads share the queue of the TUN device.
