@@ -99,6 +99,14 @@ type JobList struct {
 	Jobs []Job `json:"jobs"`
 }
 
+// JobMatch is the answer to a CreateJobRequest whose push may repeat an earlier one.
+type JobMatch struct {
+	// Job is an equal job that has not succeeded, and whose files no later job is known to change. It is absent if the caller can see none.
+	Job *Job `json:"job,omitempty"`
+	// IsContinuable says that a retry of Job has the effect of the push: no later job may have changed its files, and its running targets are the caller's own.
+	IsContinuable bool `json:"is_continuable"`
+}
+
 // JobOptions says how a job is delivered, and what the agent does.
 type JobOptions struct {
 	// Priority, LifetimeSeconds, After and IsUnstaged are as in OpenStreamRequest.
@@ -209,6 +217,8 @@ type Manifest struct {
 	Files   []RemoteFile `json:"files"`
 	// LaterJobs has the pushes and deletions, oldest first, that had not ended when the listing was requested, as far as the gateways still keep them.
 	LaterJobs []LaterJob `json:"later_jobs"`
+	// HiddenJobCount counts the other accounts' jobs that LaterJobs omits for a restricted account.
+	HiddenJobCount int `json:"hidden_job_count,omitempty"`
 }
 
 // LaterJob is a job whose effect a listing may lack.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 )
@@ -42,6 +43,12 @@ func (c *Client) CreateJob(ctx context.Context, request api.CreateJobRequest) (a
 	return job, err
 }
 
+// FindJobMatch returns the job that a push may continue. The request needs no ID, and its content only SHA256 and Bytes.
+func (c *Client) FindJobMatch(ctx context.Context, request api.CreateJobRequest) (api.JobMatch, error) {
+	match, _, err := retryJSONCall[api.JobMatch](ctx, c, http.MethodPost, "/v1/job-matches", request)
+	return match, err
+}
+
 // RetryJob is CreateJob for the targets that have ended without their effect.
 func (c *Client) RetryJob(ctx context.Context, id string, request api.RetryJobRequest) (api.Job, error) {
 	return callJSON[api.Job](ctx, c, http.MethodPost, buildJobPath(id)+"/retry", request)
@@ -67,6 +74,12 @@ func buildFilesPath(target string) string { return "/v1/targets/" + escapeSegmen
 // GetManifest returns the known files at or below remotePath, which may be empty. It needs no pass.
 func (c *Client) GetManifest(ctx context.Context, target, remotePath string) (api.Manifest, error) {
 	return callJSON[api.Manifest](ctx, c, http.MethodGet, buildFilesPath(target)+buildQuery(map[string]any{"path": remotePath}), nil)
+}
+
+// GetManifestSince is GetManifest with the jobs that had not ended at since, instead of those since the listing.
+func (c *Client) GetManifestSince(ctx context.Context, target, remotePath string, since time.Time) (api.Manifest, error) {
+	query := buildQuery(map[string]any{"path": remotePath, "since": since.Format(time.RFC3339Nano)})
+	return callJSON[api.Manifest](ctx, c, http.MethodGet, buildFilesPath(target)+query, nil)
 }
 
 // RefreshManifest queues a listing of a payload's files.

@@ -95,6 +95,8 @@ type agent struct {
 
 	runs     runState
 	creation stateCreation
+	// timeAnsweredAt is when the spacecraft last answered a time query, or nil.
+	timeAnsweredAt atomic.Pointer[time.Time]
 
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
@@ -112,7 +114,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer root.Close()
-	for _, directory := range []string{outboxDirectory, partialDirectory, baseDirectory, versionDirectory, runDirectory} {
+	for _, directory := range []string{outboxDirectory, partialDirectory, baseDirectory, versionDirectory, runDirectory, evictedRunDirectory} {
 		if err := root.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}
@@ -151,6 +153,7 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 	listener := netutil.LimitListener(a.Listener, int(min(max(getOpenFileLimit()/4, maxConnectionCount), maxAcceptedCount)))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { a.watchOutbox(ctx) })
+	group.Go(func() { a.queryUntilCreationIsRecorded(ctx) })
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -182,6 +185,7 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	}
 	if err == nil {
 		err = request.Validate()
+		a.queryUnrecordedCreation() // A spacecraft that delivers a request has a clock.
 	}
 	var receipt protocol.Receipt
 	switch {

@@ -41,3 +41,18 @@ func TestLinuxDeltaWaitsForThePushThatInstallsItsBase(t *testing.T) {
 		t.Errorf("the file has %d bytes with error %v, expected the third version", len(actual), err)
 	}
 }
+
+func TestLinuxDeltaWhoseBaseIsOnBoardWaitsForNoPush(t *testing.T) {
+	a, first := newSmallDiskAgent(t), make([]byte, 1<<20)
+	_, _ = rand.Read(first)
+	request, connection := encodePush(t, protocol.OperationPush, "first-slot", 1, nil, first)
+	expectInstallation(t, a, request, connection)
+	bulkRequest, _ := encodePush(t, protocol.OperationPush, "second-slot", 2, nil, first)
+	bulk := &activePush{request: bulkRequest, ended: make(chan struct{})}
+	a.pushes["bulk"] = bulk
+	timer := time.AfterFunc(time.Minute, func() { close(bulk.ended) })
+	request, connection = encodePush(t, protocol.OperationPush, "first-slot", 3, first, append(slices.Clone(first), 2))
+	if expectInstallation(t, a, request, connection); !timer.Stop() {
+		t.Error("the delta was installed after the push to another path had ended, expected no wait")
+	}
+}

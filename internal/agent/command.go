@@ -22,7 +22,7 @@ import (
 // Until then, the record of the path has protocol.StatusCommandPending, so a repeat after a restart needs neither body nor base.
 
 const (
-	// commandTimeout limits the redials of a command's port, and separately the wait for its reply, which delays other installations.
+	// commandTimeout limits the wait for an answer to a time query, and separately that for a command's reply, which delays other installations.
 	commandTimeout = 5 * time.Minute
 	dialTimeout    = 5 * time.Second
 	redialInterval = 500 * time.Millisecond
@@ -40,11 +40,14 @@ func closeWrite(connection net.Conn) error {
 	return connection.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-// redialCommand repeats tryCommand until the command has an outcome, or ctx ends.
+// redialCommand repeats tryCommand until the command has an outcome, as at its deadline, or ctx ends.
 func (a *agent) redialCommand(ctx context.Context, request protocol.Request) (protocol.Receipt, error) {
-	for redialDeadline := time.Now().Add(commandTimeout); sleep.For(ctx, redialInterval) == nil; {
+	for answeredAt := time.Now(); sleep.For(ctx, redialInterval) == nil; {
+		if latest := a.timeAnsweredAt.Load(); latest != nil && latest.After(answeredAt) {
+			answeredAt = *latest
+		}
 		a.installMutex.Lock()
-		receipt, err := a.tryCommand(ctx, request, redialDeadline)
+		receipt, err := a.tryCommand(ctx, request, answeredAt.Add(commandTimeout))
 		a.installMutex.Unlock()
 		if err != nil || receipt.Status != protocol.StatusCommandPending {
 			return receipt, err
@@ -54,7 +57,8 @@ func (a *agent) redialCommand(ctx context.Context, request protocol.Request) (pr
 }
 
 // tryCommand dials at most once, and needs installMutex. With protocol.StatusCommandPending, the caller must call it again.
-func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redialDeadline time.Time) (receipt protocol.Receipt, err error) {
+// An unanswered time query is an error from queryDeadline on.
+func (a *agent) tryCommand(ctx context.Context, request protocol.Request, queryDeadline time.Time) (receipt protocol.Receipt, err error) {
 	a.pendingCommands[request] = true
 	defer func() {
 		if err != nil || receipt.Status != protocol.StatusCommandPending {
@@ -78,28 +82,31 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redial
 			return receipt, nil // A server that starts late gets its commands in the order of their jobs.
 		}
 	}
-	connection, err := a.dialCommand(ctx, request)
+	connection, deadline, err := a.dialCommand(ctx, request)
 	switch {
 	case err == nil:
 		defer connection.Close()
-		return a.sendCommand(ctx, request, connection)
+		return a.sendCommand(ctx, request, connection, deadline)
 	case errors.Is(err, errStateIsNewer):
 		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d is not repeated, because %v", request.Command.Port, err)})
-	// A job of release 0.3 has no deadline, so it gets one dial.
-	case ctx.Err() != nil, errors.Is(err, errNoClock), !errors.Is(err, errDeadlinePassed) && request.Deadline != 0 && time.Now().Before(redialDeadline):
-		return receipt, nil
-	case errors.Is(err, errTimeQuery): // The record stays pending, so that a retry sends the command.
+	case ctx.Err() == nil && errors.Is(err, errTimeQuery) && !time.Now().Before(queryDeadline): // The record stays pending, so that a retry sends the command.
 		return protocol.Receipt{Offset: request.BodyBytes}, fmt.Errorf("the file is installed, but its command was not sent, because %w", err)
+	case ctx.Err() != nil, !errors.Is(err, errDeadlinePassed) && request.Deadline != 0: // A job of release 0.3 has no deadline, so it gets one dial.
+		return receipt, nil
 	default:
-		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d was not sent: %v", request.Command.Port, err)})
+		return a.finishCommand(request, buildUnsentReceipt(request, err))
 	}
 }
 
-// dialCommand returns a connection only before request.Deadline.
-func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.Conn, error) {
+func buildUnsentReceipt(request protocol.Request, cause error) protocol.Receipt {
+	return protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d was not sent: %v", request.Command.Port, cause)}
+}
+
+// dialCommand returns a connection only before request.Deadline. deadline is that on this process's monotonic clock, or the zero time if there is none.
+func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (_ net.Conn, deadline time.Time, _ error) {
 	listenAddress, err := netip.ParseAddrPort(a.Listener.Addr().String())
 	if err != nil {
-		return nil, err
+		return nil, deadline, err
 	}
 	timeout := dialTimeout
 	if request.Deadline != 0 {
@@ -109,13 +116,15 @@ func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.
 			err = cmp.Or(a.checkStateAge(request), err)
 		}
 		if err != nil {
-			return nil, err
+			return nil, deadline, err
 		}
-		timeout = min(timeout, remaining-time.Since(queriedAt))
+		deadline = queriedAt.Add(remaining)
+		timeout = min(timeout, time.Until(deadline))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), request.Command.Port))
+	connection, err := a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), request.Command.Port))
+	return connection, deadline, err
 }
 
 // getRemainingTime fails with errTimeQuery, errNoClock or errDeadlinePassed unless deadline is in the future.
@@ -140,6 +149,7 @@ func (a *agent) queryClusterTime() (fleet.Time, error) {
 		return 0, cmp.Or(err, errors.New("the answer is malformed"))
 	}
 	now := fleet.Time(binary.BigEndian.Uint64(answer[len(query):]))
+	a.timeAnsweredAt.Store(new(time.Now()))
 	a.recordStateCreation(now)
 	return now, nil
 }
@@ -160,8 +170,8 @@ func (a *agent) querySpacecraft(query []byte) ([]byte, error) {
 	return answer[:byteCount], err
 }
 
-// sendCommand returns a receipt with the start of the reply.
-func (a *agent) sendCommand(ctx context.Context, request protocol.Request, connection net.Conn) (protocol.Receipt, error) {
+// sendCommand returns a receipt with the start of the reply. deadline is that of dialCommand.
+func (a *agent) sendCommand(ctx context.Context, request protocol.Request, connection net.Conn, deadline time.Time) (protocol.Receipt, error) {
 	// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
 	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply"}
 	if err := a.saveSentCommand(request, receipt); err != nil {
@@ -169,6 +179,10 @@ func (a *agent) sendCommand(ctx context.Context, request protocol.Request, conne
 	} else if err := a.saveVersion(request, receipt); err != nil {
 		_ = a.root.Remove(getSentCommandName(request)) // Otherwise a retry does not send the command.
 		return protocol.Receipt{}, err
+	}
+	if !deadline.IsZero() && !time.Now().Before(deadline) { // The disk was slow.
+		_ = a.root.Remove(getSentCommandName(request)) // Otherwise a job that is created again reports a restart.
+		return a.finishCommand(request, buildUnsentReceipt(request, errDeadlinePassed))
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -215,7 +229,7 @@ func (a *agent) hasFinishedJob(job protocol.JobKey) bool {
 	if job.Version == 0 {
 		return true
 	} else if job.Operation == protocol.OperationRun {
-		_, receipt, _ := a.findRunReceipt(job.Digest, job.Version)
+		_, receipt, _ := a.findRunReceipt(protocol.Request{File: job.File, Version: job.Version})
 		return receipt.Status == protocol.StatusOK
 	}
 	a.installMutex.Lock()

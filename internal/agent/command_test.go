@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/delta"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // observedConnection calls onWrite for each command, and ends with the error of ctx.
@@ -202,6 +204,7 @@ func TestSpacecraftClockDecidesTheDeadlineOfACommand(t *testing.T) {
 			}
 			return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
 		}}
+		writeStateCreation(t, config.Directory) // Otherwise the agent's own query takes one of the times.
 		request, body := buildPushWithCommand()
 		request.Deadline = deadline
 		if receipt := pushToNewAgent(t, config, request, body); (receipt.Status == protocol.StatusOK) != (test.expected == 1) || commandCount != test.expected {
@@ -211,28 +214,73 @@ func TestSpacecraftClockDecidesTheDeadlineOfACommand(t *testing.T) {
 }
 
 func TestUnansweredTimeQueryFailsAJobThatARetryFinishes(t *testing.T) {
-	root, rootErr := os.OpenRoot(t.TempDir())
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(rootErr, err); err != nil {
-		t.Fatal(err)
-	}
-	defer root.Close()
-	defer listener.Close()
-	a, commandCount := &agent{Config: Config{Listener: listener}, root: root, pendingCommands: map[protocol.Request]bool{}}, 0
 	request, _ := buildPushWithCommand()
-	request.Deadline = 2
+	request.Deadline = fleet.Time(time.Hour)
+	commandCount := 0
+	a := newAgentWithPendingCommand(t, request, &commandCount)
 	a.DialUDP = func(netip.AddrPort) (net.Conn, error) { return nil, syscall.EPERM }
-	a.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
-		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
-	}
-	if err := errors.Join(root.MkdirAll(partialDirectory, 0o700), a.saveVersion(request, protocol.Receipt{Status: protocol.StatusCommandPending})); err != nil {
-		t.Fatal(err)
-	}
 	if _, err := a.tryCommand(t.Context(), request, time.Time{}); !errors.Is(err, errTimeQuery) || commandCount != 0 {
 		t.Errorf("the last dial gave %v after %d commands, expected errTimeQuery after none", err, commandCount)
 	}
 	a.DialUDP = dialClock(1)
 	if receipt, err := a.tryCommand(t.Context(), request, time.Time{}); receipt.Status != protocol.StatusOK || commandCount != 1 {
 		t.Errorf("the retry gave %+v and error %v after %d commands, expected StatusOK after 1", receipt, err, commandCount)
+	}
+}
+
+func writeStateCreation(t *testing.T, directory string) {
+	t.Helper()
+	name := filepath.Join(directory, stateCreationName)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, wire.EncodeFile(fleet.Time(1)), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newAgentWithPendingCommand returns an agent that has installed the push of request, and counts the commands that it sends.
+func newAgentWithPendingCommand(t *testing.T, request protocol.Request, commandCount *int) *agent {
+	root, rootErr := os.OpenRoot(t.TempDir())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(rootErr, err); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = root.Close(), listener.Close() })
+	a := &agent{Config: Config{Listener: listener, DialUDP: dialClock(1)}, root: root, pendingCommands: map[protocol.Request]bool{}}
+	a.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		return observedConnection{ctx: t.Context(), onWrite: func() { *commandCount++ }}, nil
+	}
+	if err := errors.Join(root.MkdirAll(partialDirectory, 0o700), a.saveVersion(request, protocol.Receipt{Status: protocol.StatusCommandPending})); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func TestClosedPortIsDialledUntilTheDeadline(t *testing.T) {
+	request, _ := buildPushWithCommand()
+	request.Deadline = fleet.Time(time.Hour)
+	commandCount := 0
+	a := newAgentWithPendingCommand(t, request, &commandCount)
+	dialOpenPort := a.Dial
+	a.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	if receipt, err := a.tryCommand(t.Context(), request, time.Time{}); err != nil || receipt.Status != protocol.StatusCommandPending {
+		t.Fatalf("a dial after commandTimeout gave %+v and error %v, expected StatusCommandPending", receipt, err)
+	}
+	a.Dial = dialOpenPort
+	if receipt, err := a.tryCommand(t.Context(), request, time.Time{}); receipt.Status != protocol.StatusOK || commandCount != 1 {
+		t.Errorf("the next dial gave %+v and error %v after %d commands, expected StatusOK after 1", receipt, err, commandCount)
+	}
+}
+
+func TestCommandIsNotSentIfItsDeadlinePassesAfterTheDial(t *testing.T) {
+	request, _ := buildPushWithCommand()
+	request.Deadline, request.JobID = fleet.Time(200*time.Millisecond), "a"
+	commandCount := 0
+	a := newAgentWithPendingCommand(t, request, &commandCount)
+	dialAtOnce := a.Dial
+	a.Dial = func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+		<-ctx.Done() // It stands for the slow writes that follow the dial.
+		return dialAtOnce(ctx, address)
+	}
+	if receipt, err := a.tryCommand(t.Context(), request, time.Time{}); receipt.Status != protocol.StatusCommandFailed || !strings.Contains(receipt.Message, "not sent") || commandCount != 0 {
+		t.Errorf("the dial gave %+v and error %v after %d commands, expected StatusCommandFailed after none", receipt, err, commandCount)
 	}
 }

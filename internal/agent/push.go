@@ -158,27 +158,30 @@ func storeBody(body *os.File, input io.Reader, request protocol.Request) (int64,
 	}
 }
 
-// waitForBase is openBase after the earlier push that installs the base, if one is in progress.
+// waitForBase is openBase, which it repeats after an earlier push that installs a missing base, if one is in progress.
 func (a *agent) waitForBase(ctx context.Context, delta *activePush) (base io.ReaderAt, closeBase func()) {
-	waitForPushes := func() {
-		a.pushMutex.Lock()
-		pushes := slices.Collect(maps.Values(a.pushes))
-		a.pushMutex.Unlock()
-		for _, earlier := range pushes {
-			if earlier.request.Digest == delta.request.Base && earlier.request.Version < delta.request.Version {
-				select {
-				case <-earlier.ended:
-				case <-delta.replaced:
-				}
+	for _, delay := range []time.Duration{0, requestDelay} {
+		if base, closeBase = a.openBase(delta.request); base != nil || delta.request.Base.IsZero() || sleep.For(ctx, delay) != nil {
+			return base, closeBase
+		}
+		a.waitForBasePushes(delta)
+	}
+	return a.openBase(delta.request)
+}
+
+// waitForBasePushes returns once no earlier push of the base of delta is in progress, or delta is replaced.
+func (a *agent) waitForBasePushes(delta *activePush) {
+	a.pushMutex.Lock()
+	pushes := slices.Collect(maps.Values(a.pushes))
+	a.pushMutex.Unlock()
+	for _, earlier := range pushes {
+		if earlier.request.Digest == delta.request.Base && earlier.request.Version < delta.request.Version {
+			select {
+			case <-earlier.ended:
+			case <-delta.replaced:
 			}
 		}
 	}
-	waitForPushes()
-	if base, closeBase = a.openBase(delta.request); base != nil || delta.request.Base.IsZero() || sleep.For(ctx, requestDelay) != nil {
-		return base, closeBase
-	}
-	waitForPushes()
-	return a.openBase(delta.request)
 }
 
 // openBase returns the concatenation of the request's bases, or nil unless it finds them all.

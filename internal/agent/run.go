@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,17 +11,12 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file serves protocol.OperationRun. As for the command of a push, a durable receipt precedes the start, and
 // says that the agent has restarted. The result replaces it. Every repeat of the request gets the stored receipt.
 
 const (
-	// runDirectory has a receipt for each run, named by its version and digest. A zero receipt says that the program has not started.
-	runDirectory = protocol.StateDirectory + "/runs"
-	// keptRunCount is how many receipts are kept, those of the highest versions. A run of a lower version never starts.
-	keptRunCount = 1000
 	// maxConcurrentRunCount limits the programs that run at once. Others wait, until their deadline.
 	maxConcurrentRunCount = 16
 )
@@ -34,7 +25,7 @@ type runState struct {
 	// executions joins a repeated request to the one in progress.
 	executions singleflight.Group
 	slots      chan struct{}
-	// mutex guards runDirectory.
+	// mutex guards runDirectory and evictedRunDirectory.
 	mutex sync.Mutex
 }
 
@@ -49,7 +40,7 @@ func (a *agent) serveRun(ctx context.Context, request protocol.Request) (protoco
 }
 
 func (a *agent) runOnce(ctx context.Context, request protocol.Request) (protocol.Receipt, error) {
-	name, receipt, err := a.findRunReceipt(request.Digest, request.Version)
+	name, receipt, err := a.findRunReceipt(request)
 	switch {
 	case err != nil || receipt.Status != 0:
 		return receipt, err
@@ -69,6 +60,7 @@ func (a *agent) runOnce(ctx context.Context, request protocol.Request) (protocol
 		return buildInterruptedReceipt("the command is not repeated, because " + errStateIsNewer.Error()), nil
 	}
 	if err == nil {
+		a.pruneEvictedRuns(request.Deadline.Add(-time.Until(deadline)))
 		err = a.saveRunReceipt(name, buildInterruptedReceipt("the agent restarted before the command's end was recorded; it may have run in part or completely"))
 	}
 	if err == nil && !time.Now().Before(deadline) { // The disk was slow.
@@ -105,40 +97,4 @@ func (a *agent) waitForLocalDeadline(ctx context.Context, request protocol.Reque
 			return time.Time{}, err
 		}
 	}
-}
-
-// findRunReceipt returns the zero receipt if the run has never started, and the name for its receipts.
-func (a *agent) findRunReceipt(digest protocol.Digest, version int64) (name string, receipt protocol.Receipt, err error) {
-	a.runs.mutex.Lock()
-	defer a.runs.mutex.Unlock()
-	name = fmt.Sprintf("%020d-%s", version, digest)
-	entries, err := fs.ReadDir(a.root.FS(), runDirectory)
-	suffix := digest.String()
-	if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return strings.HasSuffix(entry.Name(), suffix) }); err == nil && index >= 0 {
-		var encoded []byte
-		name = entries[index].Name()
-		if encoded, err = a.root.ReadFile(path.Join(runDirectory, name)); err == nil {
-			err = wire.DecodeFile(encoded, &receipt)
-		}
-	} else if len(entries) >= keptRunCount && name < entries[len(entries)-keptRunCount].Name() {
-		receipt = buildInterruptedReceipt(fmt.Sprintf("the command may have run earlier, but the agent keeps only the results of %d later ones", keptRunCount))
-	}
-	if err != nil {
-		return name, receipt, fmt.Errorf("the command may have run; the agent's state: %w", err)
-	}
-	return name, receipt, nil
-}
-
-// saveRunReceipt also removes the receipts beyond keptRunCount.
-func (a *agent) saveRunReceipt(name string, receipt protocol.Receipt) error {
-	a.runs.mutex.Lock()
-	defer a.runs.mutex.Unlock()
-	if err := a.writeRecord(path.Join(runDirectory, name), wire.EncodeFile(receipt)); err != nil {
-		return err
-	}
-	entries, _ := fs.ReadDir(a.root.FS(), runDirectory) // After any error, the next call removes them.
-	for _, entry := range entries[:max(len(entries)-keptRunCount, 0)] {
-		_ = a.root.Remove(path.Join(runDirectory, entry.Name()))
-	}
-	return nil
 }

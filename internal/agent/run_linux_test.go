@@ -140,3 +140,29 @@ func TestLinuxRunWhoseReceiptWasRemovedIsNotRepeated(t *testing.T) {
 		t.Errorf("the agent keeps %d receipts, expected %d", len(entries), keptRunCount)
 	}
 }
+
+func TestLinuxFirstAttemptStartsAfterAnyNumberOfLaterRuns(t *testing.T) {
+	t.Parallel()
+	var now atomic.Int64
+	now.Store(1)
+	config := newRunConfig(t, func() fleet.Time { return fleet.Time(now.Load()) })
+	first, repeat, later := buildCountedRun("first", ""), buildCountedRun("repeat", ""), buildCountedRun("later", "")
+	repeat.IsRepeat, later.Version, later.Deadline = true, 2*first.Version, 3*runDeadline
+	directory := filepath.Join(config.Directory, runDirectory)
+	requireSuccess(t, os.MkdirAll(directory, 0o700))
+	for index := range int64(keptRunCount) {
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-0", first.Version+1+index)), wire.EncodeFile(protocol.Receipt{}), 0o600))
+	}
+	expectRun(t, config, repeat, protocol.StatusCommandFailed, "may have run earlier", 0)
+	expectRun(t, config, first, protocol.StatusOK, "", 1)
+	expectRun(t, config, later, protocol.StatusOK, "", 2)
+	expectRun(t, config, first, protocol.StatusCommandFailed, "may have run earlier", 2) // A delayed attempt finds the evicted receipt.
+	now.Store(int64(2 * runDeadline))
+	last := buildCountedRun("last", "")
+	last.Version, last.Deadline = later.Version+1, later.Deadline
+	expectRun(t, config, last, protocol.StatusOK, "", 3)
+	if entries, err := os.ReadDir(filepath.Join(config.Directory, evictedRunDirectory)); err != nil || len(entries) != 0 {
+		t.Errorf("after their deadline, %d evicted runs remain with error %v, expected none", len(entries), err)
+	}
+	expectRun(t, config, first, protocol.StatusExpired, "", 3)
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -29,6 +31,30 @@ func (a *agent) detectNewState() {
 	if _, err := a.root.Lstat(stateCreationName); errors.Is(err, fs.ErrNotExist) {
 		a.creation.startedAt = time.Now()
 	}
+}
+
+// queryUntilCreationIsRecorded dates a new state directory without waiting for a command, because a restart before that would date it later.
+func (a *agent) queryUntilCreationIsRecorded(ctx context.Context) {
+	for a.queryUnrecordedCreation() {
+		if sleep.For(ctx, redialInterval) != nil {
+			return
+		}
+	}
+}
+
+// queryUnrecordedCreation makes one time query, and returns false, without one, once the state directory is dated.
+func (a *agent) queryUnrecordedCreation() bool {
+	if a.DialUDP == nil || a.isCreationRecorded() {
+		return false
+	}
+	_, _ = a.queryClusterTime() // The next call repeats it.
+	return true
+}
+
+func (a *agent) isCreationRecorded() bool {
+	a.creation.mutex.Lock()
+	defer a.creation.mutex.Unlock()
+	return a.creation.startedAt.IsZero()
 }
 
 // recordStateCreation takes the spacecraft's answer to a time query. After an error, the next answer repeats the write.

@@ -40,3 +40,27 @@ func TestLinuxRepeatStartsNoCommandInAStateThatIsNewerThanItsJob(t *testing.T) {
 	}
 	expectRun(t, config, buildCountedRun("first attempt", ""), protocol.StatusOK, "", 3)
 }
+
+func TestLinuxStateIsDatedWithoutACommand(t *testing.T) {
+	t.Parallel()
+	var now atomic.Int64
+	config := newRunConfig(t, func() fleet.Time { return fleet.Time(now.Load()) })
+	now.Store(int64(runDeadline / 4))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped, idle := make(chan error), config
+	idle.Listener = listener
+	go func() { stopped <- Run(ctx, idle) }()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(config.Directory, stateCreationName)); err == nil {
+			break
+		}
+	}
+	cancel()
+	requireSuccess(t, <-stopped)
+	now.Store(int64(runDeadline / 4 * 3))
+	run := buildCountedRun("a", "")
+	run.Version, run.IsRepeat = (runDeadline / 2).ToTime().UnixMicro(), true
+	expectRun(t, config, run, protocol.StatusOK, "", 1)
+}

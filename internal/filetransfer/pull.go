@@ -95,7 +95,7 @@ type pull struct {
 	record pullRecord
 }
 
-// HasUnfinishedDirectory reports whether a pull with NeedsMarker has created localPath for the directory remotePath, and has not succeeded.
+// HasUnfinishedDirectory reports whether a pull with NeedsMarker has created localPath for the directory remotePath, and has not succeeded, or was appending.
 func HasUnfinishedDirectory(target, remotePath, localPath string) bool {
 	absolutePath, pathErr := filepath.Abs(localPath)
 	_, err := os.Lstat(filepath.Join(localPath, getMarkerName(target, remotePath, absolutePath)))
@@ -327,15 +327,13 @@ func (p *pull) mayBeOutdated(ctx context.Context) bool {
 	if err != nil || len(list.Passes) > 0 && !list.Passes[0].Start.After(list.Time) {
 		return true
 	}
-	var paths []string
 	for _, source := range p.store.sources {
-		cleaned, _ := protocol.CleanPath(source.RemotePath) // The payload reports an invalid path.
-		paths = append(paths, cleaned)
+		manifest, err := p.api.GetManifestSince(ctx, p.progress.Stream.Payload, source.RemotePath, p.progress.Stream.OpenedAt)
+		if err != nil || len(manifest.LaterJobs)+manifest.HiddenJobCount > 0 {
+			return true
+		}
 	}
-	job, err := p.findLatestChange(ctx, p.progress.Stream.Payload, newPathSet(paths), func(_ protocol.Request, target api.JobTarget) bool {
-		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(p.progress.Stream.OpenedAt)
-	})
-	return err != nil || job.ID != ""
+	return false
 }
 
 func describeStorageError(err error, streamID string) error {

@@ -150,7 +150,9 @@ func (s *pullStore) getMarkerPath(source PullSource) string {
 
 func (s *pullStore) removeMarkers() {
 	for _, source := range s.sources {
-		_ = s.root.Remove(s.getMarkerPath(source)) // Most sources have none.
+		if !source.IsAppending { // Its repeat must write to the same directory.
+			_ = s.root.Remove(s.getMarkerPath(source)) // Most sources have none.
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -74,12 +75,16 @@ func (c *Client) resolveImage(ctx context.Context, reference string) (protocol.F
 	return protocol.File{Digest: digest, Bytes: image.Bytes, Mode: 0o644}, image.Reference, cmp.Or(err, digestErr)
 }
 
+// buildCreateRequest returns the request for a job, without its ID and content.
+func (p *Push) buildCreateRequest() api.CreateJobRequest {
+	return api.CreateJobRequest{
+		Operation: p.Operation.GetName(), Path: p.RemotePath, ImageID: p.imageID, Image: p.Image, Targets: p.Targets, JobOptions: p.JobOptions, IsAttended: p.IsAttended,
+	}
+}
+
 // uploadPush returns the request for a job, without its ID.
 func (c *Client) uploadPush(ctx context.Context, push *Push, uploadedBytes *int64) (request api.CreateJobRequest, err error) {
-	request = api.CreateJobRequest{
-		Operation: push.Operation.GetName(), Path: push.RemotePath, ImageID: push.imageID, Targets: push.Targets, JobOptions: push.JobOptions, IsAttended: push.IsAttended,
-	}
-	if request.Image = push.Image; request.Image != "" {
+	if request = push.buildCreateRequest(); request.Image != "" {
 		return request, nil
 	}
 	if request.Content, err = c.uploadContent(ctx, push.file.Digest, push.file.Bytes, uploadedBytes); err == nil && push.BasePath != "" {
@@ -121,11 +126,11 @@ func (c *Client) StartPush(ctx context.Context, push *Push) (api.Job, error) {
 	if err != nil {
 		return api.Job{}, err
 	}
-	job, err := c.api.CreateJob(ctx, request)
-	if client.HasCode(err, api.CodeInvalidRequest) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeBlobMissing) { // No job was created.
+	job, err := c.createJob(ctx, request)
+	if job.ID == "" {
 		_ = c.state.Remove(getUnreportedName(request.ID))
 	}
-	job.ID, job.UploadedBytes = request.ID, &uploadedBytes
+	job.UploadedBytes = &uploadedBytes
 	return job, err
 }
 
@@ -147,12 +152,16 @@ func (c *Client) RetryJob(ctx context.Context, job api.Job, request api.RetryJob
 	if job.UploadedBytes = new(int64); len(request.Attempts) == 0 {
 		return job, nil
 	}
-	retried, err := c.api.RetryJob(ctx, job.ID, request)
+	sendRetry := func() (api.Job, error) {
+		retried, err := c.api.RetryJob(ctx, job.ID, request)
+		return retried, ExplainUnknownOutcome(err, "job show "+job.ID)
+	}
+	retried, err := sendRetry()
 	if job.Image != "" && client.HasCode(err, api.CodeBlobMissing) {
 		err = fmt.Errorf("%w: the image is %s; push it to the registry again, and repeat the retry", err, job.Image)
 	} else if digest, digestErr := fleet.ParseDigest(job.SHA256); digestErr == nil && client.HasCode(err, api.CodeBlobMissing) {
 		if request.Content, err = c.uploadContent(ctx, digest, job.FileBytes, job.UploadedBytes); err == nil {
-			retried, err = c.api.RetryJob(ctx, job.ID, request)
+			retried, err = sendRetry()
 		}
 	}
 	if err != nil {
@@ -198,22 +207,30 @@ func (c *Client) followJob(ctx context.Context, job *api.Job, isAwaited func(api
 	}
 }
 
-// estimateDelivery sets each planned target's estimate from the free volume of its passes.
 func (c *Client) estimateDelivery(ctx context.Context, job *api.Job) error {
 	return visitTargets(job, func(target *api.JobTarget) error {
 		list, err := c.api.ListPasses(ctx, target.Target, 0)
-		remainingBytes := uint64(target.UplinkBytes - target.DeliveredBytes)
-		for _, pass := range list.Passes {
-			if remainingBytes > pass.FreeUplinkBytes {
-				remainingBytes -= pass.FreeUplinkBytes
-			} else if target.EstimatedDelivery == nil {
-				duration := min(pass.End.Sub(pass.Start), pass.End.Sub(list.Time))
-				unusedFraction := float64(pass.FreeUplinkBytes-remainingBytes) / float64(pass.UplinkBytes)
-				target.EstimatedDelivery = new(pass.End.Add(-time.Duration(unusedFraction * float64(duration))))
-			}
-		}
+		estimateArrival(target, list)
 		return err
 	})
+}
+
+// estimateArrival sets a planned target's earliest arrival from the free volume of its passes, and refuses it if that follows its deadline.
+func estimateArrival(target *api.JobTarget, list api.PassList) {
+	remainingBytes := uint64(target.UplinkBytes - target.DeliveredBytes)
+	for _, pass := range list.Passes {
+		if remainingBytes > pass.FreeUplinkBytes {
+			remainingBytes -= pass.FreeUplinkBytes
+		} else if target.EstimatedDelivery == nil {
+			duration := min(pass.End.Sub(pass.Start), pass.End.Sub(list.Time))
+			unusedFraction := float64(pass.FreeUplinkBytes-remainingBytes) / float64(pass.UplinkBytes)
+			target.EstimatedDelivery = new(pass.End.Add(-time.Duration(unusedFraction * float64(duration))))
+		}
+	}
+	if target.State == api.JobPlanned && len(list.Passes) > 0 && cmp.Or(target.EstimatedDelivery, &list.Passes[len(list.Passes)-1].End).After(target.Deadline) {
+		target.State, target.Message = api.JobFailed, "refused: "+shard.ReasonContactVolume
+		target.Refusal = &api.Error{Code: api.CodeRefused, Reason: shard.ReasonContactVolume, Message: "the passes before its lifetime ends have too little free volume; raise --lifetime"}
+	}
 }
 
 // visitTargets calls visit concurrently for all targets, and joins the errors.

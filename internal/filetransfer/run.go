@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -16,11 +17,30 @@ func newJobID() string { return "job-" + strings.ToLower(rand.Text()[:10]) }
 // StartJob creates a job without content, under a new ID. With an error, the job has an ID if it may exist.
 func (c *Client) StartJob(ctx context.Context, request api.CreateJobRequest) (api.Job, error) {
 	request.ID = newJobID()
+	return c.createJob(ctx, request)
+}
+
+// createJob returns the zero job after a rejection, and otherwise at least the ID.
+func (c *Client) createJob(ctx context.Context, request api.CreateJobRequest) (api.Job, error) {
 	job, err := c.api.CreateJob(ctx, request)
-	if err == nil || client.HasCode(err, api.CodeInvalidRequest) || client.HasCode(err, api.CodeForbidden) || client.HasCode(err, api.CodeNotFound) {
+	if err == nil || isRejection(err) {
 		return job, err
 	}
 	return api.Job{ID: request.ID}, fmt.Errorf("%w; the gateways may have the job, and then finish it; before a repeat, see: passvpn job show %s", err, request.ID)
+}
+
+// isRejection reports whether err proves that a request for a job has changed nothing.
+func isRejection(err error) bool {
+	codes := []api.ErrorCode{api.CodeInvalidRequest, api.CodeForbidden, api.CodeNotFound, api.CodeBlobMissing, api.CodeContentMismatch, api.CodeConflict, api.CodeRefused}
+	return slices.ContainsFunc(codes, func(code api.ErrorCode) bool { return client.HasCode(err, code) })
+}
+
+// ExplainUnknownOutcome extends the error of a request that changes a job, unless it is nil or a rejection. command is the passvpn command that shows the outcome.
+func ExplainUnknownOutcome(err error, command string) error {
+	if err == nil || isRejection(err) {
+		return err
+	}
+	return fmt.Errorf("%w; the request may have taken effect; before a repeat, see: passvpn %s", err, command)
 }
 
 // RunReport is a run with the result of each target.

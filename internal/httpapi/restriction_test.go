@@ -78,7 +78,7 @@ func TestEveryEndpointDeniesOrFiltersForARestrictedAccount(t *testing.T) {
 	fetchJSON[api.Grant](c.withToken(apitest.Operator), 200, "POST /v1/fleet/grants", `{"account": "group:hidden", "customer": "demo", "targets": ["*"]}`)
 	bodies := map[string]string{
 		"/v1/streams": echoRequest, "/v1/streams/{id}": `{"priority": "bulk"}`, "/v1/streams/{id}/reply/acknowledge": `{"offset": 0}`,
-		"/v1/jobs": buildPushBody("new", digest, "hidden", ""), "/v1/targets/{target}/files/delete": `{"path": "hidden"}`,
+		"/v1/jobs": buildPushBody("new", digest, "hidden", ""), "/v1/job-matches": buildPushBody("new", digest, "hidden", ""), "/v1/targets/{target}/files/delete": `{"path": "hidden"}`,
 		"/v1/pulls": `{"target": "sat-001", "sources": ["hidden"]}`, "/v1/pulls/{id}/request": `{"sources": ["hidden"]}`,
 	}
 	before := colleague.sendRequest("GET /v1/streams", "").body + colleague.sendRequest("GET /v1/jobs/hidden", "").body

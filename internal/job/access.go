@@ -45,11 +45,11 @@ func (t *Transfer) ListAccesses(registry *fleet.Registry) []grant.Access {
 }
 
 // mayUseAsBase reports whether t may be a delta from the version that sender has pushed to remotePath.
-// The lengths of deltas reveal that version, one guess at a time, so the account of t must have the right to read it, or have sent it and still have the right to write it.
+// The lengths of deltas reveal that version, one guess at a time, so the owner of t must have the right to read it, or have sent it and still have the right to write it.
 func (t *Transfer) mayUseAsBase(registry *fleet.Registry, remotePath string, sender fleet.EngineerID) bool {
-	payload := registry.GetPayloadByAddress(t.PayloadAddress)
-	return !grant.IsRestricted(registry, t.Engineer) || grant.Check(registry, t.Engineer, grant.Read(payload, remotePath)) == nil ||
-		sender == t.Engineer && grant.Check(registry, t.Engineer, grant.Write(payload, remotePath)) == nil
+	payload, owner := registry.GetPayloadByAddress(t.PayloadAddress), t.GetOwner()
+	return !grant.IsRestricted(registry, owner) || grant.Check(registry, owner, grant.Read(payload, remotePath)) == nil ||
+		sender == owner && grant.Check(registry, owner, grant.Write(payload, remotePath)) == nil
 }
 
 // findDenial returns nil also while the registry may be out of date, or lacks changes that are being replayed.

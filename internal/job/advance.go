@@ -75,7 +75,9 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 			return err
 		}
 	}
-	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); receipt.Status == protocol.StatusArchiveRejected {
+	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); t.isQueryingReceipt() && receipt.Status != 0 && !isOutcomeStatus(receipt.Status) {
+		return s.stopTransfer(ctx, t, api.JobExpired, "")
+	} else if receipt.Status == protocol.StatusArchiveRejected {
 		return s.replaceArchive(ctx, t, receipt)
 	}
 	if outcome := t.interpretReceipt(receipt); outcome.State == api.JobExpired {
@@ -93,24 +95,32 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	}
 	isHeld := receipt.Status == protocol.StatusIncomplete && receipt.Offset >= t.Request.BodyBytes && t.Request.After.Version != 0
 	if (isHeld || info.Reason == protocol.ReasonDependencyFailed) && !t.IsCancelled {
-		if dependency, err := s.findDependencyTransfer(ctx, t); err != nil {
+		if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {
+			return s.stopTransfer(ctx, t, api.JobFailed, err.Error())
+		} else if err != nil {
 			return err
 		} else if dependency != nil {
 			if t.endAttempt(info.DeliveredBytes); isHeld {
 				t.Request.Offset, t.ResumeOffset = t.Request.BodyBytes, t.Request.BodyBytes
 			}
-			t.IsAutomatic, t.IsAwaitingDependency, t.Message = true, true, "waiting for job "+dependency.JobID
-			return s.saveTransfer(ctx, t)
+			return s.holdForDependency(ctx, t, dependency)
 		}
 	}
 	return s.resumeTransfer(ctx, t, info, receipt)
 }
 
+// isOutcomeStatus reports whether a receipt ends its transfer.
+func isOutcomeStatus(status protocol.Status) bool {
+	return !slices.Contains([]protocol.Status{0, protocol.StatusIncomplete, protocol.StatusBaseMissing, protocol.StatusCorrupt, protocol.StatusArchiveRejected}, status)
+}
+
 // interpretReceipt returns no state if another attempt can finish the transfer.
 func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply}
+	if !isOutcomeStatus(receipt.Status) {
+		return outcome
+	}
 	switch receipt.Status {
-	case 0, protocol.StatusIncomplete, protocol.StatusBaseMissing, protocol.StatusCorrupt:
 	case protocol.StatusOK:
 		if outcome.State = api.JobCompleted; t.Request.Operation.IsPush() {
 			outcome.State = api.JobInstalled
@@ -155,10 +165,10 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 		}
 		t.ResumeOffset, estimatedOffset, t.Message = nextOffset, nextOffset, fmt.Sprintf("resumed at %d of %d bytes", nextOffset, t.Request.BodyBytes)
 	}
-	t.IsInDoubt = t.IsInDoubt || receipt.Status == 0 && info.DeliveredBytes+info.InDoubtBytes >= uint64(t.Request.CountStreamBytes())
+	t.IsInDoubt = t.IsInDoubt || receipt.Status == 0 && t.mayHaveArrived(info)
 	outcome := Outcome{Message: info.Reason, ResumeOffset: estimatedOffset}
 	switch {
-	case info.State == custody.StateCancelled || info.State == custody.StateExpired || info.Reason == custody.ReasonOverridden || !protocol.IsTransient(info.Reason):
+	case info.State == custody.StateCancelled || info.State == custody.StateExpired && !t.mayQueryReceipt() || info.Reason == custody.ReasonOverridden || !protocol.IsTransient(info.Reason):
 		outcome.State = api.JobState(info.State)
 		outcome = t.markDoubt(outcome)
 	case t.IsCancelled && (!t.IsInDoubt || receipt.Status != 0):
@@ -231,7 +241,7 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 // buildEvent returns an event without a kind.
 func (t *Transfer) buildEvent() custody.Event {
 	event := custody.Event{
-		Customer: t.scope.Customer, Engineer: t.Engineer, Stream: t.GetStreamID(0), JobID: t.JobID, Path: t.Request.Path,
+		Customer: t.scope.Customer, Engineer: t.GetOwner(), Stream: t.GetStreamID(0), JobID: t.JobID, Path: t.Request.Path,
 	}
 	event.DeviceAddress, event.PayloadAddress = t.getAddresses()
 	return event

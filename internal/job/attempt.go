@@ -30,7 +30,7 @@ const (
 
 // openAttempt waits until the next attempt may start, and ends with a write of the record.
 func (s *Service) openAttempt(ctx context.Context, t *Transfer) error {
-	waitCtx, cancel := context.WithTimeout(ctx, t.Deadline.Sub(s.Clock.Now()))
+	waitCtx, cancel := context.WithTimeout(ctx, t.getAttemptDeadline().Sub(s.Clock.Now()))
 	defer cancel()
 	failure, err := s.waitForStart(waitCtx, t)
 	if err == nil && failure == "" {
@@ -43,6 +43,7 @@ func (s *Service) openAttempt(ctx context.Context, t *Transfer) error {
 		}
 	}
 	refusal := findRefusal(err)
+	pending, isPending := errors.AsType[dependencyPendingError](err)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -50,13 +51,18 @@ func (s *Service) openAttempt(ctx context.Context, t *Transfer) error {
 		return s.stopTransfer(ctx, t, api.JobFailed, failure)
 	case refusal != nil:
 		return s.handleRefusal(ctx, t, refusal)
+	case isPending:
+		t.endAttempt(0)
+		return s.holdForDependency(ctx, t, pending.dependency)
+	case waitCtx.Err() != nil && t.mayQueryReceipt() && !t.isQueryingReceipt() && !t.needsBody():
+		return s.startReceiptQuery(ctx, t)
 	case waitCtx.Err() != nil:
 		return s.stopTransfer(ctx, t, api.JobExpired, t.Message)
 	case errors.Is(err, ErrContentMissing):
 		return s.stopTransfer(ctx, t, api.JobInterrupted, err.Error())
 	case errors.Is(err, shard.ErrNotFound) && t.After != 0:
 		return s.stopTransfer(ctx, t, api.JobFailed, fmt.Sprintf("%s: stream %s was not found", protocol.ReasonDependencyFailed, t.GetStreamID(t.After)))
-	case errors.Is(err, shard.ErrForbidden), errors.Is(err, blob.ErrDerivation), errors.Is(err, shard.ErrRevoked) && rpc.GetCredential(ctx).TokenHash == "":
+	case errors.Is(err, shard.ErrForbidden), errors.Is(err, errDependencyEvicted), errors.Is(err, blob.ErrDerivation), errors.Is(err, shard.ErrRevoked) && rpc.GetCredential(ctx).TokenHash == "":
 		return s.stopTransfer(ctx, t, api.JobFailed, err.Error())
 	default:
 		return err
@@ -71,7 +77,7 @@ func (s *Service) waitForStart(ctx context.Context, t *Transfer) (failure string
 	}
 	if err = sleep.For(ctx, min(minResumeDelay<<t.StalledCount-minResumeDelay, maxResumeDelay)); err == nil && t.IsAwaitingDependency {
 		if failure, err = s.waitForDependency(ctx, t); err == nil && failure == "" {
-			t.IsAwaitingDependency, t.Message, t.Request.After = false, "", protocol.JobKey{}
+			t.IsAwaitingDependency, t.Message, t.Request.After = false, "", succeededJob
 		}
 	}
 	return failure, err
@@ -84,16 +90,14 @@ func (t *Transfer) getAddresses() (device, payload netip.AddrPort) {
 func (s *Service) openStream(ctx context.Context, t *Transfer) (_ fleet.StreamID, err error) {
 	open := shard.OpenRequest{
 		Key: fmt.Sprintf("%s%s%d", custody.JobKeyPrefix, t.getKey(), t.Attempt), Label: t.JobID, Priority: t.Priority, IsUnstaged: t.IsUnstaged, Device: t.Device,
-		Lifetime:     max(t.Deadline.Sub(s.Clock.Now()), 1), // 0 would select the default.
+		Lifetime:     max(t.getAttemptDeadline().Sub(s.Clock.Now()), 1), // 0 would select the default.
 		IsUnattended: !t.IsAttended || !t.IsFirstAttempt,
 		IsKeyNew:     true, // The transfer's record, which is not in the history, names every stream that has carried a byte.
 	}
-	if open.DeviceAddress, open.PayloadAddress = t.getAddresses(); t.IsFirstAttempt {
-		open.After, err = s.resolveDependency(ctx, t)
-	} else if t.Attempt > 0 {
+	if open.DeviceAddress, open.PayloadAddress = t.getAddresses(); !t.IsFirstAttempt && t.Attempt > 0 {
 		open.Key = custody.ResumptionKeyPrefix + open.Key
 	}
-	if err != nil {
+	if open.After, err = s.resolveDependency(ctx, t); err != nil {
 		return fleet.StreamID{}, err
 	}
 	attachment, err := s.Shards.OpenStream(ctx, open)
@@ -146,7 +150,7 @@ func (s *Service) fillAttempt(ctx context.Context, t *Transfer) (isQueued bool, 
 	if t.needsBody() {
 		source.Digest, source.BlobStart, source.BlobEnd = t.Body.Blob, uint64(t.Request.Offset-t.Body.BodyOffset), uint64(t.Request.BodyBytes-t.Body.BodyOffset)
 	}
-	err = s.Shards.FillStream(ctx, info.ID, custody.Fill{Source: source, Deadline: t.Deadline})
+	err = s.Shards.FillStream(ctx, info.ID, custody.Fill{Source: source, Deadline: t.getAttemptDeadline()})
 	if refusal := findRefusal(err); refusal != nil {
 		t.Attempt, t.Stream = t.Attempt+1, 0 // The refusal has ended the stream.
 		return false, s.handleRefusal(ctx, t, refusal)
@@ -195,7 +199,10 @@ func (s *Service) startLifetime(t *Transfer) error {
 	if t.Request = t.Request.StampVersion(); t.Request.Command.Port != 0 {
 		t.Request.JobID = t.JobID
 	}
-	t.Request.IsConfined = grant.IsRestricted(registry, t.Engineer)
+	if t.isQueryingReceipt() {
+		t.Request.After = protocol.JobKey{}
+	}
+	t.Request.IsConfined = t.Request.IsConfined || grant.IsRestricted(registry, t.Engineer) || grant.IsRestricted(registry, t.GetOwner())
 	t.IsAutomatic, t.IsFirstAttempt = true, t.Request.Operation != protocol.OperationList
 	return nil
 }

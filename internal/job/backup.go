@@ -20,7 +20,13 @@ func (s *Service) dropSatisfiedDependency(ctx context.Context, t *Transfer) erro
 	if t.After == 0 || t.hasReachedAgent() {
 		return nil
 	}
-	if dependency, err := s.findDependencyTransfer(ctx, t); err != nil || dependency != nil {
+	if t.Request.After == succeededJob {
+		t.After = 0
+		return nil
+	}
+	if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {
+		return nil
+	} else if err != nil || dependency != nil {
 		if err == nil && dependency.hasSucceeded() {
 			t.After = 0
 		}
@@ -43,6 +49,13 @@ func (s *Service) ExportJobs(ctx context.Context, spacecraft fleet.SpacecraftID)
 		put := custody.PutRecord{LimitBytes: limitBytesByKind[kindTransfer]}
 		if err := s.dropSatisfiedDependency(ctx, t); err != nil {
 			return nil, err
+		}
+		if t.Rollout != nil && t.isRunning() {
+			j, err := s.loadJobRecord(ctx, t.scope.Customer, t.JobID)
+			if err != nil {
+				return nil, err
+			}
+			t.WasPaused = j.isPaused()
 		}
 		if t.State == "" {
 			t.Outcome, t.EndedAt, t.IsInDoubt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now(), true

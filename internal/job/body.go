@@ -149,9 +149,11 @@ func (s *Service) importBody(ctx context.Context, t *Transfer) error {
 	return nil
 }
 
-// PlanTransfer sets the body that t, which is not stored, would have.
+// PlanTransfer sets the deadline and the body that t, which is not stored, would have.
 func (s *Service) PlanTransfer(ctx context.Context, t *Transfer) error {
-	t.setDeadline(s.Clock.Now())
+	if err := s.startLifetime(t); err != nil {
+		return err
+	}
 	t.Request.Version = s.Clock.Now().ToTime().UnixMicro()
 	return s.prepareBody(ctx, t)
 }

@@ -16,7 +16,13 @@ import (
 
 // This file makes a dependency on the stream of a job wait for the outcome of that job.
 
+// succeededJob, as Request.After, records that the dependency has succeeded, so that later attempts do not need its record. The agent ignores a key without a version.
+var succeededJob = protocol.JobKey{Operation: protocol.OperationRun}
+
+var errDependencyEvicted = errors.New(protocol.ReasonDependencyFailed + ": the gateways no longer keep the outcome of the job")
+
 // findDependencyTransfer returns the transfer of the stream t.After, or nil if that stream belongs to no job.
+// It fails with errDependencyEvicted if the record of that transfer is gone.
 func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
 	if t.After == 0 {
 		return nil, nil
@@ -30,10 +36,16 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 	}
 	key := (&Transfer{JobID: info.Label, PayloadAddress: info.Spec.PayloadAddress.Addr()}).getKey()
 	record, err := shard.GetRecord(ctx, s.Shards, kindTransfer, t.scope, key)
-	if err != nil || record.Version == 0 {
+	switch {
+	case err != nil:
 		return nil, err
+	case record.Version != 0:
+		return decodeTransfer(record)
+	case info.Label == "" || info.ExpectedBytes == 0: // It is the stream of a pull, whose length is not announced, or it is empty.
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("%w %s", errDependencyEvicted, info.Label)
 	}
-	return decodeTransfer(record)
 }
 
 func (t *Transfer) hasReachedAgent() bool { return t.State.IsFinal() && !t.State.IsRetryable() }
@@ -49,17 +61,27 @@ func (s *Service) HasDependencyReachedAgent(ctx context.Context, info *custody.S
 	dependent := &Transfer{scope: scope}
 	dependent.After = info.Dependency
 	dependency, err := s.findDependencyTransfer(ctx, dependent)
+	if errors.Is(err, errDependencyEvicted) {
+		return false, nil
+	}
 	return dependency != nil && dependency.hasReachedAgent(), err
 }
 
-// resolveDependency returns the stream for which a new stream of t must wait, or 0. It sets t.Request.After, because a delivered job may still need another stream.
+// resolveDependency precedes every attempt, and returns the stream for which the attempt's stream must wait, or 0.
+// It sets t.Request.After, because a delivered job may still need another stream.
 func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, error) {
+	if t.Request.After == succeededJob || t.isQueryingReceipt() {
+		return 0, nil
+	}
 	t.Request.After = protocol.JobKey{}
 	dependency, err := s.findDependencyTransfer(ctx, t)
 	if err != nil || dependency == nil {
 		return t.After, err
 	} else if dependency.hasSucceeded() {
+		t.Request.After = succeededJob
 		return 0, nil
+	} else if !t.isHeldByAgent() {
+		return 0, dependencyPendingError{dependency}
 	}
 	request := dependency.Request
 	t.Request.After = protocol.JobKey{File: request.File, Operation: request.Operation, Version: request.Version, IsRecursive: request.IsRecursive}
@@ -67,6 +89,22 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 		return dependency.Stream, nil
 	}
 	return t.After, nil
+}
+
+// isHeldByAgent reports whether the agent obeys Request.After for the operation of t. Otherwise the gateways must wait for that job.
+func (t *Transfer) isHeldByAgent() bool {
+	return t.Request.Operation.IsPush() && !t.isUpdate() || t.Request.Operation == protocol.OperationRun
+}
+
+// dependencyPendingError reports an attempt that must not start before the job of dependency has succeeded.
+type dependencyPendingError struct{ dependency *Transfer }
+
+func (e dependencyPendingError) Error() string { return "waiting for job " + e.dependency.JobID }
+
+// holdForDependency follows the end of an attempt, and makes the next one wait for the outcome of dependency.
+func (s *Service) holdForDependency(ctx context.Context, t, dependency *Transfer) error {
+	t.IsAutomatic, t.IsAwaitingDependency, t.Message = true, true, dependencyPendingError{dependency}.Error()
+	return s.saveTransfer(ctx, t)
 }
 
 // waitForDependency returns once the job of the stream t.After has an outcome. An interrupted job waits for its sender.

@@ -37,6 +37,9 @@ func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
 	} else if isStored {
 		return s.admitTransfers(ctx, transfers)
 	}
+	if err := s.checkRecordLimit(ctx, transfers); err != nil {
+		return err
+	}
 	if err := s.assignVersion(ctx, transfers); err != nil {
 		return err
 	}
@@ -87,14 +90,19 @@ func (s *Service) findEqualJob(ctx context.Context, transfers []*Transfer) (isSt
 	if err != nil || len(stored) == 0 {
 		return false, err
 	}
-	isRequested := map[string]bool{}
-	for _, t := range transfers {
-		isRequested[t.hashIntent()] = true
-	}
-	if max(stored[0].TargetCount, len(stored)) != len(transfers) || slices.ContainsFunc(stored, func(t *Transfer) bool { return !isRequested[t.hashIntent()] }) {
+	if !hasEqualIntents(stored, transfers) {
 		return false, ErrJobIDInUse
 	}
 	return true, nil
+}
+
+// hasEqualIntents reports whether stored, which are the kept transfers of a job, were created for requested.
+func hasEqualIntents(stored, requested []*Transfer) bool {
+	isRequested := map[string]bool{}
+	for _, t := range requested {
+		isRequested[t.hashIntent()] = true
+	}
+	return max(stored[0].TargetCount, len(stored)) == len(requested) && !slices.ContainsFunc(stored, func(t *Transfer) bool { return !isRequested[t.hashIntent()] })
 }
 
 // createDeletion stores t only once it has a stream, so that a full queue refuses the request, and leaves no job.

@@ -56,9 +56,20 @@ func isAtOrBelow(name, directory string) bool {
 	return directory == "" || directory == protocol.RootPath || name == directory || strings.HasPrefix(name, directory+"/")
 }
 
-// GetManifest returns, with ListedAt in cluster time, a payload's stored listing at or below remotePath, which is empty or a result of protocol.CleanPath.
-// It has only the files and jobs whose path isVisible accepts.
-func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string, isVisible func(name string) bool) (api.Manifest, error) {
+// ManifestFilter selects the files and jobs of a manifest.
+type ManifestFilter struct {
+	// Path is empty or a result of protocol.CleanPath.
+	Path string
+	// Since, unless 0, replaces the time of the listing's request as the one at which later jobs had not ended.
+	Since fleet.Time
+	// CanSeePath selects the files. CanListPath also accepts the directories above them, and selects the jobs.
+	CanSeePath, CanListPath func(name string) bool
+	// CanSeeJobsOf selects the jobs that are named. The others are only counted.
+	CanSeeJobsOf func(fleet.EngineerID) bool
+}
+
+// GetManifest returns, with ListedAt in cluster time, a payload's stored listing at or below filter.Path.
+func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, filter ManifestFilter) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, recordtable.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
 	transfers, err := s.ListTransfers(ctx, payload.Customer, payload.Spacecraft, "")
 	if err := cmp.Or(listingErr, err); err != nil {
@@ -69,7 +80,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		answeredAt := cmp.Or(stored.AnsweredAt, stored.ListedAt)
 		manifest.ListedAt, manifest.AgeSeconds = answeredAt.ToTime(), s.Clock.Now().Sub(answeredAt).Seconds()
 		if err := protocol.ReadListing(bytes.NewReader(stored.Compressed), func(entry protocol.Receipt) {
-			if isAtOrBelow(entry.Path, remotePath) && isVisible(entry.Path) {
+			if isAtOrBelow(entry.Path, filter.Path) && filter.CanSeePath(entry.Path) {
 				manifest.Files = append(manifest.Files, api.RemoteFile{Path: entry.Path, Bytes: entry.Bytes, ModifiedAt: entry.GetModificationTime()})
 			}
 		}); err != nil {
@@ -79,8 +90,12 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 	slices.SortFunc(manifest.Files, func(a, b api.RemoteFile) int { return cmp.Compare(a.Path, b.Path) })
 	for _, t := range slices.Backward(transfers) {
 		request := t.Request
-		if t.PayloadAddress == payload.Address && request.Operation != protocol.OperationList && (t.State == "" || t.EndedAt >= stored.RequestedAt) &&
-			isVisible(request.Path) && (isAtOrBelow(request.Path, remotePath) || isAtOrBelow(remotePath, request.Path)) {
+		switch {
+		case t.PayloadAddress != payload.Address || request.Operation == protocol.OperationList || t.State != "" && t.EndedAt < cmp.Or(filter.Since, stored.RequestedAt):
+		case !filter.CanListPath(request.Path) || !isAtOrBelow(request.Path, filter.Path) && !isAtOrBelow(filter.Path, request.Path):
+		case !filter.CanSeeJobsOf(t.GetOwner()):
+			manifest.HiddenJobCount++
+		default:
 			manifest.LaterJobs = append(manifest.LaterJobs, api.LaterJob{ID: t.JobID, Operation: request.Operation.GetName(), Path: request.Path, FileBytes: request.Bytes, State: t.State})
 		}
 	}
@@ -89,8 +104,8 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		return t.EndedAt != 0 && (t.EndedAt <= stored.ListedAt || t.Request.Operation == protocol.OperationList && t.PayloadAddress == payload.Address && t.State == api.JobCompleted)
 	}) {
 		manifest.Message = cmp.Or(manifest.Message, "the gateways may no longer keep all jobs since the listing")
-	} else if len(manifest.LaterJobs) > 0 {
-		manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it may lack the effect of %d later jobs", len(manifest.LaterJobs)))
+	} else if laterCount := len(manifest.LaterJobs) + manifest.HiddenJobCount; laterCount > 0 {
+		manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it may lack the effect of %d later jobs", laterCount))
 	}
 	return manifest, nil
 }

@@ -54,7 +54,7 @@ func TestManifestHasTheStoredListingAndLaterJobsSeparately(t *testing.T) {
 		transfer.State, transfer.EndedAt, transfer.IsAutomatic = job.state, job.endedAt, true
 		_ = service.saveTransfer(t.Context(), transfer)
 	}
-	manifest, err := service.GetManifest(t.Context(), payload, "data", func(string) bool { return true })
+	manifest, err := service.GetManifest(t.Context(), payload, newOpenFilter("data"))
 	if err != nil || len(manifest.Files) != 1 || manifest.Files[0].Path != "data/listed" {
 		t.Errorf("the files are %+v with error %v, expected only data/listed", manifest.Files, err)
 	}
@@ -70,7 +70,7 @@ func TestManifestSaysThatLaterJobsMayBeEvicted(t *testing.T) {
 	_ = protocol.WriteListing(&compressed, func(func(protocol.Receipt) error) error { return nil })
 	_ = service.saveListing(t.Context(), &Transfer{}, listing{RequestedAt: 100, ListedAt: 200, Compressed: compressed.Bytes()})
 	for _, isEvicted := range []bool{true, false} {
-		if manifest, err := service.GetManifest(t.Context(), payload, "", func(string) bool { return true }); err != nil || (manifest.Message != "") != isEvicted {
+		if manifest, err := service.GetManifest(t.Context(), payload, newOpenFilter("")); err != nil || (manifest.Message != "") != isEvicted {
 			t.Errorf("isEvicted=%t: got the message %q and error %v", isEvicted, manifest.Message, err)
 		}
 		transfer := NewTransfer("listing", payload, Sender{}, protocol.Request{Operation: protocol.OperationList})
@@ -103,4 +103,9 @@ func TestListingThatArrivesDuringASuspensionWaits(t *testing.T) {
 	if !errors.Is(err, shard.ErrUnavailable) || len(shards.puts) > 0 {
 		t.Errorf("the error is %v after %d writes, expected %v and none", err, len(shards.puts), shard.ErrUnavailable)
 	}
+}
+
+func newOpenFilter(remotePath string) ManifestFilter {
+	acceptPath := func(string) bool { return true }
+	return ManifestFilter{Path: remotePath, CanSeePath: acceptPath, CanListPath: acceptPath, CanSeeJobsOf: func(fleet.EngineerID) bool { return true }}
 }

@@ -103,7 +103,10 @@ func (s *Service) saveJobRecord(ctx context.Context, j *jobRecord) error {
 	if record.Value, record.IsPending, record.IsOverridden = wire.Encode(j), j.Change != nil || j.Rollout.isActive(), false; j.Change == nil {
 		record.Blobs = nil
 	}
-	return s.putRecord(ctx, record)
+	if j.Change != nil && (j.Change.Creations != nil || j.Change.Retry != nil) {
+		return s.putRecord(ctx, record)
+	}
+	return s.putCommittedRecord(ctx, record) // No limit prevents the stop of a job.
 }
 
 func (j *jobRecord) hasUnappliedChange() bool { return j.Change != nil || j.stored.IsOverridden }

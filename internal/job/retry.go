@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -40,11 +41,11 @@ type retryTarget struct {
 
 // RetryJob gives a new lifetime to each of transfers that has ended without its effect, or is unconfirmed, and waits for their admission.
 // It leaves one whose Attempt has changed since, as by a cancellation. It fails with ErrContentMissing before it changes any.
-// A rollout continues from its first stage that has such a transfer.
+// A rollout continues from its first stage that has such a transfer, once it is not paused.
 func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Retry) error {
 	var mutex sync.Mutex
 	var retried []*Transfer
-	pending := &retryChange{Retry: retry}
+	pending, wasPaused := &retryChange{Retry: retry}, slices.ContainsFunc(transfers, func(t *Transfer) bool { return t.WasPaused })
 	if err := VisitTransfers(transfers, func(t *Transfer) error {
 		target := retryTarget{t.scope.Spacecraft, t.PayloadAddress, t.Attempt}
 		isDue, err := s.prepareRetry(ctx, t, retry)
@@ -60,12 +61,15 @@ func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Ret
 	}); err != nil || len(retried) == 0 {
 		return err
 	}
+	if err := s.checkRecordLimit(ctx, retried); err != nil {
+		return err
+	}
 	first := retried[0]
 	if err := s.changeJob(ctx, first, func(j *jobRecord) error {
 		j.Change, j.stored.Blobs = &change{Retry: pending}, first.listBlobs()
 		if rollout := newRolloutState(first); rollout != nil {
-			previous := cmp.Or(j.Rollout, rollout)
-			rollout.MaxFailures, rollout.IsPaused = *cmp.Or(retry.MaxFailures, &previous.MaxFailures), previous.IsPaused && previous.isActive() && previous.HaltReason == ""
+			previous := cmp.Or(j.Rollout, &rolloutState{MaxFailures: rollout.MaxFailures, IsPaused: wasPaused})
+			rollout.MaxFailures, rollout.IsPaused = *cmp.Or(retry.MaxFailures, &previous.MaxFailures), previous.IsPaused
 			j.Rollout = rollout
 		}
 		return nil
@@ -110,10 +114,11 @@ func (s *Service) prepareRetry(ctx context.Context, t *Transfer, retry Retry) (i
 		t.Request.Check.Round++
 	}
 	t.endAttempt(progress.DeliveredBytes)
-	t.Sender, t.IsAttended, t.Content, t.IsInDoubt = retry.Sender, retry.IsAttended, cmp.Or(retry.Content, t.Content), t.IsInDoubt || isUnconfirmed
+	t.setSender(retry.Sender)
+	t.IsAttended, t.Content, t.IsInDoubt = retry.IsAttended, cmp.Or(retry.Content, t.Content), t.IsInDoubt || isUnconfirmed
 	t.Outcome, t.Request.Offset, t.BaseRank = Outcome{ResumeOffset: progress.ResumeOffset}, progress.ResumeOffset, min(t.BaseRank, rankWhole)
 	t.IsCancelled, t.IsDiscarded, t.IsAwaitingDependency, t.StalledCount, t.EndedAt = false, false, false, 0, 0
-	t.IsWaiting, t.HaltReason, t.HasSeparateReply = t.Rollout != nil, "", false
+	t.IsWaiting, t.HaltReason, t.WasPaused, t.HasSeparateReply = t.Rollout != nil, "", false, false
 	err = s.startLifetime(t)
 	return err == nil, err
 }
@@ -136,7 +141,7 @@ func (s *Service) cancelTransfers(ctx context.Context, j *jobRecord) error {
 	}
 	return VisitTransfers(transfers, func(t *Transfer) error {
 		for {
-			err := s.cancelTransfer(ctx, t, j.CancelledAt, j.Change.IsDiscarding)
+			err := s.cancelTransfer(ctx, t, j, j.Change.IsDiscarding)
 			if !errors.Is(err, shard.ErrConflict) {
 				return err
 			}
@@ -149,13 +154,14 @@ func (s *Service) cancelTransfers(ctx context.Context, j *jobRecord) error {
 
 // cancelTransfer stops a transfer unless the payload has all of it. It raises the attempt,
 // so that no sender can retry from what it saw before the cancellation.
-func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, cancelledAt fleet.Time, isDiscarding bool) error {
+func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, j *jobRecord, isDiscarding bool) error {
 	progress, err := s.GetProgress(ctx, t)
-	isRepeat, hasStream := t.CancelledAt >= cancelledAt, t.isRunning() && t.Stream != 0
+	isRepeat, hasStream := t.CancelledAt >= j.CancelledAt, t.isRunning() && t.Stream != 0
 	if err != nil || progress.State.IsFinal() && !progress.State.IsRetryable() || isRepeat && (!hasStream || !t.IsCancelled) {
 		return err
 	}
-	switch t.Attempt, t.CancelledAt, t.IsDiscarded = t.Attempt+1, cancelledAt, t.IsDiscarded || isDiscarding; {
+	t.WasPaused = t.WasPaused || j.isPaused()
+	switch t.Attempt, t.CancelledAt, t.IsDiscarded = t.Attempt+1, j.CancelledAt, t.IsDiscarded || isDiscarding; {
 	case hasStream:
 		if t.IsCancelled = true; !isRepeat {
 			err = s.saveTransfer(ctx, t)

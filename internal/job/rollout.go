@@ -66,6 +66,8 @@ func newRolloutState(t *Transfer) *rolloutState {
 
 func (r *rolloutState) isActive() bool { return r != nil && !r.HasEnded }
 
+func (j *jobRecord) isPaused() bool { return j.Rollout != nil && j.Rollout.IsPaused }
+
 // addEvent makes the event a part of the next write of j.
 func (j *jobRecord) addEvent(kind custody.EventKind, reason string) {
 	event := j.Rollout.Event
@@ -152,9 +154,9 @@ func (s *Service) visitUnlessOutdated(ctx context.Context, j *jobRecord, transfe
 	return VisitTransfers(transfers, visit)
 }
 
-// haltTransfer cancels t if nothing of it has been released to the link.
+// haltTransfer cancels t if its current attempt can have an effect, and nothing of that has been released to the link.
 func (s *Service) haltTransfer(ctx context.Context, t *Transfer, j *jobRecord) error {
-	if !t.isRunning() || !t.IsWaiting && !t.IsFirstAttempt || t.IsCancelled && t.HaltReason == "" {
+	if !t.isRunning() || t.isQueryingReceipt() || t.IsCancelled && t.HaltReason == "" {
 		return nil
 	}
 	progress, err := s.GetProgress(ctx, t)
@@ -162,7 +164,7 @@ func (s *Service) haltTransfer(ctx context.Context, t *Transfer, j *jobRecord) e
 		return err
 	}
 	t.HaltReason = j.Rollout.HaltReason
-	return s.cancelTransfer(ctx, t, j.CancelledAt, false)
+	return s.cancelTransfer(ctx, t, j, false)
 }
 
 // followJob takes the steps of j until the stored record has changed.
@@ -191,7 +193,13 @@ func (s *Service) waitForStage(ctx context.Context, t *Transfer) error {
 }
 
 // haltOrphanedRollout halts the job of the waiting transfer t if an override has lost the job record that would start t.
+// A rollout also ends without starting a transfer whose spacecraft was removed, which then fails.
 func (s *Service) haltOrphanedRollout(ctx context.Context, t *Transfer) error {
+	if registry := s.GetRegistry(); registry == nil {
+		return shard.ErrUnavailable
+	} else if registry.IsSpacecraftRemoved(t.scope.Spacecraft) {
+		return cmp.Or(s.stopTransfer(ctx, t, api.JobFailed, spacecraftRemovedMessage), shard.ErrConflict)
+	}
 	j, err := s.loadJobRecord(ctx, t.scope.Customer, t.JobID)
 	if err != nil || j.stored.IsPending {
 		return err
@@ -199,7 +207,9 @@ func (s *Service) haltOrphanedRollout(ctx context.Context, t *Transfer) error {
 	if stored, err := s.loadTransfer(ctx, t); err != nil || stored.version != t.version {
 		return cmp.Or(err, shard.ErrConflict)
 	}
+	isPaused := j.isPaused()
 	j.Rollout = newRolloutState(t)
+	j.Rollout.IsPaused = isPaused
 	s.markHalted(j, custody.ReasonOverridden)
 	return s.saveJobRecord(ctx, j)
 }

@@ -36,6 +36,8 @@ var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20,
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
 
+const spacecraftRemovedMessage = "the spacecraft was removed"
+
 // Sender is the engineer, and the device, whose streams a transfer uses.
 type Sender struct {
 	Engineer      fleet.EngineerID
@@ -80,7 +82,11 @@ type Transfer struct {
 	IsWaiting bool         `cbor:",omitempty"`
 	// HaltReason, unless empty, says that the transfer's cancellation is a halt.
 	HaltReason string `cbor:",omitempty"`
+	// Sender has created the transfer, or has retried it last. Owner is the engineer who has created it, or 0 while that is the Sender.
 	Sender
+	Owner fleet.EngineerID `cbor:",omitempty"`
+	// WasPaused says that the rollout was paused when the transfer ended, so that the pause outlasts the job record.
+	WasPaused bool `cbor:",omitempty"`
 	StreamOptions
 	Outcome
 	// Content is that of a push, and zero up to release 0.3. ChosenBase, unless zero, is its only base.
@@ -99,7 +105,7 @@ type Transfer struct {
 	Attempt int `cbor:",omitempty"`
 	Request protocol.Request
 	Stream  uint64 `cbor:",omitempty"`
-	// IsFirstAttempt says that the attempt is the first since the sender's request, so that a refusal ends the transfer.
+	// IsFirstAttempt says that the attempt is the first since the sender's request, so that the sender waits for its admission, and a refusal ends the transfer.
 	IsFirstAttempt bool `cbor:",omitempty"`
 	// IsAutomatic says that the gateways fill the stream. Up to release 0.3, the sender of a push did.
 	IsAutomatic bool         `cbor:",omitempty"`
@@ -131,6 +137,7 @@ type Transfer struct {
 
 	scope        recordtable.RecordScope
 	version      uint64
+	createdAt    fleet.Time
 	isOverridden bool
 }
 
@@ -143,6 +150,15 @@ func NewTransfer(jobID string, payload *fleet.Payload, sender Sender, request pr
 // GetScope returns the transfer's customer and spacecraft.
 func (t *Transfer) GetScope() recordtable.RecordScope { return t.scope }
 
+// GetOwner returns the engineer who has created the job. No retry changes that.
+func (t *Transfer) GetOwner() fleet.EngineerID { return cmp.Or(t.Owner, t.Engineer) }
+
+func (t *Transfer) setSender(sender Sender) {
+	if t.Owner, t.Sender = t.GetOwner(), sender; t.Owner == sender.Engineer {
+		t.Owner = 0
+	}
+}
+
 // GetStreamID returns the ID of a stream number of the transfer.
 func (t *Transfer) GetStreamID(number uint64) fleet.StreamID {
 	return fleet.StreamID{Spacecraft: t.scope.Spacecraft, Number: number}
@@ -153,7 +169,7 @@ func (t *Transfer) getKey() string { return t.JobID + "/" + t.PayloadAddress.Str
 func (t *Transfer) isRunning() bool { return t.State == "" }
 
 func decodeTransfer(record recordtable.Record) (*Transfer, error) {
-	transfer := &Transfer{scope: record.RecordScope, version: record.Version, isOverridden: record.IsOverridden}
+	transfer := &Transfer{scope: record.RecordScope, version: record.Version, createdAt: record.CreatedAt, isOverridden: record.IsOverridden}
 	_, err := wire.DecodeStored(record.Value, transfer)
 	if transfer.State == "" && transfer.Stream == 0 && !transfer.IsAutomatic { // Its sender, up to release 0.3, never began the upload.
 		transfer.State, transfer.Message = api.JobInterrupted, ErrContentMissing.Error()
@@ -190,7 +206,7 @@ func (t *Transfer) buildRecord() recordtable.Record {
 
 // saveTransfer fails with shard.ErrConflict if the transfer has changed since it was read.
 func (s *Service) saveTransfer(ctx context.Context, t *Transfer, events ...custody.Event) error {
-	return s.putRecord(ctx, t.buildRecord(), events...)
+	return s.putCommittedRecord(ctx, t.buildRecord(), events...)
 }
 
 // loadTransfer returns the stored state of t.
@@ -209,11 +225,6 @@ func (s *Service) ListTransfers(ctx context.Context, customer fleet.CustomerID, 
 		filter.KeyPrefix = jobID + "/"
 	}
 	return s.listTransfers(ctx, filter)
-}
-
-// ListLatestTransfers is ListTransfers for the limit that were created last on each spacecraft.
-func (s *Service) ListLatestTransfers(ctx context.Context, customer fleet.CustomerID, limit int) ([]*Transfer, error) {
-	return s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindTransfer, Customer: customer}, LatestCount: limit})
 }
 
 func (s *Service) listTransfers(ctx context.Context, filter recordtable.RecordFilter) ([]*Transfer, error) {
@@ -258,7 +269,7 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 	}
 	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.Stream))
 	if errors.Is(err, shard.ErrNotFound) {
-		return Progress{Outcome: Outcome{State: api.JobFailed, Message: "the spacecraft was removed"}}, nil
+		return Progress{Outcome: Outcome{State: api.JobFailed, Message: spacecraftRemovedMessage}}, nil
 	}
 	progress.SavedBytes, progress.DeliveredBytes, progress.EstimatedDelivery = info.SavedBytes, info.DeliveredBytes, info.EstimatedDelivery
 	switch progress.ResumeOffset = t.estimateResumeOffset(info); info.State {
@@ -271,8 +282,13 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 			progress.State = api.JobState(info.State)
 		}
 	case custody.StateCancelled, custody.StateExpired:
-		progress.State = api.JobState(info.State)
-		progress.Outcome = t.markHalt(t.markDoubt(progress.Outcome))
+		ended := *t
+		ended.IsInDoubt = t.IsInDoubt || t.mayHaveArrived(info)
+		if progress.State = api.JobState(info.State); info.State == custody.StateExpired && ended.mayQueryReceipt() {
+			progress.State = api.JobActive
+		} else {
+			progress.Outcome = t.markHalt(t.markDoubt(progress.Outcome))
+		}
 	default:
 		progress.State = api.JobState(info.State)
 	}
@@ -285,4 +301,9 @@ func (t *Transfer) estimateResumeOffset(info custody.StreamInfo) int64 {
 		return t.ResumeOffset
 	}
 	return t.Request.Offset + deliveredBytes
+}
+
+// mayHaveArrived reports whether the agent may have got all bytes of the stream.
+func (t *Transfer) mayHaveArrived(info custody.StreamInfo) bool {
+	return info.DeliveredBytes+info.InDoubtBytes >= uint64(t.Request.CountStreamBytes())
 }

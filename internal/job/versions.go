@@ -62,7 +62,7 @@ func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 	case t.isUpdate() && t.Request.Digest.IsZero():
 		return nil
 	case t.Request.Operation.IsPush():
-		latest.Operation, latest.Content, latest.Sender = t.Request.Operation, t.Content, t.Engineer
+		latest.Operation, latest.Content, latest.Sender = t.Request.Operation, t.Content, t.GetOwner()
 	case t.Request.Operation == protocol.OperationDelete:
 		filter.KeyPrefix = strings.TrimSuffix(key, "/")
 	default:
@@ -105,7 +105,7 @@ func (s *Service) listBases(ctx context.Context, t *Transfer, registry *fleet.Re
 	}
 	if index := slices.IndexFunc(recent, func(other *Transfer) bool {
 		return other.State.IsInstalled() && other.Request.Path != t.Request.Path && other.Content.Bytes/maxOtherPathRatio <= t.Content.Bytes &&
-			t.mayUseAsBase(registry, other.Request.Path, other.Engineer)
+			t.mayUseAsBase(registry, other.Request.Path, other.GetOwner())
 	}); index >= 0 {
 		bases = append(bases, rankedBase{Base: encoder.Base{Content: recent[index].Content}, rank: rankConfirmed})
 	}
@@ -120,7 +120,7 @@ func (t *Transfer) followsOnLink(other *Transfer) bool {
 	const unsetPriority = fleet.Priority(-100)
 	return other.Request.Path == t.Request.Path && other.Request.Version < t.Request.Version &&
 		other.State == "" && other.Stream != 0 && other.IsFirstAttempt && !other.IsCancelled && other.After == 0 &&
-		other.Engineer == t.Engineer && other.Lifetime == t.Lifetime && other.IsUnstaged == t.IsUnstaged &&
+		other.GetOwner() == t.GetOwner() && other.Lifetime == t.Lifetime && other.IsUnstaged == t.IsUnstaged &&
 		*cmp.Or(other.Priority, new(unsetPriority)) == *cmp.Or(t.Priority, new(unsetPriority))
 }
 
@@ -151,10 +151,7 @@ func (s *Service) listConfirmedBases(ctx context.Context, t *Transfer, registry 
 
 // assignVersion gives the transfers of a new job a version above that of each recent job on their spacecraft.
 func (s *Service) assignVersion(ctx context.Context, transfers []*Transfer) error {
-	filter := recordtable.RecordFilter{RecordScope: transfers[0].scope, LatestCount: 2}
-	if slices.ContainsFunc(transfers, func(t *Transfer) bool { return t.scope != filter.RecordScope }) {
-		filter.Spacecraft = 0
-	}
+	filter := recordtable.RecordFilter{RecordScope: getCommonScope(transfers), LatestCount: 2}
 	version := s.Clock.Now().ToTime().UnixMicro()
 	recent, err := s.listTransfers(ctx, filter)
 	if len(recent) > 0 { // Up to release 0.3, cluster time could be set back.

@@ -40,7 +40,7 @@ func (o *fileOptions) deleteFiles(s *session.Session, transfers *filetransfer.Cl
 	if !isTargetList(targets) {
 		job, err := s.Client.DeleteFiles(s.Context, targets[0], api.DeleteFilesRequest{Path: remotePath, IsRecursive: o.isRecursive})
 		if err != nil {
-			return err
+			return filetransfer.ExplainUnknownOutcome(err, "job list --target "+targets[0])
 		}
 		return showJob(s, transfers, job, o.isWaiting)
 	}

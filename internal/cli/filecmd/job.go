@@ -2,6 +2,7 @@ package filecmd
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,7 +31,7 @@ func printJob(s *session.Session, job api.Job) error {
 			output.AddRow("uploaded " + session.FormatBytes(*job.UploadedBytes))
 		}
 		addRolloutRows(output, job)
-		output.AddRow("TARGET", "STATE", "ENCODING", "UPLINK", "DELIVERED", "ARRIVAL", "STREAM", "DETAIL")
+		output.AddRow("TARGET", "STATE", "ENCODING", "UPLINK", "DELIVERED", session.SelectText(job.ID == "", "EARLIEST ARRIVAL", "ARRIVAL"), "STREAM", "DETAIL")
 		for _, target := range job.Targets {
 			output.AddRow(target.Target, target.State, session.SelectText(target.IsDelta, "delta", session.SelectText(job.SHA256 == "", "", "zstd")), session.FormatBytes(target.UplinkBytes),
 				session.FormatBytes(target.DeliveredBytes), *cmp.Or(target.EstimatedDelivery, &time.Time{}), target.StreamID,
@@ -52,9 +53,9 @@ func runJob(s *session.Session, transfers *filetransfer.Client, isWaiting bool, 
 	progress := startPushProgress(s, transfers)
 	job, err := start()
 	if err == nil && isWaiting {
-		err = transfers.WaitForJob(s.Context, &job, progress.updateJob)
+		err = explainEndedWait(transfers.WaitForJob(s.Context, &job, progress.updateJob), job)
 	} else if err == nil {
-		err = transfers.WaitForAdmission(s.Context, &job, progress.updateJob)
+		err = explainEndedWait(transfers.WaitForAdmission(s.Context, &job, progress.updateJob), job)
 	}
 	switch progress.stop(); {
 	case s.Context.Err() != nil && job.ID == "":
@@ -62,7 +63,7 @@ func runJob(s *session.Session, transfers *filetransfer.Client, isWaiting bool, 
 	case s.Context.Err() != nil && job.Targets == nil:
 		return fmt.Errorf("interrupted; the gateways may have the job, and then finish it; see: passvpn job show %s", job.ID)
 	case s.Context.Err() != nil:
-		err = fmt.Errorf("interrupted; the gateways continue the job; to follow it, run: passvpn job show --wait %s", job.ID)
+		err = explainEndedWait(errors.New("interrupted"), job)
 	case job.Targets == nil:
 		return err
 	case err == nil && !slices.ContainsFunc(job.Targets, filetransfer.NeedsRetry):
@@ -71,10 +72,18 @@ func runJob(s *session.Session, transfers *filetransfer.Client, isWaiting bool, 
 	return cmp.Or(err, getJobError(job), printJob(s, job))
 }
 
+// explainEndedWait extends the error of a wait for job, such as an expired sign-in, unless the gateways have lost the job.
+func explainEndedWait(err error, job api.Job) error {
+	if err == nil || client.HasCode(err, api.CodeNotFound) {
+		return err
+	}
+	return fmt.Errorf("%w; the gateways continue the job; to follow it, run: passvpn job show --wait %s", err, job.ID)
+}
+
 func showJob(s *session.Session, transfers *filetransfer.Client, job api.Job, isWaiting bool) (err error) {
 	if isWaiting {
 		progress := startPushProgress(s, transfers)
-		err = transfers.WaitForJob(s.Context, &job, progress.updateJob)
+		err = explainEndedWait(transfers.WaitForJob(s.Context, &job, progress.updateJob), job)
 		progress.stop()
 		err = cmp.Or(err, getJobError(job))
 	}
@@ -100,16 +109,32 @@ func getJobError(job api.Job) error {
 	if job.Operation == "update" && slices.ContainsFunc(failures, func(target api.JobTarget) bool { return target.State == api.JobRolledBack }) {
 		return fmt.Errorf("%w; a rolled-back update is tried again only by another passvpn fleet spacecraft update", err)
 	}
-	if job.Rollout != nil && job.Rollout.State == api.RolloutHalted {
-		return fmt.Errorf("%w; %s; to try again from the first stage that failed, run: passvpn job retry %s", err, describeRolloutState(job.Rollout), job.ID)
-	}
-	if filetransfer.NeedsRetry(failures[0]) && failures[0].State != api.JobRolledBack {
+	switch {
+	case job.ID == "": // It is a dry run.
+	case job.Rollout != nil && job.Rollout.State == api.RolloutHalted:
+		err = fmt.Errorf("%w; %s%s", err, describeRolloutState(job.Rollout), adviseRolloutRetry(job, failures))
+	case filetransfer.NeedsRetry(failures[0]) && failures[0].State != api.JobRolledBack:
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job.ID)
 	}
-	if failures[0].State == api.JobExpired {
+	// A halt is the effect of the other failures.
+	if causes := slices.DeleteFunc(failures, func(target api.JobTarget) bool { return target.State == api.JobHalted }); len(causes) > 0 &&
+		!slices.ContainsFunc(causes, func(target api.JobTarget) bool { return target.State != api.JobExpired }) {
 		return session.NewExitError(session.ExitExpired, err)
 	}
 	return err
+}
+
+// adviseRolloutRetry returns the end of the error of a halted rollout. Failures that no retry repeats count against its limit again.
+func adviseRolloutRetry(job api.Job, failures []api.JobTarget) string {
+	finalCount := len(slices.DeleteFunc(slices.Clone(failures), filetransfer.NeedsRetry))
+	switch {
+	case finalCount == len(failures):
+		return ""
+	case finalCount+job.MissingTargetCount > job.Rollout.MaxFailures:
+		return fmt.Sprintf("; no retry repeats %d of the failures; to continue without them, run: passvpn job retry %s --max-failures %d", finalCount+job.MissingTargetCount, job.ID, finalCount+job.MissingTargetCount)
+	default:
+		return "; to try again from the first stage that failed, run: passvpn job retry " + job.ID
+	}
 }
 
 func summarizeStates(targets []api.JobTarget) string {
@@ -122,6 +147,15 @@ func summarizeStates(targets []api.JobTarget) string {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[state], state))
 	}
 	return strings.Join(parts, ", ")
+}
+
+// changeJob sends the request that change makes for the job with id, and prints the result.
+func changeJob(s *session.Session, id string, change func(context.Context, string) (api.Job, error)) error {
+	job, err := change(s.Context, id)
+	if err != nil {
+		return filetransfer.ExplainUnknownOutcome(err, "job show "+id)
+	}
+	return printJob(s, job)
 }
 
 // newJobSubcommand passes run the job that the first argument names.
@@ -148,15 +182,12 @@ func NewJobCommand() *cobra.Command {
 	show := newJobSubcommand("show ID", "Show each target's state and receipt", func(s *session.Session, transfers *filetransfer.Client, job api.Job) error {
 		return showJob(s, transfers, job, isWaiting)
 	})
-	cancel := newJobSubcommand("cancel ID", "Discard what is not delivered", func(s *session.Session, _ *filetransfer.Client, job api.Job) (err error) {
+	cancel := newJobSubcommand("cancel ID", "Discard what is not delivered", func(s *session.Session, _ *filetransfer.Client, job api.Job) error {
 		cancelJob := s.Client.CancelJob
 		if isDiscarding {
 			cancelJob = s.Client.DiscardJob
 		}
-		if job, err = cancelJob(s.Context, job.ID); err != nil {
-			return err
-		}
-		return printJob(s, job)
+		return changeJob(s, job.ID, cancelJob)
 	})
 	cancel.Flags().BoolVar(&isDiscarding, "discard", false, "also free the content that the gateways keep for a retry")
 	var retry *cobra.Command

@@ -180,7 +180,7 @@ func TestPushOfARetiredDeviceResumes(t *testing.T) {
 }
 
 func TestRepeatedPushQueuesItsCommandOnce(t *testing.T) {
-	startTransferFixture(t)
+	f := startTransferFixture(t)
 	for index, name := range []string{"main", "a", "b"} {
 		writeRandomFile(name, 10, byte(index))
 	}
@@ -192,6 +192,10 @@ func TestRepeatedPushQueuesItsCommandOnce(t *testing.T) {
 	}
 	runForJob(t, "push a b sat-001:", "queued")
 	t.Setenv(session.StateVariable, t.TempDir())
+	if repeat := runForJob(t, push, "queued"); repeat.ID != first.ID {
+		t.Fatalf("the repeat from another machine is job %s, expected %s", repeat.ID, first.ID)
+	}
+	clitest.SelectProfile(t, f.Cluster, f.addDevice(t, apitest.Engineer))
 	clitest.RunCases(t, clitest.Case{Line: push, Code: session.ExitFailure, Stderr: "job retry " + first.ID})
 	runForJob(t, "job cancel "+first.ID, "cancelled")
 	runForJob(t, push, "queued")

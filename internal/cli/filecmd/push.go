@@ -3,6 +3,7 @@ package filecmd
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -65,10 +66,10 @@ func NewPushCommand() *cobra.Command {
 	addRolloutFlags(command, &options.rollout)
 	flags := command.Flags()
 	flags.BoolVar(&options.IsWaiting, "wait", false, "wait for each payload's receipt")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "upload the content, print the uplink bytes and arrival times, and queue nothing")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "upload the content, print the uplink bytes and earliest arrival times, and queue nothing")
 	flags.BoolVar(&options.isRaw, "raw", false, "send an image archive as a plain file")
 	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
-	flags.StringVar(&options.Request.After, "after", "", "deliver only after the stream `ID` is delivered")
+	flags.StringVar(&options.Request.After, "after", "", "deliver only after the stream `ID` is delivered; all targets must be on its spacecraft")
 	flags.StringVar(&options.command, "then", "", "`PORT=TEXT`: once the file is installed, send the line TEXT to that port of the payload")
 	flags.StringVar(&options.check.Command, "check", "", "a shell `COMMAND` that must succeed on the payload after the installation, or the previous version returns")
 	flags.DurationVar(&options.checkTimeout, "check-timeout", protocol.DefaultExecutionTimeout, "fail the check after this `DURATION`")
@@ -214,7 +215,9 @@ func (o *pushOptions) runPush(s *session.Session, transfers *filetransfer.Client
 	if push.Command, err = parseCommand(o.command); err != nil {
 		return err
 	}
-	if push.Targets, err = transfers.ResolveTargets(s.Context, push.Targets); err != nil {
+	if push.Targets, err = transfers.ResolveTargets(s.Context, push.Targets); client.HasCode(err, api.CodeNotFound) && len(destinations) > 1 {
+		return fmt.Errorf("%w; the targets start at %q, because no local file has that name", err, destinations[0])
+	} else if err != nil {
 		return err
 	}
 	prepared, err := preparePush(s, transfers, push)
@@ -225,6 +228,9 @@ func (o *pushOptions) runPush(s *session.Session, transfers *filetransfer.Client
 		job, err := transfers.PlanPush(s.Context, prepared)
 		if job.Targets == nil {
 			return err
+		}
+		if job.ID == "" {
+			err = cmp.Or(err, getJobError(job))
 		}
 		return cmp.Or(err, printJob(s, job))
 	}

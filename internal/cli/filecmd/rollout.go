@@ -36,11 +36,8 @@ func addRolloutFlags(command *cobra.Command, options *api.RolloutOptions) {
 
 func newRolloutCommands() []*cobra.Command {
 	newCommand := func(use, summary string, change func(*client.Client, context.Context, string) (api.Job, error)) *cobra.Command {
-		return newJobSubcommand(use, summary, func(s *session.Session, _ *filetransfer.Client, job api.Job) (err error) {
-			if job, err = change(s.Client, s.Context, job.ID); err != nil {
-				return err
-			}
-			return printJob(s, job)
+		return newJobSubcommand(use, summary, func(s *session.Session, _ *filetransfer.Client, job api.Job) error {
+			return changeJob(s, job.ID, func(ctx context.Context, id string) (api.Job, error) { return change(s.Client, ctx, id) })
 		})
 	}
 	return []*cobra.Command{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -24,6 +25,26 @@ type runOptions struct {
 	rollout api.RolloutOptions
 }
 
+// helpValue is the --help of run. After the targets and a further word, it is an option of a command that lacks its --, and so an error.
+type helpValue struct {
+	isSet          bool
+	countArguments func() int
+}
+
+func (v *helpValue) String() string { return strconv.FormatBool(v.isSet) }
+func (*helpValue) Type() string     { return "bool" }
+func (*helpValue) IsBoolFlag() bool { return true }
+
+func (v *helpValue) Set(text string) (err error) {
+	if v.countArguments() > 1 {
+		return errSeparatorMissing
+	}
+	v.isSet, err = strconv.ParseBool(text)
+	return err
+}
+
+var errSeparatorMissing = errors.New("expected targets, then --, then a command")
+
 func NewRunCommand() *cobra.Command {
 	var options runOptions
 	var command *cobra.Command
@@ -32,7 +53,7 @@ func NewRunCommand() *cobra.Command {
 	})
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if index := command.ArgsLenAtDash(); index < 1 || index == len(arguments) {
-			return errors.New("expected targets, then --, then a command")
+			return errSeparatorMissing
 		}
 		return nil
 	}
@@ -43,7 +64,8 @@ func NewRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.IsWaiting, "wait", false, "wait for each payload, and print its output")
 	flags.Var(&options.timeout, "timeout", "kill the command after this time (default: 5m)")
-	flags.StringVar(&options.Request.After, "after", "", "start only after the stream `ID` is delivered, and its job has succeeded")
+	flags.StringVar(&options.Request.After, "after", "", "start only after the stream `ID` is delivered, and its job has succeeded; all targets must be on its spacecraft")
+	flags.VarPF(&helpValue{countArguments: flags.NArg}, "help", "h", "help for run").NoOptDefVal = "true"
 	session.RejectEmptyFlags(command, "after")
 	return command
 }

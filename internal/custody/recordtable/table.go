@@ -4,8 +4,6 @@ package recordtable
 import (
 	"cmp"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/google/btree"
@@ -61,15 +59,6 @@ type Record struct {
 	Value         []byte
 }
 
-// RecordFilter selects records of one kind. Any other zero field matches everything.
-type RecordFilter struct {
-	RecordScope
-	KeyPrefix string
-	// LatestCount selects, in each scope, only the records that were created last, and any others with the same CreatedAt.
-	// A restore creates many at once, which only the caller can order.
-	LatestCount int
-}
-
 func compareScopes(a, b RecordScope) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Spacecraft, b.Spacecraft))
 }
@@ -82,6 +71,10 @@ func hasLowerVersion(a, b *Record) bool {
 	return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(a.Version, b.Version)) < 0
 }
 
+func hasEarlierCreation(a, b *Record) bool {
+	return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(a.CreatedAt, b.CreatedAt), cmp.Compare(a.Key, b.Key)) < 0
+}
+
 // recordSet has records by scope and age, and the size of each scope.
 type recordSet struct {
 	byAge *btree.BTreeG[*Record]
@@ -90,16 +83,16 @@ type recordSet struct {
 
 // Table has the records of one shard. It is not safe for concurrent use.
 type Table struct {
-	byKey            *btree.BTreeG[*Record]
-	pending, settled recordSet
-	lastVersion      uint64
+	byKey, byCreation *btree.BTreeG[*Record]
+	pending, settled  recordSet
+	lastVersion       uint64
 }
 
 func New() Table {
 	newSet := func() recordSet {
 		return recordSet{btree.NewG(recordTreeDegree, hasLowerVersion), map[RecordScope]int{}}
 	}
-	return Table{byKey: btree.NewG(recordTreeDegree, hasLowerKey), pending: newSet(), settled: newSet()}
+	return Table{byKey: btree.NewG(recordTreeDegree, hasLowerKey), byCreation: btree.NewG(recordTreeDegree, hasEarlierCreation), pending: newSet(), settled: newSet()}
 }
 
 func (r *Record) countBytes() int {
@@ -116,6 +109,7 @@ func (t *Table) selectSet(record *Record) recordSet {
 func (t *Table) InsertRecord(record *Record) {
 	set := t.selectSet(record)
 	t.byKey.ReplaceOrInsert(record)
+	t.byCreation.ReplaceOrInsert(record)
 	set.byAge.ReplaceOrInsert(record)
 	set.bytes[record.RecordScope] += record.countBytes()
 	t.lastVersion = max(t.lastVersion, record.Version)
@@ -124,6 +118,7 @@ func (t *Table) InsertRecord(record *Record) {
 func (t *Table) deleteRecord(record *Record) {
 	set := t.selectSet(record)
 	t.byKey.Delete(record)
+	t.byCreation.Delete(record)
 	set.byAge.Delete(record)
 	set.bytes[record.RecordScope] -= record.countBytes()
 }
@@ -167,54 +162,15 @@ func (t *Table) evictRecords(scope RecordScope, limitBytes int, retention time.D
 }
 
 // RecordView is the records at one point of the log. Any goroutine may read it.
-type RecordView struct{ byKey, pending *btree.BTreeG[*Record] }
+type RecordView struct{ byKey, byCreation, pending *btree.BTreeG[*Record] }
 
 // GetView takes constant time.
 func (t *Table) GetView() RecordView {
-	return RecordView{t.byKey.Clone(), t.pending.byAge.Clone()}
+	return RecordView{t.byKey.Clone(), t.byCreation.Clone(), t.pending.byAge.Clone()}
 }
 
 // ListAllRecords returns every record, by scope and key.
 func (v RecordView) ListAllRecords() []Record { return collectRecords(v.byKey) }
-
-// ListRecords returns the matching records by scope.
-func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
-	// Each iteration seeks to the prefix in one scope, so the cost does not grow with the scopes' other records.
-	for start := (&Record{RecordScope: filter.RecordScope, Key: filter.KeyPrefix}); start != nil; {
-		pivot := start
-		start = nil
-		v.byKey.AscendGreaterOrEqual(pivot, func(record *Record) bool {
-			isInScope := record.Spacecraft == cmp.Or(filter.Spacecraft, record.Spacecraft)
-			switch {
-			case record.Kind != filter.Kind || record.Customer != cmp.Or(filter.Customer, record.Customer):
-			case isInScope && strings.HasPrefix(record.Key, filter.KeyPrefix):
-				records = append(records, *record)
-				return true
-			case isInScope && record.Key < filter.KeyPrefix:
-				start = &Record{RecordScope: record.RecordScope, Key: filter.KeyPrefix}
-			case filter.Customer == 0 || filter.Spacecraft == 0:
-				start = &Record{RecordScope: record.RecordScope, Key: filter.KeyPrefix}
-				if start.Spacecraft++; record.Spacecraft == NoSpacecraft {
-					start.Customer++
-				}
-			}
-			return false
-		})
-	}
-	if filter.LatestCount == 0 {
-		return records
-	}
-	slices.SortFunc(records, func(a, b Record) int {
-		return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(b.CreatedAt, a.CreatedAt))
-	})
-	counts, minCreatedAt := map[RecordScope]int{}, map[RecordScope]fleet.Time{}
-	return slices.DeleteFunc(records, func(record Record) bool {
-		if counts[record.RecordScope]++; counts[record.RecordScope] <= filter.LatestCount {
-			minCreatedAt[record.RecordScope] = record.CreatedAt
-		}
-		return record.CreatedAt < minCreatedAt[record.RecordScope]
-	})
-}
 
 // ListBlobs returns the distinct Record.Blobs of a customer, except those of settled records on removed spacecraft.
 func (v RecordView) ListBlobs(customer fleet.CustomerID, now fleet.Time, isRemoved func(fleet.SpacecraftID) bool) (digests []fleet.Digest) {

@@ -164,5 +164,5 @@ func (r *Request) CheckTransferGrants(transfers ...*job.Transfer) error {
 
 // SelectVisibleTransfers modifies transfers.
 func (r *Request) SelectVisibleTransfers(transfers []*job.Transfer) []*job.Transfer {
-	return slices.DeleteFunc(transfers, func(t *job.Transfer) bool { return !r.CanSeeRecordOf(t.Engineer) })
+	return slices.DeleteFunc(transfers, func(t *job.Transfer) bool { return !r.CanSeeRecordOf(t.GetOwner()) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -33,9 +34,20 @@ func GetManifest(r *call.Request) (any, error) {
 	if err := r.CheckGrant(grant.List(payload, cmp.Or(remotePath, protocol.RootPath))); err != nil {
 		return nil, err
 	}
-	manifest, err := r.Jobs.GetManifest(r.Context, payload, remotePath, func(name string) bool {
+	filter := job.ManifestFilter{Path: remotePath, CanSeeJobsOf: r.CanSeeRecordOf, CanSeePath: func(name string) bool {
 		return r.IsGranted(grant.Read(payload, name)) || r.IsGranted(grant.Write(payload, name))
-	})
+	}, CanListPath: func(name string) bool { return r.IsGranted(grant.List(payload, name)) }}
+	if text := r.Query.Get("since"); text != "" {
+		since, err := time.Parse(time.RFC3339Nano, text)
+		if err != nil {
+			return nil, call.NewError(api.CodeInvalidRequest, "since is %.80q, expected a time such as 2027-01-31T12:00:00Z", text)
+		}
+		if filter.Since, err = call.ParseTime("since", since); err != nil {
+			return nil, err
+		}
+		filter.Since = r.Registry.ConvertFromUTC(filter.Since)
+	}
+	manifest, err := r.Jobs.GetManifest(r.Context, payload, filter)
 	if !manifest.ListedAt.IsZero() {
 		manifest.ListedAt = r.ConvertTime(fleet.FromTime(manifest.ListedAt))
 	}

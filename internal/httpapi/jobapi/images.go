@@ -60,9 +60,9 @@ func GetImage(r *call.Request) (any, error) {
 }
 
 // resolveSource returns the content of a push. For an image, that has only the digest and length, and no blob.
-func resolveSource(r *call.Request, body *api.CreateJobRequest) (content encoder.Content, image oci.Image, err error) {
+func resolveSource(r *call.Request, body *api.CreateJobRequest, convertContent contentConverter) (content encoder.Content, image oci.Image, err error) {
 	if body.Image == "" {
-		content, err = resolveContent(r, "content", body.Content)
+		content, err = convertContent(r, "content", body.Content)
 		return content, image, err
 	}
 	imageOperation := protocol.OperationPushImage.GetName()

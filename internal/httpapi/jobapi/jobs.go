@@ -16,6 +16,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/job"
 )
 
+// maxSearchTermCount bounds the work that a search causes for each record.
+const maxSearchTermCount = 32
+
 func nameTarget(r *call.Request, t *job.Transfer) api.JobTarget {
 	target := api.JobTarget{Target: r.GetPayloadName(t.PayloadAddress), Spacecraft: r.GetSpacecraftName(t.GetScope().Spacecraft)}
 	if t.Rollout != nil {
@@ -33,6 +36,9 @@ func describeTransfer(r *call.Request, t *job.Transfer) (api.JobTarget, error) {
 		target.UplinkBytes += t.Request.CountStreamBytes()
 	}
 	target.SavedBytes, target.DeliveredBytes = t.EarlierUplinkBytes+int64(progress.SavedBytes), t.EarlierUplinkBytes+int64(progress.DeliveredBytes)
+	if port := t.Request.Command.Port; port != 0 && progress.State == api.JobDelivered && target.Message == "" && !r.IsOperator() {
+		target.Message = fmt.Sprintf("no receipt yet; while port %d is closed, the payload dials it until the deadline", port)
+	}
 	if t.Stream != 0 {
 		target.StreamID = t.GetStreamID(t.Stream).String()
 	}
@@ -59,7 +65,7 @@ func describeTransfer(r *call.Request, t *job.Transfer) (api.JobTarget, error) {
 func describeJob(r *call.Request, t *job.Transfer, targets []api.JobTarget) api.Job {
 	described := t.Request.DescribeJob(targets, r.Registry.UTCOffset)
 	described.Image = t.Image.Name.String()
-	described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.GetCustomerName(t.GetScope().Customer), r.GetEngineerName(t.Engineer)
+	described.ID, described.ImageID, described.Customer, described.Engineer = t.JobID, t.ImageID, r.GetCustomerName(t.GetScope().Customer), r.GetEngineerName(t.GetOwner())
 	if r.IsOperator() {
 		return described
 	}
@@ -129,51 +135,27 @@ func describeJobs(r *call.Request, transfers []*job.Transfer, limit int) ([]api.
 }
 
 func ListJobs(r *call.Request) (any, error) {
-	spacecraft, limit, isInstalled := r.ParseSpacecraftFilter(), r.ParseLimit(), r.ParseBool("installed", false)
+	query := job.Query{
+		Customer: r.Account.Customer, Spacecraft: r.ParseSpacecraftFilter(), Payload: r.ParsePayloadFilter(), Limit: r.ParseLimit(), IsInstalled: r.ParseBool("installed", false),
+		Terms: strings.Fields(strings.ToLower(r.Query.Get("search"))), Registry: r.Registry, GetEngineerName: r.GetEngineerName, GetPayloadName: r.GetPayloadName,
+	}
 	if r.ParameterErr != nil {
 		return nil, r.ParameterErr
+	} else if len(query.Terms) > maxSearchTermCount {
+		return nil, call.NewError(api.CodeInvalidRequest, "search has %d terms, expected at most %d", len(query.Terms), maxSearchTermCount)
 	}
-	var transfers []*job.Transfer
-	var err error
-	terms := strings.Fields(strings.ToLower(r.Query.Get("search")))
-	if spacecraft == 0 && !isInstalled && len(terms) == 0 && !r.Query.Has("path") && !r.Account.IsRestricted {
-		transfers, err = r.Jobs.ListLatestTransfers(r.Context, r.Account.Customer, limit)
-	} else {
-		transfers, err = r.Jobs.ListTransfers(r.Context, r.Account.Customer, spacecraft, "")
+	if r.Query.Has("path") {
+		query.Path = new(r.Query.Get("path"))
 	}
+	if r.Account.IsRestricted {
+		query.Owner = r.Account.ID
+	}
+	transfers, err := r.Jobs.ListJobs(r.Context, query)
 	if err != nil {
 		return nil, err
 	}
-	payload := r.ParsePayloadFilter()
-	transfers = slices.DeleteFunc(r.SelectVisibleTransfers(transfers), func(t *job.Transfer) bool {
-		return payload.IsValid() && t.PayloadAddress != payload || isInstalled && (!t.State.IsInstalled() || !t.Request.Operation.IsPush()) || r.Query.Has("path") && t.Request.Path != r.Query.Get("path")
-	})
-	if len(terms) > 0 {
-		if transfers, err = searchJobs(r, transfers, terms); err != nil {
-			return nil, err
-		}
-	}
-	jobs, err := describeJobs(r, transfers, limit)
+	jobs, err := describeJobs(r, transfers, query.Limit)
 	return api.JobList{Jobs: jobs}, err
-}
-
-// searchJobs returns the transfers of the jobs that contain each of the lower-case terms.
-func searchJobs(r *call.Request, transfers []*job.Transfer, terms []string) ([]*job.Transfer, error) {
-	var mutex sync.Mutex
-	missingTerms := map[jobKey][]string{}
-	err := job.VisitTransfers(transfers, func(t *job.Transfer) error {
-		progress, err := r.Jobs.GetProgress(r.Context, t)
-		text := strings.ToLower(fmt.Sprintln(t.JobID, t.Request.Operation.GetName(), t.Request.Path, r.GetEngineerName(t.Engineer), r.GetPayloadName(t.PayloadAddress), progress.State))
-		mutex.Lock()
-		defer mutex.Unlock()
-		missing, isKnown := missingTerms[getJobKey(t)]
-		if !isKnown {
-			missing = slices.Clone(terms)
-		}
-		missingTerms[getJobKey(t)] = slices.DeleteFunc(missing, func(term string) bool { return strings.Contains(text, term) })
-		return err
-	})
-	return slices.DeleteFunc(transfers, func(t *job.Transfer) bool { return len(missingTerms[getJobKey(t)]) > 0 }), err
 }
 
 func loadTransfers(r *call.Request, jobID string) ([]*job.Transfer, error) {
@@ -215,10 +197,10 @@ func CancelJob(r *call.Request) (any, error) {
 	return changeJob(r, func(t *job.Transfer) error { return r.Jobs.CancelJob(r.Context, t, body.IsDiscarding) })
 }
 
-// checkJobOwner fails unless the caller is an administrator or has sent a target of the job.
+// checkJobOwner fails unless the caller is an administrator or has created the job.
 func checkJobOwner(r *call.Request, transfers []*job.Transfer) error {
-	if !r.IsAdministrator() && !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.Engineer == r.Account.ID }) {
-		return call.NewError(api.CodeForbidden, "job %s belongs to engineer %q", transfers[0].JobID, r.GetEngineerName(transfers[0].Engineer))
+	if !r.IsAdministrator() && !slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.GetOwner() == r.Account.ID }) {
+		return call.NewError(api.CodeForbidden, "job %s belongs to engineer %q", transfers[0].JobID, r.GetEngineerName(transfers[0].GetOwner()))
 	}
 	if slices.ContainsFunc(transfers, func(t *job.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
 		return call.NewError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)

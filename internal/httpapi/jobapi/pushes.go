@@ -13,6 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/streamapi"
 	"github.com/kovarra-orbital/passvpn/internal/job"
@@ -43,6 +44,8 @@ func newTransfer(r *call.Request, jobID string, stream api.OpenStreamRequest, me
 	transfer.StreamOptions = job.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
 	return transfer, nil
 }
+
+type contentConverter func(r *call.Request, name string, described *api.JobContent) (encoder.Content, error)
 
 // resolveContent returns the zero value for nil, and fails unless the caller's store has the blob.
 func resolveContent(r *call.Request, name string, described *api.JobContent) (content encoder.Content, err error) {
@@ -97,18 +100,21 @@ func parsePushRequest(body *api.CreateJobRequest, content encoder.Content) (prot
 	return message.StampVersion(), nil
 }
 
-// parseJob returns a transfer from the caller to each distinct target.
-func parseJob(r *call.Request, body *api.CreateJobRequest) (transfers []*job.Transfer, _ error) {
+// parseJob returns a transfer from the caller to each distinct target. convertContent is resolveContent, or parseContentIdentity.
+func parseJob(r *call.Request, body *api.CreateJobRequest, convertContent contentConverter) (transfers []*job.Transfer, _ error) {
 	if len(body.Targets) == 0 || body.Content == nil && body.Image == "" && !isContentless(body.Operation) {
 		return nil, call.NewError(api.CodeInvalidRequest, "the job has %d targets, expected content and at least 1", len(body.Targets))
 	}
-	content, image, contentErr := resolveSource(r, body)
-	base, baseErr := resolveContent(r, "base", body.Base)
+	content, image, contentErr := resolveSource(r, body, convertContent)
+	base, baseErr := convertContent(r, "base", body.Base)
 	message, err := parsePushRequest(body, content)
 	if isContentless(body.Operation) {
 		message, err = parseContentlessRequest(body)
 	}
 	if err := cmp.Or(requireCustomer(r), checkOperationFields(body), call.CheckTextLength("image_id", body.ImageID), contentErr, baseErr, err); err != nil {
+		return nil, err
+	}
+	if err := checkDependencyTargets(r, body); err != nil {
 		return nil, err
 	}
 	isTarget := map[netip.Addr]bool{}
@@ -127,6 +133,22 @@ func parseJob(r *call.Request, body *api.CreateJobRequest) (transfers []*job.Tra
 	return transfers, assignStages(transfers, body.RolloutOptions)
 }
 
+// checkDependencyTargets rejects a dependency of a job whose targets are on several spacecraft, because it names one stream.
+func checkDependencyTargets(r *call.Request, body *api.CreateJobRequest) error {
+	if body.After == "" {
+		return nil
+	}
+	first, err := r.ResolvePayload(body.Targets[0])
+	for index := 1; index < len(body.Targets) && err == nil; index++ {
+		var other *fleet.Payload
+		if other, err = r.ResolvePayload(body.Targets[index]); err == nil && other.Spacecraft != first.Spacecraft {
+			return call.NewError(api.CodeInvalidRequest, "after names one stream, so expected targets on one spacecraft, but %s and %s are on two; "+
+				"create one job for each spacecraft, or wait for the earlier job first", first.Name, other.Name)
+		}
+	}
+	return err
+}
+
 func CreateJob(r *call.Request) (any, error) {
 	release, err := reserveJobBody(r)
 	if err != nil {
@@ -137,7 +159,7 @@ func CreateJob(r *call.Request) (any, error) {
 	if err := r.DecodeBody(&body, maxJobBodyBytes); err != nil {
 		return nil, err
 	}
-	transfers, err := parseJob(r, &body.CreateJobRequest)
+	transfers, err := parseJob(r, &body.CreateJobRequest, resolveContent)
 	if err == nil {
 		err = r.CheckTransferGrants(transfers...)
 	}
@@ -162,6 +184,7 @@ func planJob(r *call.Request, transfers []*job.Transfer) (any, error) {
 		target, err := nameTarget(r, t), r.Jobs.PlanTransfer(ctx, t)
 		if target.State = api.JobSaving; err == nil {
 			target.State, target.IsDelta, target.UplinkBytes = api.JobPlanned, !t.Request.Base.IsZero(), t.Request.CountStreamBytes()
+			target.Deadline = r.ConvertTime(t.Deadline)
 		} else if ctx.Err() == nil {
 			return err
 		}
@@ -215,7 +238,8 @@ func RetryJob(r *call.Request) (any, error) {
 	transfers = slices.DeleteFunc(transfers, func(t *job.Transfer) bool {
 		attempt, isListed := body.Attempts[r.GetPayloadName(t.PayloadAddress)]
 		isSpent := isUpdate(t) && t.State == api.JobRolledBack // A signature allows one trial.
-		return isSpent || body.Attempts != nil && (!isListed || attempt != t.Attempt)
+		isRemoved := r.Registry.GetPayloadByAddress(t.PayloadAddress) == nil
+		return isSpent || isRemoved || body.Attempts != nil && (!isListed || attempt != t.Attempt)
 	})
 	if err := r.CheckTransferGrants(transfers...); err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func GetRunResult(r *call.Request) (any, error) {
 		return nil, call.NewError(api.CodeNotFound, "job %.80q was not found, or has no target %s", jobID, payload.Name)
 	} else if err != nil {
 		return nil, err
-	} else if !r.CanSeeRecordOf(t.Engineer) {
+	} else if !r.CanSeeRecordOf(t.GetOwner()) {
 		return nil, r.CheckGrant(grant.UseForeign())
 	} else if t.Request.Operation != protocol.OperationRun {
 		return nil, call.NewError(api.CodeConflict, "the operation of job %s is %s, expected run", jobID, t.Request.Operation.GetName())

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kovarra-orbital/passvpn/internal/blob"
@@ -153,7 +154,27 @@ func (e *Encoder) deriveBody(ctx context.Context, customer fleet.CustomerID, der
 	if _, err := wire.Decode(derivation.Parameters, &request); err != nil {
 		return blob.Derived{}, err
 	}
-	return e.scheduleTask(ctx, customer, request)
+	derived, err := e.scheduleTask(ctx, customer, request)
+	if errors.Is(err, errWorker) && request.Base.Blob.IsZero() && ctx.Err() == nil {
+		return e.compressInProcess(ctx, customer, request.Target)
+	}
+	return derived, err
+}
+
+// compressInProcess makes the whole body of uncompressed content without a worker. It needs no temporary file, and little memory and time.
+func (e *Encoder) compressInProcess(ctx context.Context, customer fleet.CustomerID, content Content) (derived blob.Derived, _ error) {
+	input, err := e.Store.OpenBlob(ctx, customer, content.Blob)
+	if err != nil {
+		return derived, err
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		copyContent := func(encoder *zstd.Encoder) error { return protocol.CopyFrom(input)(encoder) }
+		_ = writer.CloseWithError(protocol.Compress(writer, zstd.SpeedFastest, copyContent, zstd.WithEncoderConcurrency(1)))
+	}()
+	derived.Digest, derived.Bytes, err = e.Store.PutBlob(ctx, customer, reader, 0)
+	return derived, err
 }
 
 // scheduleTask runs a task in its turn.

@@ -136,3 +136,18 @@ func FuzzFindEntry(f *testing.F) {
 		}
 	})
 }
+
+func TestUncompressedContentIsSentWholeWithoutDiskSpace(t *testing.T) {
+	e := startEncoder(t, func(config *Config) { config.GetFreeBytes = func() uint64 { return 0 } })
+	content := generateContent(600_000, 1)
+	digest, byteCount, err := e.Store.PutBlob(t.Context(), 1, bytes.NewReader(content), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	body := requireResult(e.EncodeBody(t.Context(), 1, Content{Digest: digest, Bytes: byteCount, Blob: digest, BlobBytes: byteCount}, Base{}))
+	var actual bytes.Buffer
+	err = protocol.Decompress(requireResult(e.Store.OpenBlob(t.Context(), 1, body.Blob)), func(input io.Reader) error { return protocol.CopyFrom(input)(&actual) })
+	if err != nil || !body.Base.IsZero() || !bytes.Equal(actual.Bytes(), content) {
+		t.Errorf("the body %+v gives %d bytes and error %v, expected the content", body, actual.Len(), err)
+	}
+}
