@@ -186,6 +186,7 @@ These decisions shape everything else.
 
 | Page | Decision | Main number |
 |---|---|---|
+| [The spacecraft's supervisor](spacecraft-supervisor.md) | It always runs, and tells damage from an installation | |
 | [Spacecraft updates](spacecraft-updates.md) | A job to a built-in payload, and a read-only trial under the installed executable | One changed statement: 38 kB of uplink, and a pause of 1.0 s |
 | [OIDC](oidc.md) | A sign-in is one command of the control group, and an address is reused only within its account | 10,000 CI sign-ins, 30 at a time, leave 31 devices |
 | [Grants](grants.md) | One function, endpoints that deny by default, and a check again at the leader and on board | No check for a TCP segment |

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -260,7 +261,7 @@ func TestUnknownVersionStopsNode(t *testing.T) {
 	})
 }
 
-// requireUnknownFormat modifies a node's files that match pattern. The node must then exit, and change no file.
+// requireUnknownFormat modifies a node's files that match pattern. The node must then exit, or enter rescue mode, and change no file.
 func (d *deployment) requireUnknownFormat(role, name, pattern string, modify func([]byte) []byte) {
 	directory := filepath.Join(d.root, "data", name)
 	paths, _ := filepath.Glob(filepath.Join(directory, pattern))
@@ -282,8 +283,17 @@ func (d *deployment) requireUnknownFormat(role, name, pattern string, modify fun
 	}
 	expected := hashFiles()
 	d.startNodes(role, name)
-	waitUntil(d.ctx, d.t, name+" has exited", d.nodes[name].hasExited)
-	requireErrorMessage(d.t, d.nodes[name].requireExitCode(d.t, 1), "unknown format")
+	if role == "spacecraft" {
+		waitUntil(d.ctx, d.t, name+" serves in rescue mode", func() bool {
+			_, rescueLog, _ := strings.Cut(d.nodes[name].stderr.String(), "running in rescue mode")
+			return strings.Contains(rescueLog, "msg=leading")
+		})
+		d.stopNodes(syscall.SIGTERM, name)
+	} else {
+		waitUntil(d.ctx, d.t, name+" has exited", d.nodes[name].hasExited)
+		d.nodes[name].requireExitCode(d.t, 1)
+	}
+	requireText(d.t, d.nodes[name].stderr.String(), "unknown format")
 	if !slices.Equal(hashFiles(), expected) {
 		d.t.Errorf("%s changed one of %v", name, paths)
 	}

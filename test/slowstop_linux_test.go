@@ -45,7 +45,7 @@ func TestP4StoppedSpacecraftSavesItsDatagramsOnASlowDisk(t *testing.T) {
 	spacecraft, err := f.GetNode("sat-001")
 	requireSuccess(t, err)
 
-	unblock := blockSyncs(t, spacecraft.PID)
+	unblock := blockSyncs(t, getSlotProcess(t, spacecraft.PID))
 	for index := range byte(datagramCount) {
 		_, err := sender.Write([]byte{index})
 		requireSuccess(t, err)

@@ -74,14 +74,10 @@ func (f *fixture) writeWrapper(script string) string {
 	return writeFile(f.t, f.t.TempDir(), "build", fmt.Appendf(nil, "#!/bin/sh\n%s\nexec '%s' \"$@\"\n", script, getExecutable(f.t)))
 }
 
-// getOnlyChild returns a process ID.
-func getOnlyChild(t *testing.T, processID int) string {
+// getSlotProcess returns the ID of the process that carries the traffic of a spacecraft's node.
+func getSlotProcess(t *testing.T, processID int) int {
 	t.Helper()
-	paths, _ := filepath.Glob(fmt.Sprint("/proc/", processID, "/task/*/children"))
-	var children []string
-	for _, path := range paths {
-		children = append(children, strings.Fields(string(readFile(t, path)))...)
-	}
+	children := cluster.ListChildren(processID)
 	if len(children) != 1 {
 		t.Fatalf("process %d has the children %v, expected one", processID, children)
 	}
@@ -143,7 +139,7 @@ func TestUpdateToAnotherBuildKeepsWaitingTraffic(t *testing.T) {
 	requireSecondBuild := func(processID int) {
 		t.Helper()
 		requireText(t, f.runCLI(f.manifest.EngineerProfile, 0, []byte("hello"), "send", "camera:7", "--wait").stdout.String(), "hello")
-		requireEqualBytes(t, "the executable of the node's child", readFile(t, "/proc/"+getOnlyChild(t, processID)+"/exe"), readFile(t, second))
+		requireEqualBytes(t, "the executable of the node's child", readFile(t, fmt.Sprint("/proc/", getSlotProcess(t, processID), "/exe")), readFile(t, second))
 		requireText(t, f.runCLI(f.manifest.OperatorProfile, 0, nil, "status").stdout.String(), job.SHA256[:12]+"): sat-001")
 	}
 	requireSecondBuild(before.PID)

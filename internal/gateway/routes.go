@@ -15,7 +15,7 @@ type routeTable struct {
 }
 
 func (t routeTable) IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool {
-	return t.links.IsLinkConfirmed(spacecraft)
+	return t.links.IsLinkConfirmed(spacecraft) && !t.links.IsInRescueMode(spacecraft)
 }
 
 func (t routeTable) ListLocks(spacecraft fleet.SpacecraftID) (locks []shard.Lock) {

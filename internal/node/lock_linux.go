@@ -32,7 +32,7 @@ func LockDirectory(path string) (io.Closer, error) {
 			return nil, fmt.Errorf("lock %s: %w", path, err)
 		case time.Now().After(deadline):
 			directory.Close()
-			return nil, fmt.Errorf("%s is in use by another process", path)
+			return nil, fmt.Errorf("%s %w", path, ErrDirectoryInUse)
 		}
 	}
 }

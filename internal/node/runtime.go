@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,6 +22,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport/relay"
 )
 
+// ErrDirectoryInUse is the error of LockDirectory if another process has the lock.
+var ErrDirectoryInUse = errors.New("is in use by another process")
+
 // Runtime is the real environment of one node. Build the core on its fields, then call Run.
 type Runtime struct {
 	Loop *loop.Real
@@ -36,7 +40,7 @@ type Runtime struct {
 	closers         []io.Closer
 }
 
-// NewRuntime loads the identity, creates and locks the data directory, binds
+// NewRuntime loads the identity, creates and locks the data directory unless its path is empty, binds
 // the node's addresses and starts to dial its peers. The caller must call Close.
 func NewRuntime(config Config, role fleet.Role) (*Runtime, error) {
 	identity, err := loadIdentity(config, role)
@@ -53,12 +57,14 @@ func NewRuntime(config Config, role fleet.Role) (*Runtime, error) {
 	return runtime, nil
 }
 
-func (r *Runtime) openResources(config Config) error {
-	lock, err := LockDirectory(config.DataDirectory)
-	if err != nil {
-		return fmt.Errorf("data_dir: %w", err)
+func (r *Runtime) openResources(config Config) (err error) {
+	if config.DataDirectory != "" {
+		lock, err := LockDirectory(config.DataDirectory)
+		if err != nil {
+			return fmt.Errorf("data_dir: %w", err)
+		}
+		r.closers = append(r.closers, lock)
 	}
-	r.closers = append(r.closers, lock)
 	r.Transport, err = transport.NewTLS(transport.TLSConfig{
 		Identity: r.Identity, Loop: r.Loop, ListenAddress: config.ListenAddress, IsUDPDisabled: config.DisableUDP, Logger: r.Logger,
 		SimulatedRoundTrip: 2 * config.Simulation.getDelay(),

@@ -14,7 +14,7 @@ type Routes interface {
 	// ListLocks returns the contacts that have carrier lock, preferred route first.
 	ListLocks(spacecraft fleet.SpacecraftID) []Lock
 	IsStationReachable(station string) bool
-	// IsLinkConfirmed reports whether the spacecraft acknowledges frames on the current route.
+	// IsLinkConfirmed reports whether the spacecraft acknowledges frames on the current route, and is not in rescue mode.
 	IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool
 	// ListSpools describes what each station holds of a stream, or of the whole queue if its number is 0.
 	ListSpools(stream fleet.StreamID) []custody.SpoolInfo

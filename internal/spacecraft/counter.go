@@ -32,6 +32,12 @@ func (c *Config) openCounterFile(logger *slog.Logger) (file vfs.AtomicFile, clos
 	return vfs.AtomicFile{FS: directory, Name: filepath.Base(c.CounterFile)}, func() { _ = directory.Close() } // Each save has been synced.
 }
 
+// isCounterUsable reports whether file is absent, or can be read and replaced. It leaves the content as it is.
+func isCounterUsable(file vfs.AtomicFile) bool {
+	data, err := file.Load()
+	return errors.Is(err, fs.ErrNotExist) || err == nil && file.Save(data) == nil
+}
+
 // openCounter returns nil without a usable counter. Its error is that of WaitForDisk.
 func openCounter(environment *CoreConfig, host *replication.Host) (*replication.Counter, error) {
 	if environment.CounterFile.FS == nil {

@@ -1,6 +1,7 @@
 package spacecraft
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -31,4 +32,10 @@ func runInProcessGroup(child *exec.Cmd) error {
 		_ = syscall.Kill(-child.Process.Pid, syscall.SIGKILL) // The group is normally empty.
 	}
 	return err
+}
+
+// describeFileVersion changes with each write or replacement of the file, also one that keeps its modification time.
+func describeFileVersion(info os.FileInfo) string {
+	status := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprint(status.Ino, status.Size, status.Mtim.Nano(), status.Ctim.Nano())
 }

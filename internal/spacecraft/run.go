@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -23,62 +24,65 @@ import (
 // At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
 const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, 10 * time.Second, 20 * time.Second
 
-// serveTraffic runs a slot until ctx ends, or until the trial of an update is due.
-func (c *Command) serveTraffic(ctx context.Context, config Config, launch update.Launch) (isSwitchDue bool, err error) {
+// serveTraffic runs a slot until ctx ends, or until the trial of an update is due, which the parent then finds in the state.
+func (c *Command) serveTraffic(ctx context.Context, config Config, launch update.Launch) error {
 	startedAt := time.Now()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	running, err := c.describeRunningSlot(config, launch)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	configText, err := json.Marshal(config)
 	if err != nil {
-		return false, err
-	} else if launch.Rescued != nil {
-		config.Payloads = nil // Their bytes would be acknowledged, but not saved.
+		return err
 	}
-	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
+	launch.Config = string(configText)
+	common, isRescue := config.Config, launch.Rescued != nil
+	if isRescue { // It must start although any of these cannot be opened. The payloads' bytes would be acknowledged, but not saved.
+		common.DataDirectory, common.PprofAddress, config.MetricsAddress, config.Payloads = "", "", "", nil
+	}
+	runtime, err := node.NewRuntime(common, fleet.RoleSpacecraft)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer runtime.Close()
-	directory, err := vfs.OpenDirectory(config.DataDirectory)
-	if err != nil {
-		return false, err
+	var activity diskActivity
+	var dataFS vfs.FS = vfs.NewMemory()
+	if directory, err := vfs.OpenDirectory(config.DataDirectory); err == nil {
+		defer directory.Close()
+		dataFS = trackedDirectory{directory, &activity}
+	} else if !isRescue {
+		return err
 	}
-	defer directory.Close()
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
 	defer closeCounterFile()
 	machineBootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, each process waits for the ground's time.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
 	var fatalErr error
-	var activity diskActivity
 	if counterDirectory, isOpen := counterFile.FS.(*vfs.Directory); isOpen {
 		counterFile.FS = trackedDirectory{counterDirectory, &activity}
 	}
-	if c.Step == stepRun {
-		go activity.sendHeartbeats(loopContext)
-	}
+	go activity.sendHeartbeats(loopContext)
 	core, err := NewCore(CoreConfig{
-		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: trackedDirectory{directory, &activity}, CounterFile: counterFile, MachineBootID: string(machineBootID),
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: dataFS, CounterFile: counterFile, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
-		SoftwareVersion: describeVersion(launch), isRescue: launch.Rescued != nil,
+		SoftwareVersion: describeVersion(launch), isRescue: isRescue,
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()
 		},
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := runtime.ServeMetrics(config.MetricsAddress, core.addCounters); err != nil {
-		return false, err
+		return err
 	}
 	devices, err := config.openDevices()
 	if err != nil {
-		return false, err
+		return err
 	}
-	updates := updateHost{command: c, config: &config, running: running, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
+	updates := updateHost{command: c, config: &config, running: launch, core: core, runtime: runtime, startDuration: time.Since(startedAt), stop: stop}
 	if devices[fleet.GetUpdateAddress(config.Prefix)], err = updates.startReceiver(ctx); err != nil {
-		return false, err
+		return err
 	}
 	timing := timeouts.NewTiming()
 	timing.TrickleInterval = cmp.Or(time.Duration(config.TrickleIntervalMS)*time.Millisecond, timing.TrickleInterval)
@@ -86,7 +90,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 		Config: edge.Config{Timing: timing}, GetClusterTime: core.Shards.GetClusterTime, Receipts: &core.Shards.Receipts,
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer context.AfterFunc(ctx, func() {
 		core.Shards.DrainDatagrams()
@@ -101,11 +105,9 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 		core.Shards.FlushDatagrams(flushContext)
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
-	if c.Step == stepRun {
-		go updates.sendHeartbeats(loopContext)
-	}
+	go updates.sendHeartbeats(loopContext)
 	runtime.Run(loopContext)
-	return errors.Is(context.Cause(ctx), errSwitch), errors.Join(fatalErr, payloadEdge.Close())
+	return errors.Join(fatalErr, payloadEdge.Close())
 }
 
 func (c *Core) addCounters(set *metrics.Set) {

@@ -3,10 +3,8 @@ package spacecraft
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,8 +14,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/planfile/table"
 	"github.com/kovarra-orbital/passvpn/internal/update"
-	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // This file takes the command from the installed executable to the slot that runs. The flags are fixed, because executables of different releases pass them.
@@ -31,15 +29,17 @@ const (
 	stepCheck  = "check"
 )
 
+const executableStampBytes = 4096
+
 // Command is the command line of a spacecraft's process.
 type Command struct {
 	ConfigPath string
 	// Step and InstalledPath, the path of the installed executable, are empty unless another step has started the process.
 	Step, InstalledPath string
 
-	store update.Store
-	// lock is that of store. Both last as long as the process.
-	lock io.Closer
+	// storePath is the directory of the slots. lock is that of the installed executable, and lasts as long as its process.
+	storePath string
+	lock      io.Closer
 }
 
 // AddFlags takes the StringVar method of a flag set, and returns the names of the flags that only other steps use.
@@ -59,37 +59,16 @@ func (c *Command) Run(ctx context.Context) (err error) {
 	if err := cmp.Or(err, os.Chdir(filepath.Dir(c.ConfigPath))); err != nil {
 		return err
 	}
+	c.storePath = strings.TrimSuffix(c.ConfigPath, ".json") + ".slots"
 	switch c.Step {
 	case stepStart:
-		return c.selectSlot(ctx, update.CauseStart)
+		return c.superviseSlots(ctx, update.CauseStart)
 	case stepSwitch:
-		return c.selectSlot(ctx, update.CauseSwitch)
+		return c.superviseSlots(ctx, update.CauseSwitch)
 	case stepRun, stepTrial, stepCheck:
 		return c.runAsChild(ctx)
 	}
 	return fmt.Errorf("--update-step is %q, expected no such flag", c.Step)
-}
-
-// getStorePath is outside the data directory, so that an empty or old data disk changes no slot, and allows no replay.
-func (c *Command) getStorePath() string { return strings.TrimSuffix(c.ConfigPath, ".json") + ".slots" }
-
-func (c *Command) hasStore() bool {
-	_, err := os.Stat(c.getStorePath())
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// openStore creates and locks the store, once. A child process runs under its parent's lock.
-func (c *Command) openStore() (_ update.Store, err error) {
-	if c.lock == nil && (c.Step == stepStart || c.Step == stepSwitch) {
-		c.lock, err = node.LockDirectory(c.getStorePath())
-	}
-	if err == nil && c.store.FS == nil {
-		var directory *vfs.Directory
-		if directory, err = vfs.OpenDirectory(c.getStorePath()); err == nil {
-			c.store.FS = directory
-		}
-	}
-	return c.store, err
 }
 
 // hashInstalledFiles gives a file that it cannot read the zero digest.
@@ -108,43 +87,52 @@ func (c *Command) hashInstalledFiles() update.InstalledFiles {
 	return update.InstalledFiles{Executable: hashFile(c.InstalledPath), Config: hashFile(c.ConfigPath)}
 }
 
-func (c *Command) selectSlot(ctx context.Context, cause update.Cause) error {
-	if !c.hasStore() {
-		return c.runInstalledFiles(ctx)
+// describeInstallation stamps the executable with its length and its first page, which has the build ID.
+func (c *Command) describeInstallation() (found update.Installation) {
+	if file, err := os.Open(c.InstalledPath); err == nil {
+		defer file.Close()
+		info, statErr := file.Stat()
+		if digest, _, err := protocol.CopyWithDigest(io.Discard, io.LimitReader(file, executableStampBytes)); cmp.Or(statErr, err) == nil {
+			found.ExecutableStamp = fmt.Sprint(info.Size(), " ", digest)
+		}
 	}
-	store, err := c.openStore()
+	if file, err := os.Open(c.ConfigPath); err == nil {
+		defer file.Close()
+		info, statErr := file.Stat()
+		if text, err := table.ReadText(file); cmp.Or(statErr, err) == nil {
+			found.ConfigStamp, found.ConfigText = describeFileVersion(info), strings.ToValidUTF8(string(text), "?")
+		}
+	}
+	return found
+}
+
+// superviseSlots fails only if nothing could run: another process has the store, or the first configuration is invalid.
+func (c *Command) superviseSlots(ctx context.Context, cause update.Cause) error {
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	store, err := c.selectStore(logger)
 	if err != nil {
 		return err
 	}
+	supervisor := update.Supervisor{HashInstalled: c.hashInstalledFiles}
 	runStep := func(step string) func(update.Slot, time.Duration) error {
 		return func(slot update.Slot, timeout time.Duration) error {
-			return runReadOnlyStep(ctx, c.buildArguments(slot, step), slot, timeout)
+			return runReadOnlyStep(ctx, c.buildArguments(slot, step), supervisor.ResolveConfig(slot), timeout)
 		}
 	}
-	supervisor := update.Supervisor{
-		Selector: &update.Selector{
-			Store: store, Installed: c.hashInstalledFiles(), RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
-		},
-		RunSlot: func(ctx, kill context.Context, launch update.Launch, heartbeats chan<- bool) error {
-			return runChild(ctx, kill, c.buildArguments(launch.Slot, stepRun), launch, heartbeatWriter(heartbeats))
-		},
+	supervisor.Selector = &update.Selector{Store: store, RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: logger}
+	supervisor.RunSlot = func(ctx, kill context.Context, launch update.Launch, heartbeats chan<- bool) error {
+		launch.Slot, launch.StorePath = supervisor.ResolveConfig(launch.Slot), c.storePath
+		return runChild(ctx, kill, c.buildArguments(launch.Slot, stepRun), launch, heartbeatWriter(heartbeats))
 	}
-	switch state := supervisor.SelectSlot(cause); {
-	case ctx.Err() != nil:
-		return nil
-	case state.Serial == 0:
-		return c.runInstalledFiles(ctx)
-	default:
-		supervisor.Run(ctx, state)
-		return c.startSwitch(ctx)
-	}
+	supervisor.Run(ctx, cause, c.describeInstallation())
+	return c.startSwitch(ctx)
 }
 
 // buildArguments also makes a slot's file executable, which package vfs cannot.
 func (c *Command) buildArguments(slot update.Slot, step string) []string {
 	path := c.InstalledPath
 	if !slot.Executable.IsZero() {
-		path = filepath.Join(c.getStorePath(), update.GetExecutableName(slot.Executable))
+		path = filepath.Join(c.storePath, update.GetExecutableName(slot.Executable))
 		_ = os.Chmod(path, 0o700) // The start reports the failure.
 	}
 	return []string{path, string(fleet.RoleSpacecraft), "--config", c.ConfigPath, "--update-step", step, "--installed", c.InstalledPath}
@@ -164,21 +152,9 @@ func (c *Command) loadConfig(slot update.Slot) (config Config, err error) {
 		return config, err
 	}
 	if err := node.ParseConfig([]byte(slot.Config), &config); err != nil {
-		return config, fmt.Errorf("the configuration of the update: %w", err)
+		return config, fmt.Errorf("the configuration of the slot: %w", err)
 	}
 	return config, nil
-}
-
-// runInstalledFiles serves traffic in this process, until the first update.
-func (c *Command) runInstalledFiles(ctx context.Context) error {
-	config, err := c.loadConfig(update.Slot{})
-	if err != nil {
-		return err
-	}
-	if isSwitchDue, err := c.serveTraffic(ctx, config, update.Launch{}); err != nil || !isSwitchDue {
-		return err
-	}
-	return c.startSwitch(ctx)
 }
 
 func (c *Command) runAsChild(ctx context.Context) error {
@@ -188,12 +164,12 @@ func (c *Command) runAsChild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.storePath = cmp.Or(launch.StorePath, c.storePath)
 	config, err := c.loadConfig(launch.Slot)
 	if err != nil {
 		return err
 	} else if c.Step == stepRun {
-		_, err = c.serveTraffic(ctx, config, launch) // The parent finds a due trial in the state.
-		return err
+		return c.serveTraffic(ctx, config, launch)
 	}
 	if err = runTrial(ctx, config, c.Step == stepTrial); err == nil {
 		_, err = os.Stdout.WriteString(successOutput)

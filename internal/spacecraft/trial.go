@@ -37,6 +37,9 @@ func runTrial(ctx context.Context, config Config, needsConfirmation bool) error 
 	defer directory.Close()
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
 	defer closeCounterFile()
+	if counterFile.FS != nil && !isCounterUsable(counterFile) { // The slot will run without it, so it says nothing about the log.
+		counterFile.FS = nil
+	}
 	environment := CoreConfig{Config: &config, FS: directory, CounterFile: counterFile, Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger}
 	if err := readSavedData(ctx, environment); err != nil {
 		return fmt.Errorf("read the saved data: %w", err)

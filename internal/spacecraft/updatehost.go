@@ -2,8 +2,6 @@ package spacecraft
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -26,9 +24,6 @@ const (
 	minSwitchTime = 5 * time.Second
 )
 
-// errSwitch is the cause of a stop that the trial of an update follows.
-var errSwitch = errors.New("stopping for the trial of an update")
-
 // describeVersion tells apart the builds of one version.
 func describeVersion(launch update.Launch) string {
 	version := fleet.GetSoftwareVersion()
@@ -43,20 +38,6 @@ func describeVersion(launch update.Launch) string {
 	return version
 }
 
-// describeRunningSlot returns the launch as the receiver sees it: with the slot that an update changes, and the text of its configuration.
-func (c *Command) describeRunningSlot(config Config, launch update.Launch) (_ update.Launch, err error) {
-	if launch.Rescued != nil {
-		if launch.Slot = *launch.Rescued; launch.Config != "" { // This executable may not know all of its settings.
-			return launch, nil
-		} else if config, err = c.loadConfig(launch.Slot); err != nil {
-			return launch, err
-		}
-	}
-	text, err := json.Marshal(config)
-	launch.Config = string(text)
-	return launch, err
-}
-
 // updateHost is the spacecraft's built-in payload.
 type updateHost struct {
 	command *Command
@@ -66,7 +47,8 @@ type updateHost struct {
 	runtime *node.Runtime
 	// startDuration is how long this process took to read the data.
 	startDuration time.Duration
-	stop          context.CancelCauseFunc
+	stop          context.CancelFunc
+	store         update.Store
 }
 
 // startReceiver returns the edge's end of the payload's device. The payload lasts as long as the process.
@@ -83,15 +65,15 @@ func (u *updateHost) startReceiver(ctx context.Context) (tunnel.Device, error) {
 	receiver := &update.Receiver{
 		Identity: update.Identity{LinkPublicKey: pki.DerivePublicKey(u.config.LinkPrivateKey), AuthorityPublicKey: u.config.LinkAuthorityPublicKey},
 		Running:  u.running.Slot, Logger: u.runtime.Logger,
-		OpenStore: u.command.openStore, OpenInstalled: u.openInstalled, HashInstalled: u.command.hashInstalledFiles, WaitForPass: u.waitForPass,
+		OpenStore: u.openStore, OpenInstalled: u.openInstalled, HashInstalled: u.command.hashInstalledFiles, WaitForPass: u.waitForPass,
 	}
 	if u.running.Rescued != nil {
 		receiver.RescueCause = u.running.FallbackCause
 	}
 	go func() {
 		if receiver.Serve(ctx, listener) == nil {
-			u.runtime.Logger.Info(errSwitch.Error())
-			u.stop(errSwitch)
+			u.runtime.Logger.Info("stopping for the trial of an update")
+			u.stop()
 		}
 	}()
 	return edgeEnd, nil
@@ -109,6 +91,18 @@ func (u *updateHost) sendHeartbeats(ctx context.Context) {
 	}
 }
 
+// openStore opens the store once. The parent process has its lock.
+func (u *updateHost) openStore() (update.Store, error) {
+	if u.store.FS == nil {
+		directory, err := vfs.OpenDirectory(u.command.storePath)
+		if err != nil {
+			return u.store, err
+		}
+		u.store.FS = directory
+	}
+	return u.store, nil
+}
+
 func (u *updateHost) openInstalled() (vfs.Reader, int64, error) {
 	info, err := os.Stat(u.command.InstalledPath)
 	if err != nil {
@@ -118,7 +112,12 @@ func (u *updateHost) openInstalled() (vfs.Reader, int64, error) {
 	return file, info.Size(), err
 }
 
-func (u *updateHost) waitForPass(ctx context.Context, deadline fleet.Time) error {
+// getSwitchTime is how much of a pass a switch needs. A trial that read the data for longer than trialTimeout would fail in any pass.
+func (u *updateHost) getSwitchTime(trialTimeout time.Duration) time.Duration {
+	return minSwitchTime + 2*min(u.startDuration, trialTimeout)
+}
+
+func (u *updateHost) waitForPass(ctx context.Context, deadline fleet.Time, trialTimeout time.Duration) error {
 	for {
 		remainingTime, err := loop.Call(ctx, u.runtime.Loop, u.core.Link.GetTwoWayTime)
 		switch {
@@ -126,7 +125,7 @@ func (u *updateHost) waitForPass(ctx context.Context, deadline fleet.Time) error
 			return err
 		case u.core.Shards.GetClusterTime() >= deadline:
 			return update.ErrExpired
-		case remainingTime >= minSwitchTime+2*u.startDuration:
+		case remainingTime >= u.getSwitchTime(trialTimeout):
 			return nil
 		}
 		if err := sleep.For(ctx, passPollInterval); err != nil {

@@ -36,3 +36,22 @@ func completeConfig(received map[string]json.RawMessage, runningText string) (st
 	text, err := json.Marshal(completed)
 	return string(text), err
 }
+
+// trafficSettings locate the saved data, and say whose traffic the spacecraft takes. No contact depends on them.
+var trafficSettings = []string{"id", "prefix", "data_dir", "counter_file", "counter_on_data_device", "payloads", "queue_limit_bytes", "downlink_limit_bytes"}
+
+// mergeLinkSettings returns the configuration earlierText with the trafficSettings of currentText, and whether that differs from currentText.
+func mergeLinkSettings(currentText, earlierText string) (mergedText string, isChanged bool) {
+	var current, merged map[string]json.RawMessage
+	if json.Unmarshal([]byte(currentText), &current) != nil || json.Unmarshal([]byte(earlierText), &merged) != nil || merged == nil {
+		return "", false
+	}
+	for _, key := range trafficSettings {
+		if delete(merged, key); current[key] != nil {
+			merged[key] = current[key]
+		}
+	}
+	compactCurrent, _ := json.Marshal(current) // Both have been decoded from JSON.
+	compactMerged, _ := json.Marshal(merged)
+	return string(compactMerged), !bytes.Equal(compactMerged, compactCurrent)
+}

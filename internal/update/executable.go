@@ -25,12 +25,12 @@ const (
 )
 
 // receiveExecutable returns the zero receipt once the store has request.File, and all of the request has arrived.
-func (r *Receiver) receiveExecutable(store Store, request protocol.Request, input io.Reader) (receipt protocol.Receipt, err error) {
+func (r *Receiver) receiveExecutable(store Store, current Slot, request protocol.Request, input io.Reader) (receipt protocol.Receipt, err error) {
 	if request.Offset < 0 || request.Offset > request.BodyBytes || request.BodyBytes > 2*MaxExecutableBytes {
 		return receipt, fmt.Errorf("invalid request: offset %d, body length %d", request.Offset, request.BodyBytes)
 	}
 	if !store.hasExecutable(request.Digest) {
-		if receipt, err = r.buildExecutable(store, request, input); err != nil || receipt.Status != 0 {
+		if receipt, err = r.buildExecutable(store, current, request, input); err != nil || receipt.Status != 0 {
 			return receipt, err
 		}
 	} else if _, err := io.CopyN(io.Discard, input, request.BodyBytes-request.Offset); err != nil { // The job takes an undelivered request for one without effect.
@@ -39,9 +39,9 @@ func (r *Receiver) receiveExecutable(store Store, request protocol.Request, inpu
 	return receipt, cmp.Or(store.FS.SyncDirectory(), r.checkArchitecture(store, request.Digest))
 }
 
-func (r *Receiver) buildExecutable(store Store, request protocol.Request, input io.Reader) (receipt protocol.Receipt, err error) {
+func (r *Receiver) buildExecutable(store Store, current Slot, request protocol.Request, input io.Reader) (receipt protocol.Receipt, err error) {
 	bodyName := "body-" + protocol.HashNames(fmt.Sprint(request.Digest, request.Base, request.BodyBytes))
-	store.removeOtherFiles(bodyName, GetExecutableName(r.Running.Executable), GetExecutableName(request.Base))
+	store.removeOtherFiles(bodyName, GetExecutableName(current.Executable), GetExecutableName(r.Running.Executable), GetExecutableName(request.Base))
 	base := r.openBase(store, request.Base)
 	if base != nil {
 		defer base.Close()

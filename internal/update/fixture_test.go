@@ -80,6 +80,10 @@ type machine struct {
 	disk      *faultyFS
 	installed []byte
 	files     InstalledFiles
+	// found is what the supervisor reads of the installed files.
+	found Installation
+	// behaviorsByConfigText applies to each configuration that contains the key.
+	behaviorsByConfigText map[string]behavior
 	// trialErr and checkErr are the results of Selector.RunTrial and CheckData.
 	trialErr, checkErr error
 	trialCount         int
@@ -97,6 +101,7 @@ func generateBytes(seed uint64, byteCount int) []byte {
 func newMachine(t *testing.T) *machine {
 	m := &machine{t: t, disk: &faultyFS{vfs.NewMemory(), func() error { return nil }}, installed: generateBytes(0, 100_000)}
 	m.files = InstalledFiles{sha256.Sum256(m.installed), fleet.Digest{1}}
+	m.found = Installation{"executable", "config", runningConfig}
 	m.startProcess(CauseStart)
 	return m
 }
@@ -113,13 +118,18 @@ func (m *machine) startProcess(cause Cause) {
 			return m.trialErr
 		},
 	}).SelectSlot(cause).Current
+	m.startReceiver(slot)
+}
+
+func (m *machine) startReceiver(slot Slot) {
+	store, logger := Store{m.disk}, slog.New(slog.DiscardHandler)
 	if m.history = append(m.history, slot.Executable); slot.Config == "" {
 		slot.Config = runningConfig
 	}
 	m.receiver = &Receiver{
 		Identity: Identity{linkPublicKey, session.DeriveAuthorityPublicKey(authorityKey)}, Running: slot, Logger: logger,
 		OpenStore: func() (Store, error) { return store, nil }, HashInstalled: func() InstalledFiles { return m.files },
-		WaitForPass: func(context.Context, fleet.Time) error { return nil },
+		WaitForPass: func(context.Context, fleet.Time, time.Duration) error { return nil },
 		OpenInstalled: func() (vfs.Reader, int64, error) {
 			return struct {
 				io.ReaderAt

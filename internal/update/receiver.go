@@ -1,6 +1,7 @@
 package update
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,15 +27,15 @@ type Receiver struct {
 	Identity
 	// OpenStore creates the store if it is absent.
 	OpenStore func() (Store, error)
-	// Running has the text of its configuration even if that is the installed one, whose file may be edited before the next start.
+	// Running is the slot of this process. It has the text of its configuration even if that is the installed one, whose file may be edited before the next start.
 	Running Slot
-	// RescueCause is empty unless Running has failed, and this is a rescue process in its place.
+	// RescueCause is empty unless the current slot has failed, and this is a rescue process.
 	RescueCause string
 	// OpenInstalled opens the installed executable.
 	OpenInstalled func() (reader vfs.Reader, size int64, err error)
 	HashInstalled func() InstalledFiles
 	// WaitForPass returns when the ground can confirm a trial.
-	WaitForPass func(ctx context.Context, deadline fleet.Time) error
+	WaitForPass func(ctx context.Context, deadline fleet.Time, trialTimeout time.Duration) error
 	Logger      *slog.Logger
 
 	// bodyName has bodyBytes that this process has verified or synced.
@@ -96,26 +97,33 @@ func (r *Receiver) applyRequest(ctx context.Context, request protocol.Request, i
 	if manifest.Serial <= state.Serial {
 		return state.buildReceipt(manifest.Serial), nil
 	}
-	candidate := r.Running
+	// An update changes only what it names, although a fallback may be running.
+	current := Slot{state.Current.Executable, cmp.Or(state.Current.Config, r.Running.Config)}
+	if state.Serial == 0 {
+		current = r.Running
+	}
+	candidate := current
 	if manifest.Config != nil {
-		if candidate.Config, err = completeConfig(manifest.Config, r.Running.Config); err != nil {
+		if candidate.Config, err = completeConfig(manifest.Config, current.Config); err != nil {
 			return receipt, err
 		}
 	}
 	if request.File = manifest.GetExecutable(); !request.Digest.IsZero() {
-		if receipt, err = r.receiveExecutable(store, request, input); err != nil || receipt.Status != 0 {
+		if receipt, err = r.receiveExecutable(store, current, request, input); err != nil || receipt.Status != 0 {
 			return receipt, err
 		}
 		candidate.Executable = request.Digest
+	} else if !store.hasExecutable(current.Executable) {
+		return receipt, fmt.Errorf("the executable with sha256 %.12s is damaged on board, so the update needs --executable too", current.Executable)
 	}
-	if err := r.WaitForPass(ctx, request.Deadline); err != nil {
+	if err := r.WaitForPass(ctx, request.Deadline, manifest.TrialTimeout); err != nil {
 		return receipt, err
 	}
 	installed := r.HashInstalled()
 	if request.Digest.IsZero() && state.Serial != 0 { // An executable that was installed by hand since the start is still to replace the running one.
 		installed.Executable = state.Installed.Executable
 	}
-	state.Current, state.Other, state.Phase = r.Running, candidate, phaseTrial
+	state.Current, state.Other, state.Phase = current, candidate, phaseTrial
 	state.Serial, state.TrialTimeout, state.Installed = manifest.Serial, manifest.TrialTimeout, installed
 	return receipt, store.saveState(&state)
 }

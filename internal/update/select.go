@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // A confirmed slot that no request reaches is given up after this many starts of the installed executable.
@@ -14,6 +12,7 @@ const maxConfirmedStartCount = 3
 // Selector is the part of the installed executable that decides which slot runs.
 type Selector struct {
 	Store
+	// Installed has the zero digest for a file that is known not to have been replaced.
 	Installed InstalledFiles
 	// RunTrial returns nil once slot has read the saved data, and the ground has confirmed its handshake. It changes no saved data.
 	RunTrial func(slot Slot, timeout time.Duration) error
@@ -42,7 +41,7 @@ func (s *Selector) SelectSlot(cause Cause) State {
 		return state
 	}
 	s.repairCopies(&state)
-	if s.Installed != state.Installed {
+	if s.hasNewInstalledFile(&state) {
 		s.commitChange(&state, s.applyInstalledFiles)
 	}
 	switch {
@@ -61,10 +60,6 @@ func (s *Selector) SelectSlot(cause Cause) State {
 	case state.Phase == phaseConfirmed:
 		s.commitChange(&state, func(next *State) { next.StartCount++ })
 	}
-	if !s.hasExecutable(state.Current.Executable) {
-		s.replaceDamagedExecutable(&state)
-		s.commitChange(&state, func(*State) {})
-	}
 	return state
 }
 
@@ -77,19 +72,6 @@ func (s *Selector) commitChange(state *State, change func(next *State)) {
 		return
 	}
 	*state = next
-}
-
-// applyInstalledFiles lets a file that was installed by hand replace that of an earlier update.
-func (s *Selector) applyInstalledFiles(state *State) {
-	if digest := s.Installed.Executable; digest != state.Installed.Executable && !digest.IsZero() {
-		if state.Other.Executable == state.Current.Executable { // An update of the configuration keeps the executable.
-			state.Other.Executable = fleet.Digest{}
-		}
-		state.Current.Executable, state.Installed.Executable = fleet.Digest{}, digest
-	}
-	if digest := s.Installed.Config; digest != state.Installed.Config && !digest.IsZero() {
-		state.Current.Config, state.Installed.Config = "", digest
-	}
 }
 
 func (s *Selector) tryCandidate(state *State) {
@@ -123,15 +105,4 @@ func (s *Selector) canRun(slot Slot, timeout time.Duration) bool {
 func (s *Selector) returnToSlot(state *State, slot Slot, cause string) {
 	state.Current = slot
 	s.rejectUpdate(state, "the ground confirmed the update, but "+cause)
-}
-
-// replaceDamagedExecutable takes an earlier one, which refuses data of a later format instead of changing it.
-func (s *Selector) replaceDamagedExecutable(state *State) {
-	s.Logger.Error("the current slot's executable is damaged", "sha256", state.Current.Executable)
-	if state.Current = state.Other; !s.hasExecutable(state.Other.Executable) {
-		state.Current.Executable = fleet.Digest{}
-	}
-	if state.Phase == phaseConfirmed {
-		s.rejectUpdate(state, "its executable was damaged on board")
-	}
 }

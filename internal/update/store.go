@@ -71,6 +71,13 @@ func (s *State) settleUpdate(failure string) {
 	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{Serial: s.Serial, Failure: protocol.BuildFailure(errors.New(failure)).Message})
 }
 
+// hasConfirmedUpdateAfter reports whether the slot of an update with a higher serial has become the current one.
+func (s *State) hasConfirmedUpdateAfter(serial int64) bool {
+	return s.Phase == phaseConfirmed && s.Serial > serial || slices.ContainsFunc(s.Outcomes, func(known outcome) bool {
+		return known.Serial > serial && (known.Failure == "" || known.IsKept)
+	})
+}
+
 // Store is the directory of the slots.
 type Store struct{ FS vfs.FS }
 
@@ -101,6 +108,14 @@ func (s Store) saveState(state *State) error {
 		}
 	}
 	s.repairCopies(state)
+	return nil
+}
+
+// RewriteState shows whether the file of the state can be replaced. It does nothing unless a state can be read.
+func (s Store) RewriteState() error {
+	if state, err := s.LoadState(); err == nil && state.Serial != 0 {
+		return vfs.AtomicFile{FS: s.FS, Name: stateName}.Save(wire.EncodeCheckedFile(&state))
+	}
 	return nil
 }
 
@@ -150,4 +165,26 @@ func (s Store) removeOtherFiles(names ...string) {
 			_ = s.FS.Remove(name)
 		}
 	}
+}
+
+// CopyTo copies the state, and the executables that are intact, into target. The state comes last.
+func (s Store) CopyTo(target Store) error {
+	state, err := s.LoadState()
+	if err != nil || state.Serial == 0 {
+		return nil // A state that cannot be read is lost in both stores.
+	}
+	for _, slot := range []Slot{state.Current, state.Other} {
+		reader, size, err := s.FS.OpenReader(GetExecutableName(slot.Executable))
+		if reader = verifyReader(reader, size, err, slot.Executable); reader == nil {
+			continue
+		}
+		err = vfs.AtomicFile{FS: target.FS, Name: GetExecutableName(slot.Executable)}.SaveFrom(func(writer io.Writer) error {
+			_, err := io.Copy(writer, io.NewSectionReader(reader, 0, size))
+			return err
+		})
+		if err = errors.Join(err, reader.Close()); err != nil {
+			return err
+		}
+	}
+	return target.saveState(&state)
 }

@@ -1,10 +1,10 @@
 package update
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -32,37 +32,48 @@ var errSilence, errDamaged = fmt.Errorf("had no contact in %d hours or starts", 
 // Launch is what the installed executable passes to a slot's process.
 type Launch struct {
 	Slot
-	// FallbackCause is empty unless Slot runs instead of the current one.
+	// FallbackCause is empty unless Slot runs instead of the current one, or of a confirmed update.
 	FallbackCause string
 	// Rescued, unless nil, is the current slot, and Slot is to run in rescue mode: it opens no saved data, and takes only updates of that slot.
 	Rescued *Slot `cbor:"-"`
+	// StorePath is the directory of the store. If it is empty, that is the one beside the configuration.
+	StorePath string `cbor:"-"`
 }
 
-// supervision is the content of its file. It is valid for one value of Serial and Installed, and its loss costs only time.
+// supervision is the content of its file, which only the installed executable reads.
 type supervision struct {
+	// Serial and Installed are those of the state for which Launch and the counts hold.
 	Serial    int64
 	Installed InstalledFiles
 	Launch
 	SilentHours int
+	// FailureCount counts the crashes and hangs of Launch in a row, and SilentFallbackCount the fallbacks since the last contact.
+	FailureCount, SilentFallbackCount int
+	// Installation describes the installed files as they were before any damage.
+	Installation Installation
+	// LastReached had the last contact outside rescue mode, or before any contact, was the first that a new configuration replaced.
+	// It has the text of its configuration.
+	LastReached *Slot
 }
 
 // Supervisor runs the selected slot, and replaces it if it keeps failing.
 type Supervisor struct {
 	*Selector
+	HashInstalled func() InstalledFiles
 	// RunSlot returns when the process has ended. It stops the process when ctx ends, and kills it when kill ends.
 	// It sends each heartbeat, which is true during a contact, unless the channel is full.
 	RunSlot func(ctx, kill context.Context, launch Launch, heartbeats chan<- bool) error
 
 	state  State
 	record supervision
+	// configCopy is empty unless the installed configuration is damaged.
+	configCopy string
 }
 
-// Run takes the result of SelectSlot. It returns when ctx has ended, or when the process must restart with CauseSwitch.
-func (s *Supervisor) Run(ctx context.Context, state State) {
-	s.state = state
-	s.loadRecord()
-	timeoutFactor, failingSince := time.Duration(1), time.Now()
-	for failureCount := 0; ; {
+// Run selects a slot, and returns when ctx has ended, or when the process must restart with CauseSwitch.
+func (s *Supervisor) Run(ctx context.Context, cause Cause, found Installation) {
+	s.selectLaunch(cause, found)
+	for timeoutFactor, failingSince := time.Duration(1), time.Now(); ctx.Err() == nil; _ = sleep.For(ctx, restartDelay) {
 		timeout := timeoutFactor * max(s.state.TrialTimeout, minHangTimeout)
 		if s.state.Phase != phaseConfirmed { // TrialTimeout may be that of another slot.
 			timeout = max(timeout, timeoutFactor*DefaultTrialTimeout)
@@ -73,23 +84,66 @@ func (s *Supervisor) Run(ctx context.Context, state State) {
 		}
 		s.Logger.Error("the slot has failed", "sha256", s.record.Executable, "cause", err)
 		if uptime >= stableUptime {
-			failureCount, timeoutFactor, failingSince = 0, 1, time.Now()
+			timeoutFactor, failingSince = 1, time.Now()
 		}
-		if failureCount++; failureCount == maxFailureCount || errors.Is(err, errSilence) || errors.Is(err, errDamaged) {
-			if s.replaceSlot(ctx, err, timeout) {
+		if s.record.FailureCount++; s.record.FailureCount >= maxFailureCount || errors.Is(err, errSilence) {
+			needsRescue := s.replaceSlot(ctx, err, timeout)
+			if ctx.Err() != nil {
+				return
+			}
+			s.record.FailureCount, s.record.SilentHours = 0, 0
+			if needsRescue {
 				if s.runRescue(ctx, err, max(time.Since(failingSince), timeoutFactor*minRescueTime)) {
 					return
 				}
-				if failingSince = time.Now(); timeout < MaxTrialTimeout {
+				if failingSince, s.record.SilentHours = time.Now(), 0; timeout < MaxTrialTimeout {
 					timeoutFactor *= 2 // A slow machine would otherwise prevent every start.
 				}
 			}
-			failureCount, s.record.SilentHours = 0, 0
 		}
-		if sleep.For(ctx, restartDelay) != nil {
-			return
-		}
+		s.saveRecord()
 	}
+}
+
+// selectLaunch sets state and record. A fallback lasts until an update is confirmed, or a file is installed by hand.
+func (s *Supervisor) selectLaunch(cause Cause, found Installation) {
+	data, err := vfs.AtomicFile{FS: s.FS, Name: supervisionName}.Load()
+	if err != nil || wire.DecodeCheckedFile(data, &s.record) != nil {
+		s.record = supervision{}
+	}
+	stored, _ := s.LoadState() // SelectSlot logs the error.
+	accepted := s.acceptInstallation(found, stored)
+	if accepted.ConfigText != found.ConfigText {
+		s.configCopy = accepted.ConfigText
+	}
+	if previousText := s.record.Installation.ConfigText; s.record.LastReached == nil && previousText != "" && previousText != accepted.ConfigText {
+		s.record.LastReached = &Slot{stored.Current.Executable, s.getConfigText(stored.Current)}
+	}
+	s.state = s.SelectSlot(cause)
+	isReinstalled := s.record.Installed != s.state.Installed || s.state.Serial == 0 && accepted != s.record.Installation
+	if isReinstalled || s.state.hasConfirmedUpdateAfter(s.record.Serial) {
+		s.record = supervision{Installed: s.state.Installed, Installation: s.record.Installation, LastReached: s.record.LastReached}
+	}
+	if s.record.Serial = s.state.Serial; s.record.FallbackCause == "" || s.state.Phase == phaseConfirmed {
+		s.record.Launch = Launch{Slot: s.state.Current}
+	}
+	if stored.Phase == phaseConfirmed && s.state.Phase == phaseSettled {
+		s.recordReturn()
+	}
+	if !s.hasNewInstalledFile(&s.state) { // Otherwise the state could not be saved, and the next start must find the file new again.
+		s.record.Installation = accepted
+	}
+}
+
+// recordReturn follows the end of a confirmed update. Its job may be gone, as after a restore, so the version must name that.
+func (s *Supervisor) recordReturn() {
+	s.record.Launch = Launch{Slot: s.state.Current, FallbackCause: s.state.Outcomes[len(s.state.Outcomes)-1].Failure}
+}
+
+// ResolveConfig gives a slot whose configuration is the installed one the text of its copy, if that file is damaged.
+func (s *Supervisor) ResolveConfig(slot Slot) Slot {
+	slot.Config = cmp.Or(slot.Config, s.configCopy)
+	return slot
 }
 
 // reloadState follows the end of a process, whose receiver may have changed the state.
@@ -109,7 +163,7 @@ func (s *Supervisor) runRescue(ctx context.Context, failure error, duration time
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	slots := s.state.listSlots()
+	slots := s.listSlots()
 	for _, slot := range append(slots[1:], slots[0]) {
 		if ctx.Err() != nil {
 			break
@@ -125,20 +179,32 @@ func (s *Supervisor) runRescue(ctx context.Context, failure error, duration time
 	return false
 }
 
-func (s *Supervisor) loadRecord() {
-	data, err := vfs.AtomicFile{FS: s.FS, Name: supervisionName}.Load()
-	if err != nil || wire.DecodeCheckedFile(data, &s.record) != nil || s.record.Serial != s.state.Serial || s.record.Installed != s.state.Installed {
-		s.record = supervision{Serial: s.state.Serial, Installed: s.state.Installed}
-	}
-	if s.record.FallbackCause == "" || s.state.Phase == phaseConfirmed {
-		s.record.Launch = Launch{Slot: s.state.Current}
+func (s *Supervisor) saveRecord() {
+	if err := (vfs.AtomicFile{FS: s.FS, Name: supervisionName}).Save(wire.EncodeCheckedFile(s.record)); err != nil {
+		s.Logger.Warn("cannot save the counts of failures and of hours without contact", "error", err)
 	}
 }
 
-func (s *Supervisor) saveSilentHours(hourCount int) {
-	s.record.SilentHours = hourCount
-	if err := (vfs.AtomicFile{FS: s.FS, Name: supervisionName}).Save(wire.EncodeCheckedFile(s.record)); err != nil {
-		s.Logger.Warn("cannot save the time without contact", "error", err)
+func (s *Supervisor) countSilentHour() {
+	s.record.SilentHours++
+	s.saveRecord()
+}
+
+// recordHeartbeat resets the counts that a heartbeat after uptime has ended.
+func (s *Supervisor) recordHeartbeat(launch Launch, uptime time.Duration, hasContact bool) {
+	previous := s.record
+	if uptime >= stableUptime {
+		s.record.FailureCount = 0
+	}
+	if hasContact && s.record.SilentHours > 0 {
+		if latest, _ := s.LoadState(); latest.Phase != phaseConfirmed { // Only a request shows that custody works too.
+			if s.record.SilentHours = 0; launch.Rescued == nil {
+				s.record.SilentFallbackCount, s.record.LastReached = 0, &Slot{launch.Executable, s.getConfigText(launch.Slot)}
+			}
+		}
+	}
+	if s.record != previous {
+		s.saveRecord()
 	}
 }
 
@@ -149,7 +215,7 @@ func (s *Supervisor) watchProcess(ctx context.Context, launch Launch, hangTimeou
 	} else if s.isSilent() {
 		return 0, errSilence
 	}
-	s.saveSilentHours(s.record.SilentHours + 1)
+	s.countSilentHour()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	killContext, kill := context.WithCancel(context.WithoutCancel(ctx))
@@ -166,17 +232,14 @@ func (s *Supervisor) watchProcess(ctx context.Context, launch Launch, hangTimeou
 			}
 			return uptime, err
 		case hasContact := <-heartbeats:
-			if uptime = elapsed; hasContact && s.record.SilentHours > 0 {
-				if latest, _ := s.LoadState(); latest.Phase != phaseConfirmed { // Only a request shows that custody works too.
-					s.saveSilentHours(0)
-				}
-			}
+			uptime = elapsed
+			s.recordHeartbeat(launch, uptime, hasContact)
 		case <-ticker.C:
 			if elapsed += HeartbeatInterval; elapsed-uptime > hangTimeout {
 				stop(fmt.Errorf("hung for %s", hangTimeout))
 				kill()
 			} else if elapsed%time.Hour == 0 {
-				if s.saveSilentHours(s.record.SilentHours + 1); s.isSilent() {
+				if s.countSilentHour(); s.isSilent() {
 					stop(errSilence)
 				}
 			}
@@ -189,20 +252,6 @@ func (s *Supervisor) isSilent() bool {
 	return s.record.SilentHours > maxSilentHours && len(s.listReplacements(errSilence)) > 0
 }
 
-// listReplacements returns the slots to try after failure, in order. They form a cycle, because the cause may lie outside the slot.
-func (s *Supervisor) listReplacements(failure error) []Slot {
-	slots := s.state.listSlots()
-	if errors.Is(failure, errSilence) && s.state.Phase != phaseConfirmed {
-		// The spacecraft may have had no pass, and the ground may accept only the current slot. So that gets every second turn.
-		if s.record.Slot != s.state.Current {
-			return slots[:1]
-		}
-		return slices.DeleteFunc(slots, func(slot Slot) bool { return slot.Executable == s.state.Current.Executable })
-	}
-	index := slices.Index(slots, s.record.Slot)
-	return slices.Concat(slots[index+1:], slots[:max(index, 0)])
-}
-
 // replaceSlot takes the first replacement that reads the saved data. It reports whether none does, or each has failed in its turn.
 func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout time.Duration) (needsRescue bool) {
 	cause := fmt.Sprint("it ", failure)
@@ -213,32 +262,18 @@ func (s *Supervisor) replaceSlot(ctx context.Context, failure error, timeout tim
 		switch {
 		case s.state.Phase == phaseConfirmed:
 			s.commitChange(&s.state, func(next *State) { s.returnToSlot(next, slot, cause) })
-			s.record.Launch = Launch{Slot: s.state.Current}
+			if s.state.Phase == phaseSettled {
+				s.recordReturn()
+			}
 		case slot == s.state.Current:
 			s.record.Launch, needsRescue = Launch{Slot: slot}, !errors.Is(failure, errSilence)
 		default:
 			s.Logger.Error("running a fallback slot", "sha256", slot.Executable, "cause", cause)
-			s.record.Launch = Launch{Slot: slot, FallbackCause: cause}
+			if s.record.Launch = (Launch{Slot: slot, FallbackCause: cause}); errors.Is(failure, errSilence) {
+				s.record.SilentFallbackCount++
+			}
 		}
 		return needsRescue
 	}
 	return true
-}
-
-// listSlots returns the current slot, and then its fallbacks. An earlier configuration may lack a payload, so those come last.
-// An update that has no outcome yet is undone as a whole if possible.
-func (s *State) listSlots() (slots []Slot) {
-	candidates := []Slot{s.Current, {s.Other.Executable, s.Current.Config}, {Config: s.Current.Config}, s.Other, {}}
-	switch s.Phase {
-	case phaseTrial: // Other has not been confirmed.
-		return []Slot{s.Current}
-	case phaseConfirmed:
-		candidates = []Slot{s.Current, s.Other, {Config: s.Other.Config}}
-	}
-	for _, slot := range candidates {
-		if !slices.Contains(slots, slot) {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
 }

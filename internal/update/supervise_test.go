@@ -48,18 +48,26 @@ func (m *machine) superviseFor(duration time.Duration, behaviors map[fleet.Diges
 	synctest.Test(m.t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		supervisor := Supervisor{
-			Selector: &Selector{Store: Store{m.disk}, Installed: m.files, Logger: slog.New(slog.DiscardHandler), CheckData: func(Slot, time.Duration) error { return m.checkErr }},
+		var supervisor Supervisor
+		supervisor = Supervisor{
+			HashInstalled: func() InstalledFiles { return m.files },
+			Selector:      &Selector{Store: Store{m.disk}, Logger: slog.New(slog.DiscardHandler), CheckData: func(Slot, time.Duration) error { return m.checkErr }},
 			RunSlot: func(ctx, _ context.Context, launch Launch, heartbeats chan<- bool) error {
+				launch.Slot = supervisor.ResolveConfig(launch.Slot)
 				launches = append(launches, launch)
 				selected, isListed := behaviors[launch.Executable]
 				if !isListed {
 					selected = healthy
 				}
+				for text, configured := range m.behaviorsByConfigText {
+					if strings.Contains(cmp.Or(launch.Config, m.found.ConfigText), text) {
+						selected = configured
+					}
+				}
 				return selected.runProcess(ctx, heartbeats)
 			},
 		}
-		supervisor.Run(ctx, supervisor.SelectSlot(CauseStart))
+		supervisor.Run(ctx, CauseStart, m.found)
 	})
 	return launches
 }
@@ -124,8 +132,9 @@ func TestFallbacksFormCycleUntilOneHasContact(t *testing.T) {
 	m, _ := newUpdatedMachine(t, true)
 	launches := m.superviseFor(time.Minute, map[fleet.Digest]behavior{secondDigest: crashing, firstDigest: crashing})
 	requireExecutables(t, launches, secondDigest, firstDigest, fleet.Digest{})
+	m.behaviorsByConfigText = map[string]behavior{"first": crashing}
 	launches = m.superviseFor(time.Minute, map[fleet.Digest]behavior{firstDigest: crashing, {}: crashing})
-	requireExecutables(t, slices.DeleteFunc(slices.Clone(launches), isRescue), fleet.Digest{}, firstDigest, fleet.Digest{}, secondDigest)
+	requireExecutables(t, slices.DeleteFunc(slices.Clone(launches), isRescue), fleet.Digest{}, secondDigest, firstDigest, fleet.Digest{}, secondDigest)
 	if last := launches[len(launches)-1]; last.FallbackCause != "" {
 		t.Errorf("the current slot has the fallback cause %q", last.FallbackCause)
 	}
@@ -145,7 +154,7 @@ func TestSpacecraftWithoutPassesAlternatesAndKeepsItsConfiguration(t *testing.T)
 	m, _ := newUpdatedMachine(t, true)
 	requireExecutables(t, listLaunches(m), secondDigest, firstDigest, secondDigest)
 	m = newMachine(t)
-	m.requireOutcome(newSender(t, 1, nil, nil, `{"data_dir":"/data","id":1,"radio":"second"}`), protocol.StatusOK, nil)
+	m.requireOutcome(newSender(t, 1, nil, nil, `{"data_dir":"/data","id":1,"payloads":["added"],"radio":"first"}`), protocol.StatusOK, nil)
 	requireExecutables(t, listLaunches(m), fleet.Digest{})
 	if launches := m.superviseFor(26*time.Hour, behaviors); len(launches) != 1 {
 		t.Errorf("there were %d starts, expected that silence does not restart the only executable", len(launches))
@@ -166,6 +175,7 @@ func TestTimeWithoutContactSurvivesPowerCycles(t *testing.T) {
 func TestRareCrashesAndSlowStartKeepTheSlot(t *testing.T) {
 	m, _ := newUpdatedMachine(t, true)
 	requireExecutables(t, m.superviseFor(2*time.Hour, map[fleet.Digest]behavior{secondDigest: {crashTime: stableUptime + time.Minute, hasContact: true}}), secondDigest)
+	m, _ = newUpdatedMachine(t, true)
 	m.checkErr = errors.New("timeout")
 	if launches := m.superviseFor(3*time.Hour, map[fleet.Digest]behavior{secondDigest: {startTime: 3 * time.Minute, hasContact: true}}); len(slices.DeleteFunc(launches, isRescue)) != 2*maxFailureCount+1 {
 		t.Errorf("there were %d starts, expected that the one with four times the timeout succeeds", len(launches))

@@ -121,7 +121,7 @@ func TestRefusedUpdateHasNoTrial(t *testing.T) {
 			s.body, s.request.File = other.body, protocol.File{Digest: sha256.Sum256(generateBytes(2, 1000)), Bytes: 1000}
 		}, protocol.StatusCorrupt},
 		"deadline": {"", func(m *machine, _ *sender) {
-			m.receiver.WaitForPass = func(context.Context, fleet.Time) error { return ErrExpired }
+			m.receiver.WaitForPass = func(context.Context, fleet.Time, time.Duration) error { return ErrExpired }
 		}, protocol.StatusExpired},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -214,7 +214,7 @@ func TestDamagedFileLeavesSlotThatTakesUpdates(t *testing.T) {
 		m.requireOutcome(newSender(t, 2, []byte("two"), nil, ""), protocol.StatusOK, []byte("two"))
 		m.disk.ModifyFile(name, func(data []byte) []byte { return append(data, 0) })
 		m.disk.ModifyFile(stateCopyName, func(data []byte) []byte { return append(data, 0) })
-		if m.startProcess(CauseStart); m.receiver.Running.Executable != expected {
+		if m.startSupervisor(nil); m.receiver.Running.Executable != expected {
 			t.Errorf("after damage to %s the executable is %s, expected %s", name, m.receiver.Running.Executable, expected)
 		}
 		m.requireOutcome(newSender(t, 3, []byte("two"), nil, ""), protocol.StatusOK, []byte("two"))

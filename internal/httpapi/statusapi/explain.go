@@ -103,7 +103,7 @@ func findRouteCause(r *call.Request, spacecraft *fleet.Spacecraft, routes []api.
 		if isConfirmed, err := r.Shards.IsLinkConfirmed(r.Context, spacecraft.ID); err != nil {
 			return "no_leader", fmt.Sprintf("the leader of its shard %d does not answer; see passvpn status", spacecraft.Shard)
 		} else if !isConfirmed {
-			return "no_reply", selected.Station + " has lock, but the spacecraft acknowledges nothing; check its process and its link key"
+			return "no_reply", selected.Station + " has lock, but the spacecraft acknowledges no customer's traffic; check its process, its link key, and passvpn status for rescue mode"
 		}
 		return "in_contact", fmt.Sprintf("%s has lock in a planned pass, which ends in %s", selected.Station, formatDelay(r.Registry.ConvertFromUTC(fleet.FromTime(selected.ExpiresAt))))
 	}

@@ -155,6 +155,11 @@ func (g *Ground) IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool {
 	return g.links[spacecraft] != nil && g.links[spacecraft].GetStatus().IsConfirmed
 }
 
+// IsInRescueMode reports whether this gateway serves the spacecraft, and that took only updates at its last handshake.
+func (g *Ground) IsInRescueMode(spacecraft fleet.SpacecraftID) bool {
+	return g.links[spacecraft] != nil && g.links[spacecraft].GetStatus().IsInRescueMode
+}
+
 // ListSpools describes what each station holds of a stream, or of all of the spacecraft's if its number is 0.
 func (g *Ground) ListSpools(stream fleet.StreamID) (spools []custody.SpoolInfo) {
 	if served := g.links[stream.Spacecraft]; served != nil {

@@ -72,7 +72,10 @@ func (g *groundSide) GetReceiveShareBytes(customerCount int) int64 {
 	return g.getDownlinkLimitBytes() / int64(max(customerCount, 1))
 }
 
-func (g *groundSide) isOutOfContact() bool { return !g.host.config.IsInContact(g.Spacecraft.ID) }
+// isOutOfContact is true in rescue mode too, which takes no customer's traffic.
+func (g *groundSide) isOutOfContact() bool {
+	return !g.host.config.IsInContact(g.Spacecraft.ID) || g.Queue.GetLastBoot().IsRescue
+}
 
 func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return grant }
 

@@ -146,9 +146,10 @@ func (p *process) sendSignal(signal os.Signal) (<-chan struct{}, error) {
 		return nil, fmt.Errorf("%s is not running", p.node.Name)
 	}
 	p.isExitExpected = p.isExitExpected || signal == os.Kill || signal == syscall.SIGTERM
-	_ = p.command.Process.Signal(signal) // It fails only if the process has just exited.
-	if signal == stopSignal {
-		waitUntilStopped(p.command.Process.Pid)
+	if signal == syscall.SIGTERM {
+		_ = p.command.Process.Signal(signal) // It fails only if the process has just exited.
+	} else {
+		signalWithChildren(p.command.Process, signal)
 	}
 	return p.exited, nil
 }

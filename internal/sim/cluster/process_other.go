@@ -14,7 +14,7 @@ func startChild(*exec.Cmd, func() error) error { return errors.New("nodes run on
 
 func lowerPriority(int) {}
 
-func waitUntilStopped(int) {}
+func signalWithChildren(*os.Process, os.Signal) {}
 
 func runOnCPUs(_ []int, action func() error) error { return action() }
 
