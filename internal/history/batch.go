@@ -49,6 +49,8 @@ type Batch struct {
 	Command     custody.Archive
 	Body        []byte
 	RecordCount int
+	// Keys are the durable and transient keys of the batch's streams.
+	Keys []string
 }
 
 // BuildBatch takes the oldest events up to lastSequence, and the oldest streams that had finished by lastFinishedAt.
@@ -66,7 +68,9 @@ func BuildBatch(recent statemachine.RecentHistory, lastSequence uint64, lastFini
 			break
 		}
 		encoded, batch.Command.Streams = appendRecord(encoded, record{Stream: stream}), append(batch.Command.Streams, stream.ID)
-		batch.RecordCount++
+		if batch.RecordCount++; IsIndexedKey(stream.Key) {
+			batch.Keys = append(batch.Keys, stream.Key)
+		}
 	}
 	if batch.RecordCount > 0 {
 		// The result has the capacity of the input, and the body cache counts only its length.

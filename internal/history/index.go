@@ -66,6 +66,9 @@ func buildIDKey(id fleet.StreamID) string {
 	return buildKey(rowStreamByID, uint64(id.Spacecraft), id.Number)
 }
 
+// IsIndexedKey reports whether Reader.FindStreamByKey finds the archived stream with key.
+func IsIndexedKey(key string) bool { return custody.IsDurableKey(key) || custody.IsTransientKey(key) }
+
 func buildIdempotencyKey(spacecraft fleet.SpacecraftID, engineer fleet.EngineerID, key string) string {
 	kind := rowStreamByKey
 	if custody.IsTransientKey(key) {
@@ -89,7 +92,7 @@ func (r record) listKeys() (keys []string) {
 		for _, prefix := range (Scope{Customer: stream.Spec.Customer, Engineer: stream.Engineer, Spacecraft: stream.ID.Spacecraft, Label: stream.Label}).listPrefixes(rowStreamByTime) {
 			keys = append(keys, appendIntegers(prefix, uint64(stream.OpenedAt), uint64(stream.ID.Spacecraft), stream.ID.Number)+summary)
 		}
-		if keys = append(keys, buildIDKey(stream.ID)); custody.IsDurableKey(stream.Key) || custody.IsTransientKey(stream.Key) {
+		if keys = append(keys, buildIDKey(stream.ID)); IsIndexedKey(stream.Key) {
 			keys = append(keys, buildIdempotencyKey(stream.ID.Spacecraft, stream.Engineer, stream.Key))
 		}
 	}

@@ -43,6 +43,6 @@ func ReplyFromHistoryScan[Request, Response any](
 ) {
 	reply := func(response Response) { call.ReplyInBackground(func() Response { return response }) }
 	queue.AddScan(customer, func(onIdle func()) {
-		tryReadHistory(x, call, read, reply, onIdle, func() { ReplyFromHistoryScan(queue, x, call, customer, read) })
+		tryReadHistory(x, x.OpenReader, call, read, reply, onIdle, func() { ReplyFromHistoryScan(queue, x, call, customer, read) })
 	})
 }

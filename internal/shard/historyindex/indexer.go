@@ -4,6 +4,7 @@ package historyindex
 import (
 	"errors"
 	"log/slog"
+	"sort"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
@@ -138,21 +139,37 @@ func GetLastBatch(batches []custody.HistoryBatch) custody.HistoryBatch {
 // OpenReader reports false while the index lacks a batch, or may have one that an override has lost.
 func (x *Indexer) OpenReader() (history.Reader, bool) {
 	machine, _ := x.GetMachine()
-	reader := history.Reader{Recent: machine.GetRecentHistory(), Table: x.Table, Batches: machine.ListHistoryBatches()}
-	return reader, GetLastBatch(reader.Batches) == x.lastBatch && (len(reader.Batches) == 0 || x.overrideEpoch == machine.GetOverrideEpoch())
+	reader, isValid := x.OpenIndexedReader()
+	return reader, isValid && len(reader.Batches) == len(machine.ListHistoryBatches())
+}
+
+// OpenIndexedReader is OpenReader for the batches that are indexed so far.
+func (x *Indexer) OpenIndexedReader() (history.Reader, bool) {
+	machine, _ := x.GetMachine()
+	batches := machine.ListHistoryBatches()
+	count := sort.Search(len(batches), func(position int) bool { return batches[position].Index > x.lastBatch.Index })
+	reader := history.Reader{Recent: machine.GetRecentHistory(), Table: x.Table, Batches: batches[:count]}
+	return reader, GetLastBatch(reader.Batches) == x.lastBatch && (count == 0 || x.overrideEpoch == machine.GetOverrideEpoch())
 }
 
 // ReadHistory runs read off the loop until it succeeds, and passes done its result, unless call is cancelled first.
 func ReadHistory[Request, Response, Result any](x *Indexer, call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result)) {
-	tryReadHistory(x, call, read, done, func() {}, func() { ReadHistory(x, call, read, done) })
+	ReadHistoryWith(x, x.OpenReader, call, read, done)
+}
+
+// ReadHistoryWith is ReadHistory that waits until openReader succeeds.
+func ReadHistoryWith[Request, Response, Result any](
+	x *Indexer, openReader func() (history.Reader, bool), call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result),
+) {
+	tryReadHistory(x, openReader, call, read, done, func() {}, func() { ReadHistoryWith(x, openReader, call, read, done) })
 }
 
 // tryReadHistory is one attempt of ReadHistory. It calls onIdle once it no longer uses the table, and then retry if it has failed.
 func tryReadHistory[Request, Response, Result any](
-	x *Indexer, call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result), onIdle, retry func(),
+	x *Indexer, openReader func() (history.Reader, bool), call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result), onIdle, retry func(),
 ) {
 	var result Result
-	switch reader, isIndexed := x.OpenReader(); {
+	switch reader, isIndexed := openReader(); {
 	case !call.IsPending():
 		onIdle()
 	case !isIndexed:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
@@ -18,8 +19,6 @@ const (
 	maxGatewayClockOffset = 2 * time.Second
 )
 
-func isIndexedKey(key string) bool { return custody.IsDurableKey(key) || custody.IsTransientKey(key) }
-
 // hasExpiredTransientKey accepts a nil stream.
 func (r *replica) hasExpiredTransientKey(archived *custody.Stream) bool {
 	return archived != nil && custody.IsTransientKey(archived.Key) && r.host.config.Clock.Now().Sub(archived.FinishedAt) > transientKeyLifetime
@@ -29,5 +28,5 @@ func (r *replica) hasExpiredTransientKey(archived *custody.Stream) bool {
 // Such a stream finished after StartedAt, and then stayed in memory for archiveInterval.
 func (r *replica) hasOutlivedKey(call *protocol.OpenCall) bool {
 	archivedAt := historyindex.GetLastBatch(r.machine.ListHistoryBatches()).ArchivedAt
-	return !isIndexedKey(call.Open.Key) && call.StartedAt != 0 && archivedAt >= call.StartedAt.Add(archiveInterval-maxGatewayClockOffset)
+	return !history.IsIndexedKey(call.Open.Key) && call.StartedAt != 0 && archivedAt >= call.StartedAt.Add(archiveInterval-maxGatewayClockOffset)
 }

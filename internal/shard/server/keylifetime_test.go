@@ -87,3 +87,26 @@ func TestOpenThatIsOlderThanItsKeyCreatesNoStream(t *testing.T) {
 	}
 	g.requireOpen(key) // A new SYN may have the same key.
 }
+
+func TestOnlyTheKeysOfAnUnindexedBatchWaitForIt(t *testing.T) {
+	const key = "\x00api:transient:k"
+	g := archiveOneStream(t, key)
+	g.group.readErrors = map[uint64]error{}
+	for offset := range uint64(100) {
+		g.group.readErrors[g.replicas[1].machine.ListHistoryBatches()[0].Index+1+offset] = replication.ErrBodyUnavailable
+	}
+	second := g.requireOpen(key + "2")
+	second.Close()
+	g.commitCommand(second.GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
+	g.RunFor(time.Minute)
+	if _, isIndexed := g.GetHistoryReader(1); isIndexed {
+		t.Fatal("the second batch is indexed")
+	}
+	if id := g.requireOpen(key).GetInfo().ID; id.Number >= second.GetInfo().ID.Number {
+		t.Errorf("the key of the first batch gave the new stream %s", id)
+	}
+	g.requireOpen(key + "3")
+	if handle, err := g.openWithKey(key + "2"); err == nil {
+		t.Errorf("the key of the second batch opened stream %s, expected no answer", handle.GetInfo().ID)
+	}
+}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/statemachine"
@@ -79,6 +78,8 @@ func restoreStream[Request, Response any](r *replica, call *rpc.Incoming[Request
 type openLookup struct {
 	keyed, dependency *custody.Stream
 	lostUntil         fleet.Time
+	// batches were read.
+	batches []custody.HistoryBatch
 }
 
 // recallForOpen passes done the finished streams that have the call's key or are its dependency. done must propose at once.
@@ -109,17 +110,28 @@ func (r *replica) recallForOpen(call *rpc.Incoming[protocol.OpenCall, protocol.S
 		}
 		done(recalled)
 	}
-	if len(batches) == 0 || !isIndexedKey(open.Key) && open.Dependency == 0 {
+	if len(batches) == 0 || !history.IsIndexedKey(open.Key) && open.Dependency == 0 {
 		finish(openLookup{})
 		return
 	}
-	historyindex.ReadHistory(r.indexer, call, func(reader history.Reader) (openLookup, error) {
-		keyed, keyErr := reader.FindStreamByKey(spacecraft, open.Engineer, open.Key)
-		earlier, earlierErr := reader.FindStream(dependency)
-		lostUntil, lossErr := reader.FindLatestLoss()
-		return openLookup{keyed, earlier, lostUntil}, errors.Join(keyErr, earlierErr, lossErr)
+	isSufficient := func(read []custody.HistoryBatch) bool {
+		return historyindex.GetLastBatch(read) == historyindex.GetLastBatch(r.machine.ListHistoryBatches()) || open.Dependency == 0 && !r.archiver.mayFollow(read, open.Key)
+	}
+	openReader := func() (history.Reader, bool) {
+		reader, isValid := r.indexer.OpenIndexedReader()
+		return reader, isValid && isSufficient(reader.Batches)
+	}
+	historyindex.ReadHistoryWith(r.indexer, openReader, call, func(reader history.Reader) (found openLookup, err error) {
+		found.batches = reader.Batches
+		if found.keyed, err = reader.FindStreamByKey(spacecraft, open.Engineer, open.Key); err == nil && open.Dependency != 0 {
+			found.dependency, err = reader.FindStream(dependency)
+		}
+		if err == nil && found.keyed == nil && custody.IsDurableKey(open.Key) {
+			found.lostUntil, err = reader.FindLatestLoss()
+		}
+		return found, err
 	}, func(archived openLookup) {
-		if historyindex.GetLastBatch(r.machine.ListHistoryBatches()) == historyindex.GetLastBatch(batches) {
+		if isSufficient(archived.batches) {
 			finish(archived)
 		} else {
 			r.recallForOpen(call, done)
