@@ -151,7 +151,7 @@ func TestRetryAfterAnOverrideNeedsNoUpload(t *testing.T) {
 	job, content := d.pushRandomFile("firmware")
 	d.waitForLocalPayload("gateway-2", content[290_000:290_100])
 	d.waitForReplicas("gateway-2")
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	d.waitForBlockedRecovery()
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")

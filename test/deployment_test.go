@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -130,6 +132,15 @@ func (d *deployment) stopNodes(signal syscall.Signal, names ...string) {
 	for _, name := range names {
 		requireSuccess(d.t, d.nodes[name].Process.Signal(signal))
 		<-d.nodes[name].exited
+	}
+}
+
+// cutPower kills gateways, and erases what they keep in their machines' memory.
+func (d *deployment) cutPower(names ...string) {
+	d.stopNodes(syscall.SIGKILL, names...)
+	for _, name := range names {
+		path, err := node.FindWitnessPath(filepath.Join(d.root, "data", name))
+		requireSuccess(d.t, errors.Join(err, os.Remove(path)))
 	}
 }
 

@@ -193,7 +193,7 @@ func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
 	d.requireEcho()
 	content := generateContent(500_000)
 	stream := d.sendStream("sat-002:9000", content)
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	waitUntil(d.ctx, t, "status names the override", func() bool {
 		var status api.Status

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -30,7 +29,7 @@ func TestOverrideOfTwoOfFourControlGatewaysSetsClusterTime(t *testing.T) {
 	for _, name := range gateways[2:] {
 		d.waitForLocalPayload(name, []byte(marker))
 	}
-	d.stopNodes(syscall.SIGKILL, gateways...)
+	d.cutPower(gateways...)
 	d.startNodes("gateway", gateways[2:]...)
 	waitUntil(d.ctx, t, "gateway-3 and gateway-4 are connected", func() bool {
 		var status api.Status

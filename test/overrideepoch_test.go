@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestOverrideExceedsTheEpochOfAnEarlierOneWithALaterClock(t *testing.T) {
 	d.requireEcho()
 	content := generateContent(1000)
 	stream := d.sendStream("sat-002:9000", content)
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	waitUntil(d.ctx, t, "gateway-2 waits only for gateway-1", func() bool {
 		var status api.Status

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -185,7 +184,7 @@ func TestTagOutlastsAnOverrideAndItsJobARestore(t *testing.T) {
 	d.runAsEngineer(&job, "push", "registry://detector:7", "sat-002:detector")
 	d.waitForLocalPayload("gateway-2", content[290_000:290_100])
 	d.waitForReplicas("gateway-2")
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	d.waitForBlockedRecovery()
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")

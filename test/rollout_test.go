@@ -166,7 +166,7 @@ func TestOverrideStartsNoStageUntilTheRetry(t *testing.T) {
 	d.runAsEngineer(&job, "push", writeFile(t, t.TempDir(), "firmware", content), "sat-002,sat-001:firmware", "--stages", "1", "--max-failures", "2")
 	d.waitForLocalPayload("gateway-2", content[5000:5100])
 	d.waitForReplicas("gateway-2")
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	d.waitForBlockedRecovery()
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")

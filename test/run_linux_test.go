@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -118,7 +117,7 @@ func TestRunHappensOnceThroughAnOverride(t *testing.T) {
 	directory, jobID := d.getPayloadDirectory("sat-001"), d.queueBlockingRun("sat-001", "first")
 	d.waitForStart(directory, "first")
 	d.waitForReplicas("gateway-2")
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.cutPower("gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	d.waitForBlockedRecovery()
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")

@@ -245,6 +245,18 @@ func TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem(t *testing.T) {
 	d.runCLI(d.manifest.EngineerProfile, 0, nil, "stream", "show", stream.ID)
 }
 
+func TestRestartedProcessesNeedNoOverride(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 3)
+	stream := d.sendStream("sat-001:7", generateContent(100))
+	d.stopNodes(syscall.SIGKILL, deployedGateways...)
+	d.startNodes("gateway", "gateway-2", "gateway-3")
+	waitUntil(d.ctx, t, "the saved stream is still queued", func() bool {
+		var served api.Stream
+		return d.fetchReport(&served, "stream", "show", stream.ID) && served.State == stream.State
+	})
+}
+
 func TestOverrideResumesRestartedGatewaysWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
 	for name, isWiped := range map[string]bool{"intact": false, "empty": true} {
@@ -254,7 +266,7 @@ func TestOverrideResumesRestartedGatewaysWithoutACheckpoint(t *testing.T) {
 			content := generateContent(100)
 			stream := d.sendStream("sat-001:7", content)
 			d.waitForLocalPayload("gateway-3", content)
-			d.stopNodes(syscall.SIGKILL, deployedGateways...)
+			d.cutPower(deployedGateways...)
 			if isWiped {
 				requireSuccess(t, os.RemoveAll(filepath.Join(d.root, "data", "gateway-2")))
 			}

@@ -57,8 +57,9 @@ type CoreConfig struct {
 	Membership control.Membership
 	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
 	GenerationFile controlplane.Store
-	// OnlyCopyMarker is as in replication.Config.
+	// OnlyCopyMarker and Witness are as in replication.Config.
 	OnlyCopyMarker replication.MarkerFile
+	Witness        replication.Witness
 	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
 	OnHungLoop func(error)
 	// ResumedTime, StoredTime and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
@@ -129,7 +130,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled, GetSilenceAllowance: core.getSilenceAllowance,
 		IsSaturated: core.wasRecentlySaturated, MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
-		OnlyCopyMarker: config.OnlyCopyMarker, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
+		OnlyCopyMarker: config.OnlyCopyMarker, Witness: config.Witness, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
 	})
 	if err != nil {
 		return nil, err

@@ -81,6 +81,8 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkFileFormats(directory, config.DataDirectory); err != nil {
 		return err
 	}
+	witness, closeWitness := node.OpenWitness(config.DataDirectory, runtime.Logger)
+	defer closeWitness()
 	loopContext, stopLoop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopLoop(nil)
 	ctx, startShutdown := context.WithCancel(ctx)
@@ -103,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 		StagingLead: config.getStagingLead(), StreamLimit: cmp.Or(int(config.StreamLimit), computeStreamLimit(memoryLimitBytes)), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, restoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
-		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime,
+		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime, Witness: witness,
 	})
 	if err != nil {
 		return err

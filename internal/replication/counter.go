@@ -54,6 +54,11 @@ type counterValue struct {
 	Mark, LostMark uint64
 }
 
+// buildWitnessSlot has only fields that never decrease within a lineage, because a release without a witness may run between two with one.
+func (v counterValue) buildWitnessSlot() witnessSlot {
+	return witnessSlot{Identity: v.Lineage, LastIndex: v.Index}
+}
+
 func loadCounter(file vfs.AtomicFile) (value counterValue, err error) {
 	data, err := file.Load()
 	if err != nil {
@@ -104,6 +109,9 @@ func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, err
 		return err
 	})
 	isLoaded := err == nil
+	if slot := g.witnessed; isLoaded && slot != (witnessSlot{}) && (value.Lineage != slot.Identity || value.Index < slot.LastIndex) {
+		err = fmt.Errorf("the file was rolled back to index %d of lineage %#x, expected index %d of %#x", value.Index, value.Lineage, slot.LastIndex, slot.Identity)
+	}
 	switch {
 	case waitErr != nil:
 		return nil, waitErr
@@ -131,6 +139,7 @@ func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, err
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrCounterUnwritable, err), file.FS.Remove(file.Name), file.FS.SyncDirectory())
 	}
 	g.counter = counter
+	g.storeWitnessSlot(value.buildWitnessSlot())
 	return counter, nil
 }
 
@@ -183,7 +192,7 @@ func (c *Counter) saveLastIndex() {
 			g.host.config.Loop.NewTimer(c.saveLastIndex).Reset(counterRetryDelay)
 		case err != nil:
 			g.Halt(fmt.Errorf("%w: %w", ErrCounterUnwritable, err))
-		default:
+		case g.storeWitnessSlot(value.buildWitnessSlot()):
 			held := c.heldResponses
 			c.heldResponses, c.isSaving, c.failedSaveCount = nil, false, 0
 			c.uncoveredIndexes = slices.DeleteFunc(c.uncoveredIndexes, func(index uint64) bool { return index <= value.Index })

@@ -34,7 +34,7 @@ type record struct {
 	OmittedChecksum uint32 `cbor:",omitempty"`
 	// Repaired, if not 0, is the index of the entry whose damaged or missing body this one replaces.
 	Repaired uint64 `cbor:",omitempty"`
-	// IsImage says that the body is an image, which replaces everything but the vote.
+	// IsImage says that the body is an image, which replaces everything but the vote and the writer.
 	IsImage   bool `cbor:",omitempty"`
 	IsDropped bool `cbor:",omitempty"`
 }
@@ -132,6 +132,7 @@ func (h *Host) loadFromDisk() error {
 			return fmt.Errorf("preview group %d: %w", id, err)
 		}
 		g.checkStoredBodies()
+		g.checkWitness()
 		h.addImagePeers(state.Groups[id])
 	}
 	return nil
@@ -239,7 +240,8 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		if state.Groups[next.Group], err = decodeImage(encoded); err != nil {
 			return err
 		}
-		state.Groups[next.Group].Storage.Vote = current.Storage.Vote
+		replaced := state.Groups[next.Group].Storage
+		replaced.Vote, replaced.Writer = current.Storage.Vote, current.Storage.Writer
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ func (g *group) runTick() {
 	if g.tickRecovery(); g.node == nil {
 		return
 	}
+	g.updateWitness()
 	g.tickRelay()
 	g.tickTransfers()
 	g.tickMaintenance()

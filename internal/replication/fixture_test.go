@@ -104,9 +104,10 @@ func (*testMachine) CheckCommand([]byte) error { return nil }
 func (m *testMachine) StopLeading() { m.isLeading = false }
 
 type testNode struct {
-	name string
-	disk *vfs.Memory
-	loop *loop.Virtual
+	name    string
+	disk    *vfs.Memory
+	witness vfs.MemoryFile
+	loop    *loop.Virtual
 	// machineLoop is nil unless the cluster has hasMachineLoops.
 	machineLoop       *loop.Virtual
 	host              *Host
@@ -131,6 +132,7 @@ type testCluster struct {
 	isStandalone    bool
 	mayRollBack     bool
 	hasMachineLoops bool
+	hasWitnesses    bool
 	segmentBytes    uint32
 	demotionDelay   time.Duration
 	delay, jitter   time.Duration
@@ -233,6 +235,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		}
 		if c.witnessedCommits != nil {
 			config.GetWitnessedCommit = func(id fleet.GroupID) (raftlog.Position, bool) { return c.witnessedCommits[id], true }
+		}
+		if c.hasWitnesses {
+			config.Witness = &node.witness
 		}
 		if c.hasMachineLoops {
 			machineLoop := node.loop.NewChild()

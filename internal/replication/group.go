@@ -68,6 +68,8 @@ type group struct {
 	backfill    backfillState
 	// repairAnswers has the copies for peers that are being read, or may be in transit.
 	repairAnswers map[repairKey]*peerprotocol.Message
+	// witnessed is the content of the group's slot in Config.Witness.
+	witnessed witnessSlot
 	// counter is nil except after OpenCounter.
 	counter *Counter
 	// hasInput makes the next flush visit the group.
@@ -96,6 +98,7 @@ func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*peerprotocol.Answer{}},
 		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*peerprotocol.Message{},
 		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*peerprotocol.Message{}},
+		witnessed: h.loadWitnessSlot(id),
 	}
 	g.runner, h.groups[id], h.sortedGroups = startMachineRunner(g), g, nil
 	return g
@@ -114,7 +117,8 @@ func (g *group) startRaft() {
 		g.Halt(err)
 		return
 	}
-	if g.node = node; len(g.storage.Members.Voters) == 1 {
+	g.node = node
+	if g.updateWitness(); len(g.storage.Members.Voters) == 1 {
 		g.startCampaign()
 	}
 	g.suspectLeader()
@@ -125,6 +129,7 @@ func (g *group) deleteReplica() {
 	g.stopLeading()
 	g.writeRecord(record{IsDropped: true}, nil, func(wal.Location) {})
 	g.isDropped, g.node = true, nil
+	g.updateWitness()
 	g.tickRepairs()
 	delete(g.host.groups, g.id)
 	g.host.sortedGroups = nil
@@ -280,7 +285,7 @@ func (g *group) writeInOrder(next record, body []byte, done func(wal.Location)) 
 }
 
 func (g *group) finishWrite(responses []*raftpb.Message) {
-	if g.node != nil && len(responses) > 0 && (g.counter == nil || !g.counter.holdResponses(responses)) {
+	if g.node != nil && len(responses) > 0 && g.updateWitness() && (g.counter == nil || !g.counter.holdResponses(responses)) {
 		g.deliverResponses(responses)
 		g.scheduleFlush()
 	}

@@ -75,6 +75,8 @@ type Config struct {
 	MayRollBack bool
 	// OnlyCopyMarker defaults to a file in FS. Outside FS, it is not rolled back with an old disk.
 	OnlyCopyMarker MarkerFile
+	// Witness, if not nil, lets a restarted process confirm its disk, or its Counter.
+	Witness Witness
 	// Sleep, if not nil, blocks the background work of a checkpoint between its groups, so that it takes a small share of a core.
 	Sleep func(time.Duration)
 	// WaitForDisk is as in wal.Config.

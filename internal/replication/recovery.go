@@ -28,6 +28,8 @@ type recoveryState struct {
 	nonce                    uint64
 	answers                  map[uint64]*peerprotocol.Answer
 	isStarting, isOverridden bool
+	// isWitnessed says that the log has everything that this replica has ever acknowledged (witness.go).
+	isWitnessed bool
 	// minEpoch is the lowest epoch in which an overridden replica starts.
 	minEpoch uint64
 	// hasLostEntries says that the leader counts on entries that this replica does not have.
@@ -109,7 +111,7 @@ func (g *group) listAwaitedVoters() (awaited []uint64) {
 	for _, voters := range g.listVoterSets() {
 		// With no more silent voters than this, no quorum consists of them and this replica alone.
 		toleratedCount := max(len(voters)/2-1, 0)
-		if !slices.Contains(voters, g.host.id) {
+		if !slices.Contains(voters, g.host.id) || g.mayRelyOnWitness(voters) {
 			toleratedCount = (len(voters) - 1) / 2
 		}
 		silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
@@ -344,10 +346,7 @@ func (g *group) tryFinishRecovery() {
 	if term := max(state.maxTerm, bootstrapPosition.Term); next.Term < term {
 		next = raftlog.Vote{Term: term}
 	}
-	start := record{Vote: &next}
-	if g.host.config.Network == nil {
-		start.Writer = g.host.incarnation
-	}
+	start := record{Vote: &next, Writer: g.host.incarnation}
 	g.writeRecord(start, nil, func(wal.Location) {
 		g.storage.Vote, g.storage.Writer = next, start.Writer
 		other, isCurrent := g.findRemovableVoter(), !g.storage.GetLast().IsBefore(state.minLog)
@@ -362,7 +361,7 @@ func (g *group) tryFinishRecovery() {
 // writeImage replaces the replica's log and state once that is durable.
 func (g *group) writeImage(replacement *image) {
 	g.writeInOrder(record{IsImage: true}, wire.Encode(replacement), func(wal.Location) {
-		replacement.Storage.Vote = g.storage.Vote
+		replacement.Storage.Vote, replacement.Storage.Writer = g.storage.Vote, g.storage.Writer
 		*g.storage, g.download = *replacement.Storage, nil
 		g.runner.restoreState(replacement.Machine)
 	})

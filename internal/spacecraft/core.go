@@ -31,7 +31,9 @@ type CoreConfig struct {
 	FS      vfs.FS
 	// CounterFile is Config.CounterFile. Its FS is nil without one.
 	CounterFile vfs.AtomicFile
-	Random      *rand.Rand
+	// Witness is as in replication.Config.
+	Witness replication.Witness
+	Random  *rand.Rand
 	// MachineBootID changes whenever the monotonic time of Loop starts again. If it is empty, no process keeps the time of an earlier one.
 	MachineBootID string
 	// Entropy supplies key material.
@@ -102,7 +104,7 @@ func (c *Core) openCustody(environment *CoreConfig, links server.Links, bootID u
 	c.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
 		NewStateMachine: c.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
-		IsOnlyCopy: true, MayRollBack: !environment.isTrial, WaitForDisk: environment.WaitForDisk,
+		IsOnlyCopy: true, MayRollBack: !environment.isTrial, WaitForDisk: environment.WaitForDisk, Witness: environment.Witness,
 	})
 	if err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	}
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
 	defer closeCounterFile()
+	witness, closeWitness := node.OpenWitness(config.DataDirectory, runtime.Logger)
+	defer closeWitness()
 	machineBootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, each process waits for the ground's time.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
@@ -62,7 +64,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	}
 	go activity.sendHeartbeats(loopContext)
 	core, err := NewCore(CoreConfig{
-		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: dataFS, CounterFile: counterFile, MachineBootID: string(machineBootID),
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: dataFS, CounterFile: counterFile, Witness: witness, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
 		SoftwareVersion: describeVersion(launch), isRescue: isRescue,
 		OnFatal: func(err error) {

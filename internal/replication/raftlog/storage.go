@@ -95,7 +95,7 @@ func (m Members) toRaft() *raftpb.ConfState {
 // log has synced the change, and implements raft.Storage.
 type Storage struct {
 	Vote Vote
-	// Writer is, on a host without a network, the incarnation that last started the replica.
+	// Writer is the incarnation that last started the replica.
 	Writer uint64 `cbor:",omitempty"`
 	// Commit is a lower bound of the commit index. Without it, a restart would revert membership changes.
 	Commit uint64

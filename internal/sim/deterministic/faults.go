@@ -255,7 +255,10 @@ func (f fault) damageDisk(target *node, damage func()) {
 		}
 		state.damagedGateway = target
 	}
-	f.restartNode(target, true)
+	witness := target.witness
+	if f.restartNode(target, true); target.Role == fleet.RoleGateway { // A disk can be replaced while its machine runs.
+		target.witness = witness
+	}
 	target.lostStateAt, target.damageTimes = f.scheduler.Now(), append(target.damageTimes, f.scheduler.Now())
 	f.result.Counts["damaged "+string(target.Role)+" disk"]++
 	damage()

@@ -51,6 +51,8 @@ type node struct {
 	powerLossCount int
 
 	disk *vfs.Memory
+	// witness is in the machine's memory.
+	witness vfs.MemoryFile
 	// counterDisk holds a spacecraft's counter file, and is nil on other nodes.
 	counterDisk *vfs.Memory
 	diskDelay   time.Duration
@@ -199,7 +201,7 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		started.dataLoops, dataLoops = append(started.dataLoops, added), append(dataLoops, added)
 	}
 	started.gateway, err = gateway.NewCore(gateway.CoreConfig{
-		Name: target.Name, Loop: started.loop, DataLoops: dataLoops, Network: endpoint, FS: target.disk, Logger: target.logger,
+		Name: target.Name, Loop: started.loop, DataLoops: dataLoops, Network: endpoint, FS: target.disk, Witness: &target.witness, Logger: target.logger,
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		BusyWriterCount: min(target.index, 1), // All gateways but the first hold small writes under the lightest load.
@@ -233,6 +235,7 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 		}
 	}
 	core, err := spacecraft.NewCore(spacecraft.CoreConfig{
+		Witness:     &target.witness,
 		CounterFile: s.prepareCounterFile(target), MachineBootID: strconv.Itoa(target.powerLossCount),
 		Config: config, Loop: started.loop, Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
@@ -284,7 +287,7 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 	}
 	if isPowerLoss {
 		target.firstLoop, target.powerLossCount, target.bootClockOffset = nil, target.powerLossCount+1, 0
-		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
+		target.disk, target.witness = target.disk.CloneAfterCrash(target.random.Rand), vfs.MemoryFile{}
 		if target.counterDisk != nil {
 			target.counterDisk = target.counterDisk.CloneAfterCrash(target.random.Rand)
 		}

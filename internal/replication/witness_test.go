@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+func startWitnessedCluster(t *testing.T, seed uint64) *testCluster {
+	c := newCluster(t, seed, 3, 3, 1)
+	c.hasWitnesses = true
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.commitCommands(0, 3, 1000, false)
+	c.requireConvergence()
+	return c
+}
+
+func TestTwoRestartedProcessesContinueWithoutTheThird(t *testing.T) {
+	for seed := range *seedCount {
+		c := startWitnessedCluster(t, seed)
+		for range 2 {
+			c.crashNodes(c.listRunningNodes()...)
+			c.startNodes(c.nodes[seed%3], c.nodes[(seed+1)%3])
+			c.waitForLeader()
+			c.commitCommands(0, 3, 1000, false)
+		}
+		c.startNodes(c.nodes[(seed+2)%3])
+		c.requireConvergence()
+	}
+}
+
+// The restarted node and the lost leader are the only holders of the last commits.
+func TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk(t *testing.T) {
+	for _, fault := range []string{"none", "reboot", "old disk", "old disk and a second restart", "another gateway's disk"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startWitnessedCluster(t, 1)
+			leader, restarted, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+			oldDisk := restarted.disk.CloneAfterCrash(c.Random)
+			lagging.isIsolated = true
+			c.commitCommands(0, 3, 1000, false)
+			c.crashNodes(leader, restarted)
+			switch lagging.isIsolated = false; fault {
+			case "reboot":
+				restarted.witness = vfs.MemoryFile{}
+			case "another gateway's disk":
+				restarted.disk = leader.disk.CloneAfterCrash(c.Random)
+			case "old disk", "old disk and a second restart":
+				restarted.disk = oldDisk
+			}
+			if fault == "old disk and a second restart" { // The first process recovers from the leader's answer, and crashes before it has the entries.
+				c.startNodes(leader, restarted)
+				c.waitUntil("the recovery", time.Second, func() bool { return restarted.host.groups[0].node != nil })
+				c.crashNodes(leader)
+				c.RunFor(time.Second)
+				c.crashNodes(restarted)
+			}
+			c.startNodes(restarted)
+			if c.RunFor(20 * time.Second); (c.findLeader() != nil) != (fault == "none") {
+				c.failTest("the leader is %v", c.findLeader())
+			}
+			c.startNodes(leader)
+			c.requireConvergence()
+		})
+	}
+}
+
+// Each round has one gateway silent for longer than the others wait for it, while they restart, and one of them may have a damaged disk.
+func TestRandomFaultsWithWitnessesLoseNoAcknowledgedProposal(t *testing.T) {
+	runSeeds(t, nil, func(t *testing.T, seed uint64) *testCluster {
+		nodeCount, replicaCount := []int{3, 3, 4, 5}[seed%4], []int{3, 3, 3, 5}[seed%4]
+		run := faultRun{newCluster(t, seed, nodeCount, replicaCount, 2), map[*testNode]*vfs.Memory{}}
+		run.hasWitnesses, run.jitter = true, 2*time.Millisecond
+		run.startNodes(run.nodes...)
+		run.requireConvergence()
+		for range 4 {
+			stopLoad, order := run.startLoad(100*time.Millisecond), run.Random.Perm(nodeCount)
+			lagging, restarted, lost := run.nodes[order[0]], run.nodes[order[1]], run.nodes[order[2]]
+			if run.Random.IntN(3) == 0 {
+				run.setReplicas(0, run.Random.Perm(nodeCount)[:replicaCount]...)
+			}
+			run.RunFor(run.drawDuration(time.Second))
+			run.oldDisks[restarted], lagging.isIsolated = restarted.disk.CloneAfterCrash(run.Random), true
+			run.RunFor(run.drawDuration(2 * time.Second))
+			if run.Random.IntN(3) > 0 {
+				run.damageDisk(restarted)
+			}
+			lagging.isIsolated = false
+			run.RunFor(run.drawDuration([]time.Duration{0, 10 * time.Millisecond, 300 * time.Millisecond}[run.Random.IntN(3)]))
+			run.crashNodes(lost)
+			for range 1 + run.Random.IntN(3) {
+				node := []*testNode{restarted, restarted, lagging}[run.Random.IntN(3)]
+				run.crashNodes(node)
+				run.startNodes(node)
+				run.RunFor(run.drawDuration(6 * time.Second))
+			}
+			run.finishRound(stopLoad)
+		}
+		return run.testCluster
+	})
+}
+
+func TestCounterThatIsRolledBackWithTheDiskStartsANewLineage(t *testing.T) {
+	n := startCountedNode(t, 1)
+	n.hasWitnesses = true
+	lineage := n.restartOnDisk(nil)
+	oldDisk, oldCounterDisk := n.disk.CloneAfterCrash(n.Random), n.counterDisk.CloneAfterCrash(n.Random)
+	n.proposeCounted()
+	if n.RunFor(time.Second); n.restartOnDisk(nil) != lineage {
+		n.failTest("a restart on the current disks changes the lineage: %v", n.counter.Discontinuity)
+	}
+	n.counterDisk = oldCounterDisk
+	next := n.restartOnDisk(oldDisk)
+	if next == lineage || n.restartOnDisk(nil) != next {
+		n.failTest("the lineages are %d, %d and %d, expected one change", lineage, next, n.counter.GetLineage())
+	}
+}
