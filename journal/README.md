@@ -113,6 +113,7 @@ These decisions shape everything else.
 | [Consensus](consensus.md) | etcd's Raft, in groups of about 12 spacecraft that share a log | Batching gains a factor of 50 |
 | [Segment log](segment-log.md) | Payloads are written once, beside their entries | 378 to 409 MB/s on a disk of about 400 |
 | [Storage speed](storage-speed.md) | Direct I/O, and bulk payloads wait outside the log | Ingest: about 190 to 300 MB/s |
+| [Local witness](local-witness.md) | The machine's memory confirms the disk of a restarted process | Two of three gateways resume after 3 s, without an override |
 | [Sole voters](sole-voters.md) | The control group records the commits of a shard with one voter | A rollback of over 0.25 s is detected |
 | [Replica recovery](replica-recovery.md) | A starting replica asks its peers before it votes | A new leader 80 ms after a crash, at the median |
 | [Voter demotion](voter-demotion.md) | Demote a dead voter, instead of using witnesses | Commits take 1.4 ms, against 81 ms |

@@ -60,6 +60,16 @@ func (d *deployment) requireProfileRejection(name string) {
 	d.requireRejection(d.ctx, profile, "POST", `{"target": "sat-001", "port": 9000}`)
 }
 
+func TestGatewaysReinstalledAfterABackupStartNoClusterWithoutAStation(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 3)
+	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	d.wipeNodes(deployedGateways...)
+	d.startNodes("gateway", deployedGateways...)
+	waitUntil(d.ctx, t, "a gateway logs that it needs a restore", func() bool { return strings.Contains(d.nodes["gateway-1"].stderr.String(), "passvpn cluster restore") })
+	requireText(t, d.runAsOperator(1, "status").stderr.String(), "passvpn cluster restore")
+}
+
 func TestReinstallationAndRestoreKeepLaterChanges(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 0)
@@ -70,6 +80,7 @@ func TestReinstallationAndRestoreKeepLaterChanges(t *testing.T) {
 	}
 	expectedID := sendOnce().ID
 	d.runCLI(d.manifest.EngineerProfile, 0, nil, "stream", "show", expectedID, "--wait")
+	firstBootstrap := readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))
 	d.runAsOperator(0, "cluster", "backup", "backup.json")
 	for _, customer := range []string{"beta", "gamma"} {
 		d.runAsOperator(0, "fleet", "customer", "add", customer)
@@ -80,6 +91,9 @@ func TestReinstallationAndRestoreKeepLaterChanges(t *testing.T) {
 	d.requireEcho()
 
 	d.wipeNodes(deployedGateways...)
+	for _, name := range deployedGateways {
+		writeFile(t, filepath.Dir(d.getConfigPath(name)), "bootstrap.json", firstBootstrap)
+	}
 	d.startNodes("gateway", deployedGateways...)
 	d.waitForRestoreProblem("restore_required", "")
 	d.waitForReplicas("gateway-1")

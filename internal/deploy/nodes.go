@@ -58,6 +58,15 @@ func (d *Directory) ReplaceUsedBootstrapFiles() error {
 	return nil
 }
 
+// HasFirstBootstrapFile reports whether a gateway's directory still has the bootstrap file of InitializeDirectory.
+// That of a restore does not count, because its gateways serve nothing until the stations have reported.
+func (d *Directory) HasFirstBootstrapFile() bool {
+	return d.RestoredVersion == 0 && slices.ContainsFunc(d.Records.Gateways, func(record fleet.Gateway) bool {
+		existing, err := readBootstrapFile(filepath.Join(d.GetNodePath(record.Name), bootstrapFile))
+		return err == nil && !existing.HasOnlyPeers()
+	})
+}
+
 // WriteNodeOffline is WriteNode for a cluster that may not have started yet.
 // It keeps the bootstrap file of InitializeDirectory or RestoreBackup, unless Records shows that the cluster has run since.
 func (d *Directory) WriteNodeOffline(name string) error {

@@ -34,7 +34,7 @@ func NewClusterCommand() *cobra.Command {
 		newWriteConfigCommand(),
 		newRotateWireGuardKeyCommand(), newRotateLinkKeyCommand(),
 		newDeploymentCommand("install-keys", "Restart one gateway at a time with the keys of the deployment directory", installSharedKeys),
-		session.NewClientCommand("backup FILE", "Save the registry, the audit log and the plan", writeBackup),
+		newClusterBackupCommand(),
 		newClusterRestoreCommand(), newStopReplayCommand(),
 		newResumeAccessCommand(), override)
 }

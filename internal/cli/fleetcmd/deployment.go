@@ -138,7 +138,10 @@ func (d *deploymentSession) fetchRegistry() error {
 		d.directory.ClockOffset = time.Until(backup.Time)
 	}
 	d.directory.Records, d.directory.History, d.registry = content.Records, content.History, fleet.NewRegistry(content.Records)
-	return errors.Join(d.directory.Save(), d.directory.UpdateOperatorProfile())
+	if err := errors.Join(d.directory.Save(), d.directory.UpdateOperatorProfile()); err != nil || !d.directory.HasFirstBootstrapFile() {
+		return err
+	}
+	return d.directory.ReplaceUsedBootstrapFiles()
 }
 
 func (d *deploymentSession) writeNode(name string) error {

@@ -10,8 +10,30 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 )
 
-func writeBackup(s *session.Session) error {
-	return deploy.WriteBackupFile(s.Arguments[0], s.Profile.CACertificate, func(file *os.File) error { return s.Client.DownloadBackup(s.Context, file) })
+func newClusterBackupCommand() *cobra.Command {
+	var path string
+	command := session.NewClientCommand("backup FILE", "Save the registry, the audit log and the plan", func(s *session.Session) error {
+		err := deploy.WriteBackupFile(s.Arguments[0], s.Profile.CACertificate, func(file *os.File) error { return s.Client.DownloadBackup(s.Context, file) })
+		if err != nil {
+			return err
+		}
+		if err := replaceFirstBootstrapFiles(s, path); err != nil {
+			fmt.Fprintf(s.Stderr, "warning: the backup is complete, but gateways that are reinstalled from %s would start a second cluster: %v\n", path, err)
+		}
+		return nil
+	})
+	addDirectoryFlag(command, &path)
+	return command
+}
+
+// replaceFirstBootstrapFiles does nothing unless path is this cluster's deployment directory, which a backup does not need.
+func replaceFirstBootstrapFiles(s *session.Session, path string) error {
+	if directory, _ := deploy.OpenDirectory(path); directory == nil || directory.Authority.Certificate != s.Profile.CACertificate || !directory.HasFirstBootstrapFile() {
+		return nil
+	}
+	return changeDirectory(s.Context, s.Stderr, path, func(directory *deploy.Directory) error {
+		return (&deploymentSession{Session: s, directory: directory}).fetchRegistry()
+	})
 }
 
 func newClusterRestoreCommand() *cobra.Command {

@@ -1,0 +1,9 @@
+# A process crash beside a silent gateway needed an override
+
+Found by a model tester.
+
+- **Symptom.** One gateway went silent, and the process of another was killed 5 s later. Nothing was saved until an override, which failed the saved streams.
+- **Cause.** A restarted replica could not tell whether its disk was current, and so awaited both others.
+- **Fix.** A [witness in the machine's memory](../local-witness.md) confirms the disk, and a majority then suffices. Still open: a reboot in that situation, and the loss of a voter just as a demoted gateway returns.
+- **Test.** `TestTwoRestartedProcessesContinueWithoutTheThird`, `TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk`, `TestRandomFaultsWithWitnessesLoseNoAcknowledgedProposal`, `TestRestartedProcessesNeedNoOverride`. The simulator keeps the witness when it damages a disk.
+- **Cost.** A file in `/dev/shm`, and a write to it for each acknowledged batch of a group. The acceptance tests of overrides now erase that file, as a power loss does.
