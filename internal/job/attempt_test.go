@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -88,7 +90,9 @@ func generateContent(byteCount int, seed byte) []byte {
 // newPush returns a transfer of content to each of payloads.
 func (f *gapFixture) newPush(jobID string, content []byte, payloads ...*fleet.Payload) (transfers []*Transfer) {
 	var compressed bytes.Buffer
-	requireSuccess(protocol.CompressFile(&compressed, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))))
+	requireSuccess(protocol.Compress(&compressed, zstd.SpeedFastest, func(output *zstd.Encoder) error {
+		return protocol.CopyFrom(bytes.NewReader(content))(output)
+	}, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<16)))
 	stored := encoder.Content{Digest: sha256.Sum256(content), Bytes: int64(len(content)), IsCompressed: true}
 	var err error
 	stored.Blob, stored.BlobBytes, err = f.Blobs.PutBlob(f.t.Context(), 1, &compressed, 0)

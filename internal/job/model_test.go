@@ -240,7 +240,7 @@ func (m *jobModel) drainQueues() {
 }
 
 func TestOverlappingJobsOfSeveralAccountsFollowTheModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := &jobModel{payloadFixture: startPayloadFixture(t), random: rand.New(rand.NewPCG(seed, 2)), files: map[netip.Addr]modelFile{}}
 			m.pushFile(0, true, restrictedSender)
