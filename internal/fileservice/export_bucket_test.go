@@ -3,6 +3,7 @@ package fileservice
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"io"
 	"io/fs"
@@ -100,4 +101,17 @@ func TestPartsThatAreCopiedToTheBucketAreFound(t *testing.T) {
 			t.Errorf("got the parts %v and error %v, expected the copied part", e.mover.AddMovedParts(nil), err)
 		}
 	})
+}
+
+func TestEqualFilesWithOtherTimesAreObjectsOfTheirOwn(t *testing.T) {
+	f, file := newExportFixture(t), generateFile("scene", testPartBytes+1)
+	for _, file.ModifiedAt = range []int64{1, 2, 3, 2} {
+		file.TransferID = rand.Text()
+		for _, part := range file.encodeParts() {
+			f.addStream(part, fleet.InboxPort{}, false)
+		}
+	}
+	if f.exportAll(); len(f.created) != 3 || len(f.events) != 3 {
+		t.Errorf("the store has created %v with the events %+v, expected 3 of each", f.created, f.events)
+	}
 }

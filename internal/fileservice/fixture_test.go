@@ -330,7 +330,9 @@ type testFile struct {
 }
 
 func generateFile(name string, byteCount int) (file testFile) {
-	file.content = make([]byte, byteCount)
+	if file.content = make([]byte, byteCount); byteCount > testPartBytes {
+		file.TransferID = strings.ToUpper(name)
+	}
 	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(name))).Read(file.content)
 	file.Status, file.ModifiedAt, file.File = protocol.StatusOK, 1, protocol.File{Path: name, Bytes: int64(byteCount), Digest: sha256.Sum256(file.content)}
 	return file
@@ -355,7 +357,7 @@ func encodeBatch(files ...testFile) []byte {
 // encodeParts returns the streams of a file, as the agent does.
 func (f testFile) encodeParts() (streams [][]byte) {
 	header, fileHash := f.Receipt, sha256.New()
-	header.Status, header.TransferID = protocol.StatusPart, strings.ToUpper(f.Path)
+	header.Status = protocol.StatusPart
 	for part := range slices.Chunk(f.content, testPartBytes) {
 		fileHash.Write(part)
 		if header.PartBytes, header.StartState, header.EndState = int64(len(part)), header.EndState, protocol.EncodeHashState(fileHash); header.Offset+header.PartBytes == f.Bytes {

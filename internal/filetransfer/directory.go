@@ -1,6 +1,7 @@
 package filetransfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -52,6 +54,20 @@ func (d Directory) FindDigest(_ context.Context, name string) (digest protocol.D
 	defer file.Close()
 	digest, _, err = protocol.CopyWithDigest(io.Discard, file)
 	return digest, true, err
+}
+
+// HasModificationTime implements inbox.Destination. A file system may round a time, so an empty file shows what it makes of header's.
+func (d Directory) HasModificationTime(_ context.Context, name string, header protocol.Receipt) (isEqual bool, err error) {
+	stored, err := d.root.Stat(LocalizePath(name))
+	if err != nil || stored.ModTime().Equal(header.GetModificationTime()) {
+		return err == nil, err
+	}
+	err = d.writeFile(name, header, strings.NewReader(""), func(root *os.Root, probeName, _ string) error {
+		probe, err := root.Stat(probeName)
+		isEqual = err == nil && probe.ModTime().Equal(stored.ModTime())
+		return cmp.Or(err, root.Remove(probeName))
+	})
+	return isEqual, err
 }
 
 // markInvalidName adds fs.ErrInvalid to an error that another name can avoid.

@@ -20,15 +20,16 @@ import (
 // batchSource is an inbox with one batch, in which each file has its path as its content.
 type batchSource struct {
 	inbox.Source
-	paths  []string
-	stored []inbox.StoredFile
+	paths      []string
+	modifiedAt int64
+	stored     []inbox.StoredFile
 }
 
 func (s *batchSource) CopyStream(_ context.Context, _ inbox.Stream, output io.Writer) error {
 	var batch bytes.Buffer
 	for _, name := range s.paths {
 		file := protocol.File{Path: name, Bytes: int64(len(name)), Digest: sha256.Sum256([]byte(name))}
-		batch.Write(append(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK, File: file}), name...))
+		batch.Write(append(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK, File: file, ModifiedAt: s.modifiedAt}), name...))
 	}
 	batch.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd}))
 	if _, err := output.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusBatch})); err != nil {
@@ -110,5 +111,19 @@ func TestModificationTimePrecedesTheRename(t *testing.T) {
 		return err
 	}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestOnlyARetransmissionIsDeduplicated(t *testing.T) {
+	directory := openTestDirectory(t)
+	for index, seconds := range []int64{1, 2, 3, 4, 3, 2, 1} {
+		collector := inbox.Collector{Source: &batchSource{paths: []string{"valve.log"}, modifiedAt: seconds*1e9 + 1}, Destination: directory}
+		_, err := collector.CollectStreams(t.Context(), []inbox.Stream{{Payload: "camera"}})
+		if entries, _ := os.ReadDir(directory.GetLocation("camera")); err != nil || len(entries) != min(index+1, 4) {
+			t.Fatalf("after %d streams, the directory has %v with error %v, expected %d files", index+1, entries, err, min(index+1, 4))
+		}
+	}
+	if entries, _ := os.ReadDir(directory.GetLocation("")); len(entries) != 1 {
+		t.Errorf("the destination has %v, expected only the payload's directory", entries)
 	}
 }

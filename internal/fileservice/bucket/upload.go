@@ -67,13 +67,16 @@ func formatModificationTime(header protocol.Receipt) string {
 	return ""
 }
 
-// FindOrigin implements inbox.OriginRecorder.
-func (b *Bucket) FindOrigin(ctx context.Context, name string, header protocol.Receipt) (string, error) {
+// HasModificationTime implements inbox.Destination.
+func (b *Bucket) HasModificationTime(ctx context.Context, name string, header protocol.Receipt) (bool, error) {
 	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
-	if err != nil || info.UserMetadata[modificationTimeKey] != formatModificationTime(header) {
-		return "", b.wrapError(name, err)
-	}
-	return info.UserMetadata[originKey], nil
+	return info.UserMetadata[modificationTimeKey] == formatModificationTime(header), b.wrapError(name, err)
+}
+
+// FindOrigin implements inbox.OriginRecorder.
+func (b *Bucket) FindOrigin(ctx context.Context, name string) (string, error) {
+	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
+	return info.UserMetadata[originKey], b.wrapError(name, err)
 }
 
 // CreateFileWithOrigin implements inbox.OriginRecorder.

@@ -73,6 +73,10 @@ func (s *memoryStore) FindDigest(_ context.Context, name string) (protocol.Diges
 	return sha256.Sum256([]byte(content)), isPresent, nil
 }
 
+func (*memoryStore) HasModificationTime(context.Context, string, protocol.Receipt) (bool, error) {
+	return true, nil
+}
+
 // CreateFile reads exactly the file's length, as an S3 client does.
 func (s *memoryStore) CreateFile(_ context.Context, name string, header protocol.Receipt, content io.Reader) error {
 	var stored strings.Builder

@@ -20,6 +20,8 @@ import (
 type Destination interface {
 	// FindDigest returns the SHA-256 of the file at name, or the zero digest if that is unknown.
 	FindDigest(ctx context.Context, name string) (digest protocol.Digest, isPresent bool, err error)
+	// HasModificationTime reports whether the file at name has the time that CreateFile gives it for header.
+	HasModificationTime(ctx context.Context, name string, header protocol.Receipt) (bool, error)
 	// CreateFile stores header.Bytes of content durably at name. If reading content fails, it stores nothing.
 	// No read of content outlasts the call.
 	// It replaces nothing: if name exists, it fails with fs.ErrExist.
@@ -35,8 +37,8 @@ var ErrConcurrentChange = errors.New("another request has changed the name meanw
 type OriginRecorder interface {
 	// CreateFileWithOrigin is CreateFile, and stores origin with the file.
 	CreateFileWithOrigin(ctx context.Context, name, origin string, header protocol.Receipt, content io.Reader) error
-	// FindOrigin returns "" if the file at name has no origin, or another modification time than header.
-	FindOrigin(ctx context.Context, name string, header protocol.Receipt) (string, error)
+	// FindOrigin returns "" if the file at name has no origin.
+	FindOrigin(ctx context.Context, name string) (string, error)
 }
 
 // StoredFile is a file that a destination has confirmed.
@@ -59,8 +61,8 @@ type StoredFile struct {
 
 const (
 	// maxStoreAttempts allows for a conflict at each result of listCandidateNames.
-	maxStoreAttempts = 4
-	// maxFallbackRunes keeps a file name with its digest below 255 bytes.
+	maxStoreAttempts = 6
+	// maxFallbackRunes keeps a file name with its digest and time below 255 bytes.
 	maxFallbackRunes = 48
 )
 
@@ -84,34 +86,54 @@ func retryAfterNameConflict(store func() error) (err error) {
 	return err
 }
 
-// listCandidateNames returns PAYLOAD/PATH, that name with the start of the file's digest, and a short name directly in PAYLOAD.
-func listCandidateNames(payload string, file protocol.File) []string {
-	addDigest := func(name string) string {
-		extension := path.Ext(name)
-		return path.Join(payload, strings.TrimSuffix(name, extension)+"."+file.Digest.String()[:16]+extension)
+// listCandidateNames returns PAYLOAD/PATH, that name with the start of the file's digest, and with its modification time too.
+// Then follow the last two for a short name directly in PAYLOAD.
+func listCandidateNames(payload string, header protocol.Receipt) []string {
+	baseName := []rune(strings.ReplaceAll(path.Base(header.Path), `\`, "_"))
+	shortName := protocol.HashNames(header.Path)[:8] + "-" + string(baseName[max(len(baseName)-maxFallbackRunes, 0):])
+	names := []string{path.Join(payload, header.Path)}
+	for _, name := range []string{header.Path, shortName} {
+		for _, infix := range []string{formatDigest(header), formatVersion(header)} {
+			extension := path.Ext(name)
+			names = append(names, path.Join(payload, strings.TrimSuffix(name, extension)+infix+extension))
+		}
 	}
-	baseName := []rune(strings.ReplaceAll(path.Base(file.Path), `\`, "_"))
-	shortName := protocol.HashNames(file.Path)[:8] + "-" + string(baseName[max(len(baseName)-maxFallbackRunes, 0):])
-	return []string{path.Join(payload, file.Path), addDigest(file.Path), addDigest(shortName)}
+	return names
+}
+
+func formatDigest(header protocol.Receipt) string { return "." + header.Digest.String()[:16] }
+
+func formatVersion(header protocol.Receipt) string {
+	return formatDigest(header) + header.GetModificationTime().Format(".20060102T150405.999999999Z")
+}
+
+// findFile takes a file with equal content for header's only if it has the same modification time, as a retransmission does.
+// The time in a name outlasts a touch of its file, and a store that drops times.
+func (c *Collector) findFile(ctx context.Context, name string, header protocol.Receipt) (isPresent, isSame bool, err error) {
+	digest, isPresent, err := c.Destination.FindDigest(ctx, name)
+	if isSame = err == nil && isPresent && digest == header.Digest; isSame && !header.GetModificationTime().IsZero() && !strings.Contains(name, formatVersion(header)) {
+		isSame, err = c.Destination.HasModificationTime(ctx, name, header)
+	}
+	return isPresent, isSame, err
 }
 
 // selectName returns the first candidate name that is free, or that has the file.
 func (c *Collector) selectName(ctx context.Context, stream Stream, header protocol.Receipt) (name string, isStored bool, err error) {
 	var errs []error
-	for _, name = range listCandidateNames(stream.Payload, header.File) {
+	for _, name = range listCandidateNames(stream.Payload, header) {
 		if rejection, isRejected := c.rejectedNames.Load(name); isRejected {
 			errs = append(errs, rejection.(error))
 			continue
 		}
-		switch digest, isPresent, err := c.Destination.FindDigest(ctx, name); {
+		switch isPresent, isSame, err := c.findFile(ctx, name, header); {
 		case errors.Is(err, fs.ErrInvalid):
 			errs = append(errs, err)
 		case err != nil:
 			return name, false, &destinationError{cause: err}
-		case !isPresent || digest == header.Digest:
+		case !isPresent || isSame:
 			return name, isPresent, nil
 		default:
-			errs = append(errs, fmt.Errorf("%s exists with other content", c.Destination.GetLocation(name)))
+			errs = append(errs, fmt.Errorf("%s exists with other content or another modification time", c.Destination.GetLocation(name)))
 		}
 	}
 	return name, false, &destinationError{cause: errors.Join(errs...)}
@@ -143,7 +165,7 @@ func (c *Collector) createFile(ctx context.Context, stream Stream, header protoc
 	name, isStored, err := c.selectName(ctx, stream, header)
 	file := StoredFile{File: header.File, Stream: stream, WrittenAt: header.GetWriteTime(), Location: c.Destination.GetLocation(name)}
 	if isStored && c.Origins != nil {
-		if file.OriginID, err = c.Origins.FindOrigin(ctx, name, header); err != nil {
+		if file.OriginID, err = c.Origins.FindOrigin(ctx, name); err != nil {
 			return file, &destinationError{cause: err}
 		}
 	}

@@ -13,8 +13,9 @@ import (
 // groupParts returns the streams of each file that has parts, by offset. Of two copies of a part, the longer is first.
 func (c *Collector) groupParts(streams []Stream) (groups [][]Stream) {
 	type fileKey struct {
-		payload string
-		file    protocol.File
+		payload, transferID string
+		file                protocol.File
+		modifiedAt          int64
 	}
 	indexes := map[fileKey]int{}
 	for _, stream := range streams {
@@ -22,11 +23,16 @@ func (c *Collector) groupParts(streams []Stream) (groups [][]Stream) {
 		if !isPart {
 			continue
 		}
-		key := fileKey{stream.Payload, header.File}
-		if _, isKnown := indexes[key]; !isKnown {
-			indexes[key], groups = len(groups), append(groups, nil)
+		// Release 0.4 gave the parts of one transfer two names if their payload was removed in between.
+		payloadKey, transferKey := fileKey{stream.Payload, "", header.File, header.ModifiedAt}, fileKey{"", header.TransferID, header.File, header.ModifiedAt}
+		index, isKnown := indexes[payloadKey]
+		if !isKnown && header.TransferID != "" {
+			index, isKnown = indexes[transferKey]
 		}
-		groups[indexes[key]] = append(groups[indexes[key]], stream)
+		if !isKnown {
+			index, groups = len(groups), append(groups, nil)
+		}
+		indexes[payloadKey], indexes[transferKey], groups[index] = index, index, append(groups[index], stream)
 	}
 	for _, parts := range groups {
 		slices.SortFunc(parts, func(a, b Stream) int {
