@@ -213,10 +213,12 @@ func TestStoreThatMayNotDeleteOrCopyGetsWholeFiles(t *testing.T) {
 	}
 }
 
-func TestRemovalOfABucketWithPartsIsReported(t *testing.T) {
+func TestRemovalOfABucketWithPartsIsReportedAndLosesNoFile(t *testing.T) {
 	b := startMockBucket(startOutboxCluster(t, 0))
+	var hasTriedJoin atomic.Bool
 	b.intercept.Store(new(func(response http.ResponseWriter, request *http.Request, store http.Handler) {
 		if request.Method == http.MethodPost { // No file can be joined.
+			hasTriedJoin.Store(true)
 			response.WriteHeader(http.StatusInternalServerError)
 		} else {
 			store.ServeHTTP(response, request)
@@ -224,9 +226,13 @@ func TestRemovalOfABucketWithPartsIsReported(t *testing.T) {
 	}))
 	b.addFiles(17 << 20)
 	b.replacePlan(buildContact("gs-01", time.Now(), time.Hour, 10*fastBPS))
-	b.waitForOutboxRemoval("scene-0")
+	waitUntil(b.ctx, t, "the ground has all parts", hasTriedJoin.Load)
 	startChild(t, b.buildCLICommand(b.manifest.OperatorProfile, "bucket", "remove", cluster.DemoCustomer)).requireExitCode(t, 0)
 	b.waitForEvent("the parts", func(event api.Event) bool {
 		return event.Kind == "store_failed" && strings.Contains(event.Reason, "the former bucket s3://imagery")
 	})
+	b.waitForOutboxRemoval("scene-0")
+	if files := b.receiveFiles(); len(files) != 1 {
+		t.Errorf("the inbox has %+v, expected the file that the agent has removed", files)
+	}
 }

@@ -23,6 +23,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file writes and checks a second archive for each release from 0.4 on, whose customer has a bucket.
@@ -104,10 +106,12 @@ func writeGoldenBucketArchive(t *testing.T, path string) {
 	isFailing.Store(true)
 	outbox := filepath.Join(w.getPayloadDirectory("sat-001"), "outbox")
 	w.runPass("sat-001", 10*fastBPS, func() {
-		path := writeFile(t, outbox, "divided.raw", buildGoldenContent("divided.raw", goldenFileBytes))
-		waitUntil(w.ctx, t, "the agent has deleted divided.raw", func() bool {
-			_, err := os.Stat(path)
-			return err != nil
+		writeFile(t, outbox, "divided.raw", buildGoldenContent("divided.raw", goldenFileBytes))
+		waitUntil(w.ctx, t, "the inbox has the other two parts of divided.raw", func() bool {
+			list, _ := w.operator.ListStreams(w.ctx, client.StreamFilter{IsPending: true})
+			return len(slices.DeleteFunc(list.Streams, func(stream api.Stream) bool {
+				return !stream.IsReplyComplete || stream.DevicePort != fleet.DefaultInboxPort
+			})) == 2
 		})
 	})
 	writeFile(t, outbox, "on-board.raw", buildGoldenContent("on-board.raw", goldenFileBytes))
@@ -118,6 +122,19 @@ func writeGoldenBucketArchive(t *testing.T, path string) {
 	}
 	requireSuccess(t, deploy.WriteJSONFile(filepath.Join(w.root, goldenBucketName), bucket))
 	w.writeArchive(path, stopPayload)
+}
+
+// restoreModificationTimes takes them from the agent's records of progress. An archive rounds them, and a file with another time is another file.
+func restoreModificationTimes(t *testing.T, directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, ".passvpn", "partial", "[0-9a-f]*"))
+	for _, path := range paths {
+		var progress struct {
+			File       struct{ Path string }
+			ModifiedAt int64
+		}
+		_, err := wire.Decode(readFile(t, path), &progress)
+		requireSuccess(t, errors.Join(err, os.Chtimes(filepath.Join(directory, "outbox", progress.File.Path), time.Time{}, time.Unix(0, progress.ModifiedAt))))
+	}
 }
 
 func TestGoldenPartsAreJoinedInBucket(t *testing.T) {
@@ -132,6 +149,7 @@ func TestGoldenPartsAreJoinedInBucket(t *testing.T) {
 			store.putObject(object)
 		}
 		store.serveProxy(bucket.Address, func(*http.Request) bool { return true })
+		restoreModificationTimes(d.t, d.getPayloadDirectory("sat-001"))
 		d.startGroundNodes()
 		d.startSpacecraftWithAgent("sat-001")
 		d.openGoldenPasses(golden)

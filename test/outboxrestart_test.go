@@ -74,8 +74,8 @@ func TestRestartedAgentRepeatsNoFileThatTheSpacecraftHasSaved(t *testing.T) {
 	outbox := filepath.Join(directory, "outbox")
 	requireSuccess(t, os.Mkdir(outbox, 0o755))
 	contents := map[string][]byte{"first": generateContent(100), "second": generateContent(200), "whole": generateContent(1 << 20), "parts": generateContent(17 << 20)}
-	for name, content := range contents {
-		writeFile(t, outbox, name, content)
+	for name, content := range contents { // The small files are the oldest, so that no scan divides their batch.
+		requireSuccess(t, os.Chtimes(writeFile(t, outbox, name, content), time.Time{}, time.Unix(int64(len(content)), 0)))
 	}
 	first := f.startObservedAgent(directory)
 	waitUntil(f.ctx, t, "a batch, a file and two parts are saved on board", func() bool { return first.savedCount.Load() == 4 })

@@ -76,7 +76,10 @@ type agent struct {
 	Config
 	clockOffset  clockOffset
 	removalMutex sync.Mutex
-	reserveMutex sync.Mutex
+	// removingNames has the files in a removalDirectory that are being compared.
+	removingNames sync.Map
+	queries       transferQueries
+	reserveMutex  sync.Mutex
 	// earlierContents has a []earlierContent for each streamContent that no outbox has taken.
 	earlierContents sync.Map
 	root            *os.Root

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"crypto/rand"
+	"io/fs"
 	"os"
 	"runtime"
 	"strings"
@@ -40,4 +42,30 @@ func TestLinuxFullDiskCanBeFreed(t *testing.T) {
 	_, err = o.deletePath(protocol.Request{Operation: protocol.OperationDelete, File: protocol.File{Path: "log"}, Version: 1})
 	requireSuccess(t, err)
 	requirePresence(t, o, "log", false)
+}
+
+func TestLinuxDiskWithoutInodesCanBeFreed(t *testing.T) {
+	o, directory := newTestOutbox(t), t.TempDir()
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=8m,nr_inodes=64"); err != nil {
+		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
+	}
+	defer func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) }()
+	var err error
+	o.root, err = os.OpenRoot(directory)
+	requireSuccess(t, err, o.root.MkdirAll(partialDirectory, 0o700), o.root.Mkdir(outboxDirectory, 0o700))
+	defer o.root.Close()
+	o.fillReserve()
+	useAllInodes := func() {
+		for o.root.WriteFile("outbox/"+rand.Text(), nil, 0o600) == nil {
+		}
+	}
+	requireSuccess(t, o.root.WriteFile("log", nil, 0o600))
+	useAllInodes()
+	_, err = o.deletePath(protocol.Request{Operation: protocol.OperationDelete, File: protocol.File{Path: "log"}, Version: 1})
+	requireSuccess(t, err)
+	useAllInodes()
+	sendSettledFiles(t, o, stateSaved, func() {})
+	if names, _ := fs.Glob(o.root.FS(), "outbox/*"); len(names) > 0 {
+		t.Errorf("%d files remain in the outbox, expected none", len(names))
+	}
 }

@@ -26,6 +26,8 @@ const (
 	// delayedRemovalAge is how long a sent file must be unchanged before its removal if its
 	// writer may not have finished: the file is hidden, or open descriptors cannot be detected.
 	delayedRemovalAge = time.Hour
+	// maxTimestampResolution is that of FAT. A write within it may leave a file's times unchanged.
+	maxTimestampResolution = 2 * time.Second
 )
 
 // fileState is the progress of an outboxFile.
@@ -48,6 +50,8 @@ type outboxFile struct {
 	// writtenAt is the modification time, or firstSeenAt if the payload's clock has been set back since.
 	firstSeenAt, writtenAt time.Time
 	confirmedBytes         atomic.Int64
+	// isReplaced says that its name has a later version, to which the record of the progress now belongs.
+	isReplaced atomic.Bool
 	// transferID belongs to the writer. It is that of the parts that were sent last.
 	transferID string
 
@@ -57,8 +61,19 @@ type outboxFile struct {
 	info  fs.FileInfo
 	// digest is that of the content that was sent.
 	digest protocol.Digest
+	// transfer has its streams, once they are confirmed.
+	transfer protocol.Transfer
+	// mutex also guards the fields from here to isQueried. isWritten says, with fileSending, that all of it has left the agent.
+	isWritten bool
+	// isRacy says that it was read within maxTimestampResolution of firstSeenAt, and has not been compared since.
+	isRacy bool
+	// confirmedAt is the time of the scan before the ground last confirmed all of it, or zero. isQueried says that a query is in progress.
+	confirmedAt time.Time
+	isQueried   bool
 	// removalAge is for how long a confirmed file must have been seen unchanged.
 	removalAge time.Duration
+	// isFailureLogged says that its removal has failed.
+	isFailureLogged bool
 	// hasEarlierStream says that an earlier agent has sent it, so it expires only after a transfer has awaited that receipt.
 	hasEarlierStream bool
 	// mayHaveArrived says that the gateways may have saved it without a confirmation: it is older than this process, or a transfer has ended with errInDoubt.
@@ -80,6 +95,13 @@ func (f *outboxFile) changeState(from, to fileState) bool {
 	}
 	f.state = to
 	return true
+}
+
+// markWritten lets the scan take a change of the file for its next version, instead of a failure of this transfer.
+func (f *outboxFile) markWritten() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isWritten = true
 }
 
 // compareFiles gives the order of sending within a priority: the oldest first, and then those of rules for the newest first.
@@ -104,6 +126,8 @@ type outboxScan struct {
 	due []*outboxFile
 	// expired has the files whose lifetime has ended, and kept also the confirmed ones.
 	expired, kept []*outboxFile
+	// stale has the confirmed files whose removal needs a query.
+	stale []*outboxFile
 	// waitingCount, waitingBytes and the two times describe the files that are neither confirmed nor expired.
 	waitingCount, waitingBytes    int64
 	oldestWrittenAt, oldestSeenAt time.Time
@@ -209,7 +233,7 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 			return
 		}
 		file := previous.files[name]
-		if file == nil || !o.refreshFileInfo(file, info) {
+		if file == nil || !o.refreshFileInfo(file, info, now) {
 			file = &outboxFile{name: name, rule: o.findRule(name), size: info.Size(), info: info, firstSeenAt: now, writtenAt: info.ModTime()}
 			if file.writtenAt.After(now) {
 				file.writtenAt = now
@@ -239,8 +263,10 @@ func (o *outbox) addFile(scan *outboxScan, file *outboxFile) {
 	defer file.mutex.Unlock()
 	scan.files[file.name] = file
 	switch seenFor := scan.time.Sub(file.firstSeenAt); {
+	case file.state == fileConfirmed && seenFor >= file.removalAge && !file.isConfirmationCurrent(scan.time):
+		scan.stale = append(scan.stale, file)
 	case file.state == fileConfirmed && seenFor >= file.removalAge:
-		if o.removeFile(file) {
+		if !o.removeFile(file) {
 			delete(scan.files, file.name) // A later file can have the same inode, size and modification time.
 			return
 		}
@@ -267,21 +293,26 @@ func (o *outbox) addFile(scan *outboxScan, file *outboxFile) {
 	}
 }
 
-// refreshFileInfo returns false if latest is another version of a file that is not being sent.
-// A new ctime may come from chmod or from another hard link, so for a confirmed file the digest decides.
-func (o *outbox) refreshFileInfo(file *outboxFile, latest fs.FileInfo) bool {
+// refreshFileInfo returns false if latest is another version of a file that is not being written.
+// A new ctime may come from chmod or from another hard link, and a write may leave it unchanged, so for a sent file the digest decides.
+func (o *outbox) refreshFileInfo(file *outboxFile, latest fs.FileInfo, now time.Time) bool {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	switch {
-	case file.state == fileSending:
-	case !isUnchangedExceptCtime(file.info, latest),
-		file.state == fileConfirmed && getChangeTime(file.info) != getChangeTime(latest) && !o.hasDigest(file.name, file.digest):
-		file.state = fileIdle
-		return false
-	case getChangeTime(file.info) != getChangeTime(latest):
-		file.info = latest
+	if file.state == fileSending && !file.isWritten {
+		return true
 	}
-	return true
+	hasNewCtime, isRecheckDue := getChangeTime(file.info) != getChangeTime(latest), file.isRacy && now.Sub(file.firstSeenAt) > maxTimestampResolution
+	isSent := file.state == fileSending || file.state == fileConfirmed
+	if isUnchangedExceptCtime(file.info, latest) && (!isSent || !hasNewCtime && !isRecheckDue || !errors.Is(o.checkDigest(file.name, file.digest), errChanged)) {
+		if file.isRacy = file.isRacy && !isRecheckDue; hasNewCtime {
+			file.info = latest
+		}
+		return true
+	}
+	if file.isReplaced.Store(true); file.state != fileSending {
+		file.state = fileIdle
+	}
+	return false
 }
 
 // walkOutbox visits each file of the priority, and with an error each entry that cannot be sent.
@@ -336,13 +367,16 @@ func (o *outbox) findRemovalAge(name string) time.Duration {
 	return o.OutboxSettleTime
 }
 
-func (o *outbox) removeFile(file *outboxFile) (isRemoved bool) {
+// removeFile returns true if the version that was sent is still in the outbox.
+func (o *outbox) removeFile(file *outboxFile) (isKept bool) {
 	if file.size > partBytes {
 		_ = o.root.Remove(getProgressName(file.name))
 	}
 	err := o.removeIfUnchanged(file.name, file.info, file.digest)
-	if err != nil {
-		o.Logger.Debug("outbox file is kept", "path", file.name, "error", err)
+	isKept = err != nil && !errors.Is(err, errChanged)
+	if isKept && !file.isFailureLogged {
+		file.isFailureLogged = true
+		o.Logger.Warn("a sent outbox file cannot be removed yet", "path", file.name, "error", err)
 	}
-	return err == nil
+	return isKept
 }

@@ -29,6 +29,36 @@ func (*recordedConnection) LocalAddr() net.Addr              { return &net.TCPAd
 func (*recordedConnection) CloseWrite() error                { return nil }
 func (*recordedConnection) Close() error                     { return nil }
 
+// queryConnection gives each transfer of a query the same state.
+type queryConnection struct {
+	recordedConnection
+	state  protocol.TransferState
+	answer io.Reader
+}
+
+func (c *queryConnection) Read(buffer []byte) (int, error) {
+	if c.answer == nil {
+		transfers, err := protocol.ReadTransferMessage[protocol.Transfer](&c.written)
+		if err != nil {
+			return 0, err
+		}
+		c.answer = bytes.NewReader(protocol.EncodeTransferMessage(slices.Repeat([]protocol.TransferState{c.state}, len(transfers))))
+	}
+	return c.answer.Read(buffer)
+}
+
+var stateSaved = protocol.TransferState{IsSaved: true}
+
+// setDialer has connect open the streams with files. Each query gets state.
+func setDialer(o *outbox, state protocol.TransferState, connect func() net.Conn) {
+	o.Dial = func(_ context.Context, address netip.AddrPort) (net.Conn, error) {
+		if address.Port() == fleet.InboxReportPort.Encode() {
+			return &queryConnection{state: state}, nil
+		}
+		return connect(), nil
+	}
+}
+
 func newTestOutbox(t *testing.T) *outbox {
 	t.Helper()
 	o := newOutbox(newOutboxAgent(t), fleet.PriorityNormal)
@@ -44,13 +74,13 @@ func newTestOutbox(t *testing.T) *outbox {
 func sendAt(t *testing.T, o *outbox, elapsed time.Duration, confirmedCount int) (headers []protocol.Receipt) {
 	t.Helper()
 	var connections []*recordedConnection
-	o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+	setDialer(o, stateSaved, func() net.Conn {
 		connection := &recordedConnection{readErr: io.EOF}
 		if connections = append(connections, connection); len(connections) > confirmedCount {
 			connection.readErr = net.ErrClosed
 		}
-		return connection, nil
-	}
+		return connection
+	})
 	ctx, cancel := context.WithCancel(t.Context())
 	o.sendFiles(ctx, o.scanFiles(time.Unix(0, 0).Add(elapsed)))
 	cancel()
@@ -103,6 +133,8 @@ func TestNestedHiddenFileIsSentOnceAndRemovedLater(t *testing.T) {
 	}
 	requirePresence(t, o, "outbox/day/.zarray", true)
 	sendAt(t, o, delayedRemovalAge, 9)
+	requirePresence(t, o, "outbox/day/.zarray", true) // That scan only starts the query.
+	sendAt(t, o, delayedRemovalAge+time.Second, 9)
 	requirePresence(t, o, "outbox/day/.zarray", false)
 }
 

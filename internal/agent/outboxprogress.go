@@ -19,10 +19,15 @@ import (
 // outboxProgress is the record of a file's confirmed parts.
 type outboxProgress struct {
 	File protocol.File
-	// ModifiedAt and StartedAt are in Unix nanoseconds.
-	ModifiedAt, StartedAt int64
-	ConfirmedOffsets      []int64
-	// Generation is the inbox's answer to each of those parts. See fleet.EncodeInboxAnswer.
+	// ModifiedAt is in Unix nanoseconds.
+	ModifiedAt       int64
+	ConfirmedOffsets []int64
+	// Streams has the stream of each of those parts, except in a record of release 0.4.
+	Streams map[int64]protocol.StreamKey `cbor:",omitempty"`
+	// RequiresKeys says that a part without a key was missing. Another without one would be too, and is not sent.
+	RequiresKeys bool `cbor:",omitempty"`
+	// StartedAt and Generation have no effect. A record of release 0.4 has them.
+	StartedAt  int64  `cbor:",omitempty"`
 	Generation string `cbor:",omitempty"`
 	TransferID string `cbor:",omitempty"`
 	// IsExpedited is that of the parts. The ground joins expedited parts apart from others.
@@ -35,14 +40,13 @@ func getProgressName(name string) string {
 	return path.Join(partialDirectory, protocol.HashNames(outboxDirectory, name))
 }
 
-// loadProgress drops the record of other content, and one that is old enough for the inbox to expire its first parts soon.
+// loadProgress drops the record of other content.
 func (o *outbox) loadProgress(ctx context.Context, name string, header protocol.Receipt) (progress outboxProgress) {
 	err := o.loadRecord(getProgressName(name), &progress)
 	isExpedited := o.priority == fleet.PriorityExpedited
-	if err != nil || progress.File != header.File || progress.IsExpedited != isExpedited ||
-		progress.ModifiedAt != header.ModifiedAt || time.Since(time.Unix(0, progress.StartedAt)).Abs() > partialRetention {
+	if err != nil || progress.File != header.File || progress.IsExpedited != isExpedited || progress.ModifiedAt != header.ModifiedAt {
 		o.dropProgress(ctx, name)
-		return outboxProgress{File: header.File, ModifiedAt: header.ModifiedAt, StartedAt: time.Now().UnixNano(), TransferID: rand.Text(), IsExpedited: isExpedited, isNew: true}
+		return outboxProgress{File: header.File, ModifiedAt: header.ModifiedAt, TransferID: rand.Text(), IsExpedited: isExpedited, isNew: true}
 	}
 	return progress
 }
@@ -97,6 +101,8 @@ type keptFile struct {
 	ModifiedAt int64
 	// Age is for how long agents have seen the file unchanged.
 	Age time.Duration
+	// Transfer has no streams in a record of release 0.4.
+	Transfer protocol.Transfer `cbor:",omitzero"`
 	// EndedLifetime, unless 0, is the lifetime with which the file has expired. It then has no Digest.
 	EndedLifetime time.Duration `cbor:",omitempty"`
 }
@@ -110,7 +116,7 @@ func (o *outbox) restoreState(file *outboxFile, record keptFile) {
 			file.state = fileReported
 		}
 	case o.hasDigest(file.name, record.Digest):
-		file.state, file.digest, file.removalAge = fileConfirmed, record.Digest, o.findRemovalAge(file.name)
+		file.state, file.digest, file.transfer, file.removalAge = fileConfirmed, record.Digest, record.Transfer, o.findRemovalAge(file.name)
 		file.firstSeenAt = file.firstSeenAt.Add(-record.Age)
 	}
 }
@@ -123,7 +129,10 @@ func (o *outbox) saveKeptFiles(scan *outboxScan) {
 	}
 	record := map[string]keptFile{}
 	for _, file := range files {
-		kept := keptFile{Digest: file.digest, ModifiedAt: file.info.ModTime().UnixNano(), Age: scan.time.Sub(file.firstSeenAt)}
+		if state := file.getState(); state != fileConfirmed && state != fileReported {
+			continue // A query has just found it missing.
+		}
+		kept := keptFile{Digest: file.digest, Transfer: file.transfer, ModifiedAt: file.info.ModTime().UnixNano(), Age: scan.time.Sub(file.firstSeenAt)}
 		if file.getState() == fileReported {
 			kept = keptFile{ModifiedAt: kept.ModifiedAt, EndedLifetime: file.rule.lifetime}
 		}

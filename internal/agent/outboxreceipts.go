@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -28,8 +29,9 @@ const (
 )
 
 var (
-	errNoReceipt = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
-	errInDoubt   = errors.New("the gateways may have saved the stream")
+	errNoReceipt   = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
+	errInDoubt     = errors.New("the gateways may have saved the stream")
+	errNoStreamKey = fmt.Errorf("the spacecraft does not name the stream; UDP to %s must be allowed, and no NAT may change the agent's source ports", fleet.TimeAddress)
 )
 
 // streamContent identifies a whole file, or with TransferID one part.
@@ -89,15 +91,18 @@ func (a *agent) queryReceipts(query receipt.Query) (answer receipt.Answer, err e
 	return answer, err
 }
 
-// recordStream saves a streamRecord. It returns the zero key if the spacecraft does not name the stream of connection.
-func (a *agent) recordStream(connection net.Conn, inboxPort uint16, contents []sentContent) receipt.Key {
+// findStreamKey returns the zero key if the spacecraft does not name the stream of connection.
+func (a *agent) findStreamKey(connection net.Conn, inboxPort fleet.InboxPort) receipt.Key {
 	source, _ := netip.ParseAddrPort(connection.LocalAddr().String()) // Port 0 has no stream.
-	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort})
-	if err != nil || answer.Key.Number == 0 {
+	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort.Encode()})
+	if err != nil {
 		return receipt.Key{}
 	}
-	a.saveRecord(getStreamRecordName(answer.Key), streamRecord{answer.Key, contents})
 	return answer.Key
+}
+
+func convertStreamKey(key receipt.Key) protocol.StreamKey {
+	return protocol.StreamKey{Number: key.Number, Port: key.Port}
 }
 
 // isStreamUnsent reports whether the spacecraft says that the end of a stream never left it.
@@ -197,8 +202,8 @@ func (a *agent) takeEarlierContents(content streamContent) []earlierContent {
 	return candidates
 }
 
-// awaitEarlierStream is sendStream for a stream that the spacecraft has already. onConfirmed may be nil.
-func (o *outbox) awaitEarlierStream(ctx context.Context, stream *earlierStream, onConfirmed func(answer []byte)) confirmation {
+// awaitEarlierStream is sendStream for a stream that the spacecraft has already. Its record lasts until onConfirmed has returned the result.
+func (o *outbox) awaitEarlierStream(ctx context.Context, stream *earlierStream, onConfirmed func(protocol.StreamKey) error) confirmation {
 	result := make(confirmation, 1)
 	o.confirmations.Go(func() {
 		select {
@@ -211,11 +216,11 @@ func (o *outbox) awaitEarlierStream(ctx context.Context, stream *earlierStream, 
 			result <- errNoReceipt
 			return
 		}
-		if onConfirmed != nil {
-			onConfirmed(stream.receipt.InboxAnswer)
+		err := onConfirmed(convertStreamKey(stream.key))
+		if err == nil || ctx.Err() == nil {
+			_ = o.root.Remove(getStreamRecordName(stream.key)) // Otherwise it lasts for partialRetention.
 		}
-		_ = o.root.Remove(getStreamRecordName(stream.key)) // Otherwise it lasts for partialRetention.
-		result <- nil
+		result <- err
 	})
 	return result
 }
@@ -232,11 +237,16 @@ func (o *outbox) adoptFiles(ctx context.Context, scan *outboxScan) {
 		if index := slices.IndexFunc(candidates, func(earlier earlierContent) bool { return o.hasDigest(file.name, earlier.digest) }); index >= 0 {
 			earlier := candidates[index]
 			file.digest, adopted[earlier.stream] = earlier.digest, append(adopted[earlier.stream], file)
+			file.transfer = protocol.Transfer{Streams: []protocol.StreamKey{convertStreamKey(earlier.stream.key)}}
+			file.markWritten()
 		} else {
 			file.changeState(fileSending, fileIdle) // The next scan checks its lifetime.
 		}
 	}
 	for stream, files := range adopted {
-		o.finishTransfer(ctx, o.awaitEarlierStream(ctx, stream, nil).waitForResult, files...)
+		o.finishTransfer(ctx, o.awaitEarlierStream(ctx, stream, func(protocol.StreamKey) error {
+			_, err := o.findMissingStreams(ctx, files[0].transfer)
+			return err
+		}).waitForResult, files...)
 	}
 }

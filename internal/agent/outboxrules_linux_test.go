@@ -125,9 +125,7 @@ func TestRestartedAgentExpiresOnlyFilesThatTheGatewaysLack(t *testing.T) {
 				o.confirmations.Wait()
 				return scan
 			}
-			o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
-				return &recordedConnection{readErr: net.ErrClosed}, nil
-			}
+			setDialer(o, stateSaved, func() net.Conn { return &recordedConnection{readErr: net.ErrClosed} })
 			sendAfter(0)
 			file := sendAfter(time.Minute).files[name]
 			earlier := &earlierStream{isSettled: make(chan struct{})}

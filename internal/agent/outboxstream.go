@@ -50,8 +50,10 @@ type outboxStream struct {
 	listContents func() []sentContent
 	// onWritten, unless nil, is called once: with nil if write's bytes have left the agent, and otherwise with the cause.
 	onWritten func(error)
-	// onConfirmed, unless nil, gets the bytes before the inbox's FIN, which confirms the stream.
-	onConfirmed func(answer []byte)
+	// onConfirmed, unless nil, is called after the inbox's FIN.
+	onConfirmed func(protocol.StreamKey)
+	// isPart has the key requested before the write, when the stream cannot have ended. With requiresKey, nothing is written without it.
+	isPart, requiresKey bool
 }
 
 // sendStream returns once the stream is connected, and writes it in the background. So streams keep their order on the spacecraft.
@@ -62,11 +64,19 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 	previous, written := o.lastWritten, make(chan struct{})
 	o.lastWritten = written
 	o.confirmations.Go(func() {
+		var key receipt.Key
 		if err == nil {
 			defer func() { <-o.streamSlots }()
 			defer connection.Close()
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-			err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
+			if stream.isPart {
+				key = o.findStreamKey(connection, stream.port)
+			}
+			if stream.requiresKey && key.Number == 0 {
+				err = errNoStreamKey
+			} else {
+				err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
+			}
 		}
 		var contents []sentContent
 		if err == nil && stream.listContents != nil {
@@ -76,7 +86,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			stream.onWritten(err)
 		}
 		if <-o.writeSlots; err == nil {
-			err = o.readConfirmation(ctx, connection, stream, contents)
+			err = o.readConfirmation(ctx, connection, stream, key, contents)
 		}
 		result <- err
 	})
@@ -84,14 +94,16 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 }
 
 // readConfirmation leaves a streamRecord if ctx ends first.
-func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, contents []sentContent) error {
-	var key receipt.Key
-	if len(contents) > 0 {
-		key = o.recordStream(connection, stream.port.Encode(), contents)
+func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, contents []sentContent) error {
+	if len(contents) > 0 && key.Number == 0 {
+		key = o.findStreamKey(connection, stream.port)
 	}
-	answer, err := io.ReadAll(connection)
+	if key.Number != 0 {
+		o.saveRecord(getStreamRecordName(key), streamRecord{key, contents})
+	}
+	_, err := io.Copy(io.Discard, connection)
 	if err == nil && stream.onConfirmed != nil {
-		stream.onConfirmed(answer)
+		stream.onConfirmed(convertStreamKey(key))
 	}
 	if key.Number != 0 && (err == nil || ctx.Err() == nil) {
 		_ = o.root.Remove(getStreamRecordName(key)) // Otherwise it lasts for partialRetention.
@@ -165,7 +177,14 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 		}
 		return contents
 	}
-	result := o.sendStream(ctx, outboxStream{port: port, listContents: listContents, onWritten: func(error) { close(written) }, write: func(output io.Writer) error {
+	var transfer protocol.Transfer
+	var writeErr error
+	onConfirmed := func(key protocol.StreamKey) { transfer.Streams = []protocol.StreamKey{key} }
+	onWritten := func(err error) {
+		writeErr = err
+		close(written)
+	}
+	result := o.sendStream(ctx, outboxStream{port: port, listContents: listContents, onWritten: onWritten, onConfirmed: onConfirmed, write: func(output io.Writer) error {
 		return o.sendBatch(output, protocol.Receipt{OutboxHeader: header}, func(addFile addFileFunc) {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
@@ -180,13 +199,20 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 		for _, file := range files {
 			if err := failures[file]; err != nil {
 				o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
-			} else {
-				sentFiles = append(sentFiles, file)
+			} else if sentFiles = append(sentFiles, file); writeErr == nil {
+				file.markWritten()
 			}
 		}
-		if len(sentFiles) > 0 {
-			o.finishTransfer(ctx, result.waitForResult, sentFiles...)
+		if len(sentFiles) == 0 {
+			return
 		}
+		o.finishTransfer(ctx, func() error {
+			err := result.waitForResult()
+			for _, file := range sentFiles {
+				file.transfer = transfer
+			}
+			return err
+		}, sentFiles...)
 	})
 }
 
@@ -205,7 +231,7 @@ type partedTransfer struct {
 	writeErr error
 }
 
-// sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have saved all parts.
+// sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have all parts at once.
 func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForConfirmation func() error) {
 	content, err := protocol.OpenForReading(o.root, file.name)
 	if err != nil {
@@ -229,16 +255,25 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 			t.startPart(ctx, header, parts[:index+1])
 		}
 	}
-	return func() error { return t.waitForParts(len(parts)) }
+	return func() error { return t.waitForParts(ctx, len(parts)) }
 }
 
 // startPart sends the last of parts, which starts at header.Offset.
 func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
-	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(answer []byte) { t.confirmPart(header.Offset, answer) }}
+	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(key protocol.StreamKey) { t.confirmPart(header.Offset, key) }}
+	stream.isPart, stream.requiresKey = header.Status == protocol.StatusPart, t.progress.RequiresKeys
 	content := t.file.describeContent(header.TransferID, header.Offset)
 	for _, earlier := range t.takeEarlierContents(content) {
 		if earlier.digest == header.Digest {
-			t.streams = append(t.streams, t.awaitEarlierStream(ctx, earlier.stream, stream.onConfirmed))
+			t.streams = append(t.streams, t.awaitEarlierStream(ctx, earlier.stream, func(key protocol.StreamKey) (err error) {
+				if !stream.isPart {
+					_, err = t.findMissingStreams(ctx, protocol.Transfer{Streams: []protocol.StreamKey{key}})
+				}
+				if err == nil {
+					stream.onConfirmed(key)
+				}
+				return err
+			}))
 			return
 		}
 	}
@@ -267,15 +302,20 @@ func (t *partedTransfer) addWriteError(err error) error {
 	return t.writeErr
 }
 
-func (t *partedTransfer) confirmPart(offset int64, answer []byte) {
+func (t *partedTransfer) confirmPart(offset int64, key protocol.StreamKey) {
+	t.updateProgress(func(progress *outboxProgress) {
+		if progress.Streams == nil {
+			progress.Streams = map[int64]protocol.StreamKey{}
+		}
+		progress.ConfirmedOffsets, progress.Streams[offset] = append(progress.ConfirmedOffsets, offset), key
+	})
+}
+
+func (t *partedTransfer) updateProgress(change func(*outboxProgress)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	progress := &t.progress
-	if progress.Generation != string(answer) { // A restore or a recovery override may have lost the earlier parts.
-		progress.Generation, progress.ConfirmedOffsets = string(answer), nil
-	}
-	if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
-		t.saveProgress(t.file.name, *progress)
+	if change(&t.progress); t.progress.File.Bytes > partBytes && !t.file.isReplaced.Load() {
+		t.saveProgress(t.file.name, t.progress)
 	}
 	t.updateConfirmedBytes()
 }
@@ -284,12 +324,13 @@ func (t *partedTransfer) updateConfirmedBytes() {
 	t.file.confirmedBytes.Store(min(int64(len(t.progress.ConfirmedOffsets))*partBytes, t.file.size))
 }
 
-func (t *partedTransfer) waitForParts(partCount int) (streamErr error) {
+func (t *partedTransfer) waitForParts(ctx context.Context, partCount int) (streamErr error) {
 	t.writes.Wait()
 	_ = t.content.Close() // It was only read.
 	writeErr := t.addWriteError(nil)
 	if writeErr == nil {
 		t.unfinishedTransfers.Delete(t.file.name)
+		t.file.markWritten()
 	} else if t.progress.isNew && t.progress.File.Bytes > partBytes {
 		t.unfinishedTransfers.Store(t.file.name, t.progress.TransferID)
 	}
@@ -298,10 +339,16 @@ func (t *partedTransfer) waitForParts(partCount int) (streamErr error) {
 			streamErr = err
 		}
 	}
-	if len(t.progress.ConfirmedOffsets) < partCount {
-		return cmp.Or(streamErr, writeErr, fmt.Errorf("%w, or lost its earlier parts in a restore or a recovery override", errInDoubt))
+	switch err := cmp.Or(streamErr, writeErr); {
+	case err != nil || t.file.isReplaced.Load():
+		return err
+	case len(t.progress.ConfirmedOffsets) < partCount:
+		return fmt.Errorf("%d parts are confirmed, expected %d", len(t.progress.ConfirmedOffsets), partCount)
+	case partCount > 1:
+		return t.confirmWholeFile(ctx)
 	}
-	return cmp.Or(streamErr, writeErr)
+	t.file.transfer = protocol.Transfer{Streams: []protocol.StreamKey{t.progress.Streams[0]}}
+	return nil
 }
 
 // sendPart withholds the last byte of a file that has changed, so that the ground discards the part.

@@ -47,6 +47,7 @@ type fileBatch struct {
 func (o *outbox) sendFiles(ctx context.Context, scan *outboxScan) {
 	o.dropEndedTransfers(ctx, scan)
 	o.adoptFiles(ctx, scan)
+	o.renewConfirmations(ctx, scan)
 	maxSmallBytes, batchBytes, isFilling := int64(protocol.MaxSmallFileBytes), int64(smallBatchBytes), false
 	batches, streamCount := map[fileRule]*fileBatch{}, 0
 	for _, file := range scan.due {
@@ -102,7 +103,9 @@ func (o *outbox) claimFile(ctx context.Context, file *outboxFile, scan *outboxSc
 	if ctx.Err() != nil || !file.changeState(fileDue, fileSending) {
 		return false
 	}
-	file.hasEarlierStream = false
+	file.mutex.Lock()
+	file.hasEarlierStream, file.isRacy = false, scan.time.Sub(file.firstSeenAt) <= maxTimestampResolution
+	file.mutex.Unlock()
 	isOpen, err := o.isOpenForWriting(file.name)
 	_, isUnreadable := errors.AsType[*fs.PathError](err)
 	switch {
@@ -138,19 +141,25 @@ func (o *outbox) dropEndedTransfers(ctx context.Context, scan *outboxScan) {
 func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() error, files ...*outboxFile) {
 	o.confirmations.Go(func() {
 		err := waitForConfirmation()
+		confirmedAt := o.latestScan.Load().time
 		if err != nil && ctx.Err() == nil {
 			o.Logger.Warn("outbox files are not confirmed", "first_path", files[0].name, "file_count", len(files), "error", err)
 			_ = sleep.For(ctx, outboxRetryDelay)
 		}
 		for _, file := range files {
+			file.mutex.Lock()
+			file.isWritten = false // The scan now leaves the file to this goroutine.
+			file.mutex.Unlock()
 			state := fileIdle
 			file.mayHaveArrived = file.mayHaveArrived || errors.Is(err, errInDoubt)
-			if err == nil {
-				if file.removalAge = o.findRemovalAge(file.name); o.latestScan.Load().time.Sub(file.firstSeenAt) < file.removalAge || !o.removeFile(file) {
+			if err == nil && !file.isReplaced.Load() {
+				if file.removalAge = o.findRemovalAge(file.name); o.latestScan.Load().time.Sub(file.firstSeenAt) < file.removalAge || o.removeFile(file) {
 					state = fileConfirmed
 				}
 			}
-			file.changeState(fileSending, state)
+			file.mutex.Lock()
+			file.state, file.confirmedAt = state, confirmedAt
+			file.mutex.Unlock()
 		}
 	})
 }

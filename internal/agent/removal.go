@@ -15,12 +15,25 @@ import (
 // removalDirectory holds a file, beside its name, between its transfer and its removal.
 const removalDirectory = ".passvpn-removing"
 
+var (
+	errChanged        = errors.New("the file no longer has the content that was sent")
+	errOpenForWriting = errors.New("the file is open for writing")
+)
+
 func (a *agent) hasDigest(name string, expected protocol.Digest) bool {
+	return a.checkDigest(name, expected) == nil
+}
+
+// checkDigest fails with errChanged for other content.
+func (a *agent) checkDigest(name string, expected protocol.Digest) error {
 	file, receipt, err := a.openDownload(protocol.Request{File: protocol.File{Path: name}})
-	if err == nil {
-		_ = file.Close()
+	if err != nil {
+		return err
 	}
-	return err == nil && receipt.Digest == expected
+	if _ = file.Close(); receipt.Digest != expected {
+		return errChanged
+	}
+	return nil
 }
 
 // isUnchangedExceptCtime does not prove equal content, because a writer can set the modification time back.
@@ -38,35 +51,39 @@ func (a *agent) isOpenForWriting(name string) (bool, error) {
 	return hasWriter(file)
 }
 
-// removeIfUnchanged renames the file before it compares it with sent, because a
-// writer may rename a new file over name at any moment. If the ctime had changed before that, it also compares sentDigest.
+// removeIfUnchanged renames the file before it compares it with sent, because a writer may rename a new file over name at any moment.
+// Only the digest proves equal content: a file system's times can be too coarse to show a write.
 func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest protocol.Digest) error {
-	var hasNewCtime bool
 	var detectionErr error
-	hasChanged := func(currentName string) bool {
+	checkFile := func(currentName string) error {
 		var isOpen bool
 		isOpen, detectionErr = a.isOpenForWriting(currentName)
 		latest, err := a.root.Lstat(currentName)
-		hasNewCtime = err == nil && getChangeTime(latest) != getChangeTime(sent)
-		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isUnchangedExceptCtime(sent, latest))
+		switch {
+		case err == nil && !isUnchangedExceptCtime(sent, latest):
+			return errChanged
+		case isOpen:
+			return errOpenForWriting
+		}
+		return err
 	}
-	errChanged := fmt.Errorf("%s changed during its transfer", name)
 	directory := path.Join(path.Dir(name), removalDirectory)
-	defer a.restoreFiles(directory)
-	a.removalMutex.Lock()
-	defer a.removalMutex.Unlock()
-	if hasChanged(name) {
-		return errChanged
-	}
 	movedName := path.Join(directory, path.Base(name))
-	moveFile := func() error { return cmp.Or(a.root.MkdirAll(directory, 0o700), a.root.Rename(name, movedName)) }
-	if err := a.runWithReserve(moveFile); errors.Is(err, fs.ErrNotExist) {
+	defer a.restoreFiles(directory)
+	err := checkFile(name)
+	if err == nil {
+		err = a.moveForRemoval(name, movedName)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if hasNewCtime && !a.hasDigest(movedName, sentDigest) || hasChanged(movedName) {
-		return errChanged
+	defer a.removingNames.Delete(movedName)
+	if err := a.checkDigest(movedName, sentDigest); err != nil {
+		return err
+	} else if err := checkFile(movedName); err != nil {
+		return err
 	}
 	if detectionErr != nil {
 		return a.keepSentFile(movedName, name, sent)
@@ -74,13 +91,32 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest prot
 	return a.root.Remove(movedName)
 }
 
-// restoreFiles empties a removalDirectory.
+// moveForRemoval adds movedName to removingNames, unless it fails.
+func (a *agent) moveForRemoval(name, movedName string) error {
+	a.removalMutex.Lock()
+	defer a.removalMutex.Unlock()
+	if _, err := a.root.Lstat(movedName); err == nil {
+		return fmt.Errorf("an earlier version is still at %s", movedName)
+	}
+	err := a.runWithReserve(func() error {
+		return cmp.Or(a.root.MkdirAll(path.Dir(movedName), 0o700), a.root.Rename(name, movedName))
+	})
+	if err == nil {
+		a.removingNames.Store(movedName, nil)
+	}
+	return err
+}
+
+// restoreFiles empties a removalDirectory, except for removingNames.
 func (a *agent) restoreFiles(directory string) {
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
 	entries, _ := fs.ReadDir(rawNameFS{a.root}, directory) // After any error, the next scan tries again.
 	for _, entry := range entries {
-		_ = a.restoreFile(path.Join(directory, entry.Name()), path.Join(path.Dir(directory), entry.Name()))
+		movedName := path.Join(directory, entry.Name())
+		if _, isRemoving := a.removingNames.Load(movedName); !isRemoving {
+			_ = a.restoreFile(movedName, path.Join(path.Dir(directory), entry.Name()))
+		}
 	}
 	_ = a.root.Remove(directory)
 }

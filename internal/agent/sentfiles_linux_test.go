@@ -35,7 +35,7 @@ func createForeignFile(t *testing.T, o *outbox, name string, byteCount int) *os.
 func TestLinuxUndetectedWriterLosesNoByte(t *testing.T) {
 	o := newTestOutbox(t)
 	file := createForeignFile(t, o, "outbox/day/.log", 1<<20)
-	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge} {
+	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge} {
 		sendAt(t, o, elapsed, 9)
 	}
 	requirePresence(t, o, "outbox/day/.log", false)
@@ -61,7 +61,7 @@ func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
 		name := fmt.Sprint("outbox/day/.", index)
 		requireSuccess(t, createForeignFile(t, o, name, 1<<20).Close(), root.Chtimes(name, time.Time{}, time.Unix(int64(8-index), 0)))
 	}
-	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, 2 * delayedRemovalAge, 3 * delayedRemovalAge} {
+	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge, 2 * delayedRemovalAge, 3 * delayedRemovalAge} {
 		sendAt(t, o, elapsed, 9)
 	}
 	directories, _ := fs.ReadDir(root.FS(), sentDirectory)

@@ -141,6 +141,9 @@ type EndLink struct{}
 // ScheduleInbox sets the schedule of a stream to the inbox.
 type ScheduleInbox struct{ Schedule InboxSchedule }
 
+// RenewInbox starts the retention of a complete inbox stream again. Any other stream gives FailureConflict.
+type RenewInbox struct{}
+
 // SetCarrier sets Inbound.Carrier.
 type SetCarrier struct{ Carrier passlog.Carrier }
 

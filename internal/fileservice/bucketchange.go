@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
 )
 
 // maxConcurrentPartChecks lets a customer with many spacecraft be checked within accessCheckTimeout.
@@ -21,27 +22,41 @@ func openPartStore(store *bucket.Bucket, scope recordtable.RecordScope) bucket.P
 }
 
 // CheckBucketChange fails if the customer's bucket has parts of incomplete files that next lacks, since those are the only copies.
+// Otherwise no further part goes there for fenceDuration, in which the caller must commit the change.
 // It accepts the change if the present store refuses the listing, as after its key was revoked.
 func (s *Service) CheckBucketChange(ctx context.Context, registry *fleet.Registry, customer *fleet.Customer, next fleet.Bucket) error {
 	previous := customer.Bucket
 	if previous.URL == "" || previous.URL == next.URL && previous.Endpoint == next.Endpoint {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
-	defer cancel()
-	scopes := map[recordtable.RecordScope]bool{}
+	recorders := map[fleet.SpacecraftID]exportRecorder{}
 	for _, payload := range registry.ListCustomerPayloads(customer.ID) {
-		scopes[recordtable.RecordScope{Customer: customer.ID, Spacecraft: payload.Spacecraft}] = true
+		scope := recordtable.RecordScope{Customer: customer.ID, Spacecraft: payload.Spacecraft}
+		recorders[payload.Spacecraft] = s.newRecorder(leadertask.Key{Scope: scope, Bucket: previous}, inbox.LaneRoutine)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentPartChecks)
-	for scope := range scopes {
-		group.Go(func() error { return s.checkPartsAreCopied(ctx, previous, next, scope) })
+	visitScopes := func(ctx context.Context, visit func(context.Context, exportRecorder) error) error {
+		ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
+		defer cancel()
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentPartChecks)
+		for _, recorder := range recorders {
+			group.Go(func() error { return visit(ctx, recorder) })
+		}
+		return group.Wait()
 	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("%w; to abandon the parts, remove the bucket setting first", err)
+	fencedUntil := s.Clock.Now().Add(fenceDuration)
+	err := visitScopes(ctx, func(ctx context.Context, r exportRecorder) error {
+		if err := r.setFence(ctx, fencedUntil); err != nil {
+			return fmt.Errorf("cannot stop parts from going to %s: %w; repeat the change", previous.URL, err)
+		}
+		return s.checkPartsAreCopied(ctx, previous, next, r.scope)
+	})
+	if err == nil {
+		return nil
 	}
-	return nil
+	// A fence that remains only keeps parts in the inbox until it ends.
+	_ = visitScopes(context.WithoutCancel(ctx), func(ctx context.Context, r exportRecorder) error { return r.clearFence(ctx, fencedUntil) })
+	return fmt.Errorf("%w; to abandon the parts, remove the bucket setting first", err)
 }
 
 func (s *Service) checkPartsAreCopied(ctx context.Context, previous, next fleet.Bucket, scope recordtable.RecordScope) error {

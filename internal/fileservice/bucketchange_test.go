@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -26,7 +25,7 @@ func TestBucketChangeNeedsAnAnswerOfThePresentStore(t *testing.T) {
 				_, _ = io.WriteString(output, "<ListBucketResult></ListBucketResult>")
 			}
 		}))
-		service := &Service{Config: Config{BucketNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}}
+		service := newExportFixture(t).service
 		customer := fleet.Customer{ID: 1, Bucket: fleet.Bucket{URL: "s3://imagery/previous", Endpoint: store.URL, AccessKeyID: "key", SecretAccessKey: "secret"}}
 		registry := fleet.NewRegistry(fleet.Records{Customers: []fleet.Customer{customer}, Payloads: []fleet.Payload{{Customer: 1, Spacecraft: 1}}})
 		next := customer.Bucket

@@ -97,7 +97,11 @@ func (s *Service) openBucket(config fleet.Bucket) (*bucket.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bucket.New(config, "", bucket.AddressPolicy{AllowedNetworks: s.BucketNetworks, ListLocalAddresses: net.InterfaceAddrs}.CheckAddress)
+	store, err := bucket.New(config, "", bucket.AddressPolicy{AllowedNetworks: s.BucketNetworks, ListLocalAddresses: net.InterfaceAddrs}.CheckAddress)
+	if err == nil {
+		store.Logger = s.Logger
+	}
+	return store, err
 }
 
 // SealBucket returns config as the registry stores it. A gateway that still has the configuration of release 0.3 cannot encrypt the secret.
@@ -165,7 +169,9 @@ func (s *Service) exportInbox(ctx context.Context, key leadertask.Key) error {
 func (s *Service) newExporter(shared *forwarder, store *bucket.Bucket, lane inbox.Lane) *exporter {
 	e, parts := &exporter{exportRecorder: s.newRecorder(shared.key, lane), forwarder: shared}, openPartStore(store, shared.key.Scope)
 	e.mover = inbox.PartMover{Inbox: e, Store: parts, Lane: lane, FreeStream: e.freeMovedPart, FinishTimeout: finishTimeout}
+	e.mover.IsPartMisnamed, e.mover.OnLostPart = e.isPartMisnamed, e.reportLostPart
 	e.collector = inbox.Collector{Source: &e.mover, Destination: store, Origins: store, Joiner: parts, LoadEarlierParts: e.mover.LoadInitialParts}
+	e.collector.IsTransferStored, e.collector.OnUnusablePart = e.isTransferStored, func(name string) { shared.unusableParts.Store(name, nil) }
 	s.updateExport(e.scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export, lane) }
 	})
@@ -188,7 +194,9 @@ func (e *exporter) exportLane(ctx context.Context) {
 func convertStream(registry *fleet.Registry, info custody.StreamInfo) inbox.Stream {
 	address := info.Spec.PayloadAddress.Addr()
 	stream := inbox.Stream{ID: info.ID.String(), Payload: address.String(), Bytes: info.ReplySavedBytes}
-	if payload := registry.GetPayloadByAddress(address); payload != nil && payload.Customer == info.Spec.Customer {
+	if removed := registry.GetTombstone(fleet.TombstoneKey{Spacecraft: info.ID.Spacecraft, PayloadAddress: address}); removed.Customer == info.Spec.Customer && removed.Name != "" {
+		stream.Payload = removed.Name
+	} else if payload := registry.GetPayloadByAddress(address); payload != nil && payload.Customer == info.Spec.Customer {
 		stream.Payload = payload.Name
 	}
 	return stream
@@ -248,79 +256,6 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 	return errors.Join(err, e.movePausedParts(ctx, arriving))
 }
 
-// takeExpandedParts may drop them, because the next listing of the bucket finds them too.
-func (e *exporter) takeExpandedParts(ctx context.Context) {
-	if e.lane != inbox.LaneRoutine {
-		return
-	}
-	parts := e.forwarder.takeExpandedParts()
-	if e.hasMovedParts = e.hasMovedParts || len(parts) > 0; len(parts) > 0 && !e.mover.IsLoaded() {
-		_, _ = e.mover.LoadMovedParts(ctx) // movePausedParts repeats it.
-	}
-	if e.mover.IsLoaded() {
-		e.mover.AddExpandedParts(&e.collector, parts)
-	}
-}
-
-// movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved, or a user copied.
-func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID) error {
-	parts := e.mover.ListWaitingParts(&e.collector)
-	listingInterval := maxExportRetryDelay
-	if !e.mover.IsLoaded() {
-		listingInterval = firstListingInterval
-	}
-	var listErr error
-	if !slices.Equal(parts, e.listedParts) || (e.incompleteCount > 0 || e.hasMovedParts) && time.Since(e.listedAt) >= listingInterval {
-		e.listedAt = time.Now()
-		var hasNewPart bool
-		if hasNewPart, listErr = e.mover.LoadMovedParts(ctx); listErr == nil {
-			e.listedParts = parts
-		}
-		if hasNewPart {
-			return nil // It may complete a file.
-		}
-	}
-	if e.hasMovedParts && e.mover.IsStoreFinished() {
-		e.hasMovedParts = !e.settleMovedPartsRecord(ctx)
-	}
-	if len(parts) == 0 || arriving.Number == 0 {
-		return nil
-	}
-	if info, err := e.Shards.GetStream(ctx, arriving); err != nil || !info.IsReplyPaused {
-		return err
-	} else if listErr != nil {
-		return &inbox.StreamError{Stream: parts[0], Err: listErr}
-	}
-	for _, part := range parts {
-		if err := e.mover.MovePart(ctx, part); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// settleMovedPartsRecord lists the bucket after it has read the record. See markMovedParts.
-func (e *exporter) settleMovedPartsRecord(ctx context.Context) (isSettled bool) {
-	record, err := e.getMovedPartsRecord(ctx)
-	if err != nil || !record.IsPending {
-		return err == nil
-	}
-	if _, err := e.mover.LoadMovedParts(ctx); err != nil || !e.mover.IsStoreFinished() {
-		return false
-	}
-	events := e.listStrandedPartEvents(record)
-	record.IsPending, record.Value = false, nil
-	return e.putRecord(ctx, record, events...) == nil
-}
-
-func (e *exporter) freeMovedPart(ctx context.Context, part inbox.Stream) error {
-	if err := e.markMovedParts(ctx); err != nil {
-		return err
-	}
-	e.hasMovedParts = true
-	return e.DiscardStream(ctx, part)
-}
-
 // reportFailure publishes at most one event in each failureEventInterval, from all gateways together.
 func (e *exporter) reportFailure(ctx context.Context, failure *inbox.StreamError) {
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.totals.FailureCount++ })
@@ -361,30 +296,32 @@ func (e *exporter) describeMovedPart(ctx context.Context, part inbox.Stream) cus
 
 // FinishStreams implements inbox.Source.
 func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
-	var info custody.StreamInfo
-	switch {
-	case len(streams) > 0:
-		info = e.streams[streams[len(streams)-1].ID]
-	case len(files) == 0:
-		return nil
-	case files[0].IsCreated:
-		info = e.describeMovedPart(ctx, files[0].LastPart)
-	case !files[0].IsFromOwnParts:
-		return nil
-	default:
-		// The parts that a store may not remove outlast the record of their event.
-		if mayRemoveParts, err := e.forwarder.canRemoveParts(ctx); !mayRemoveParts {
-			return err
-		}
-		info = e.describeMovedPart(ctx, files[0].LastPart)
+	err := e.publishFiles(ctx, streams, files)
+	if err == nil {
+		err = e.recordTransfers(ctx, files)
 	}
-	err := e.recordFiles(ctx, info, streams, files)
 	for _, stream := range streams {
 		if err = shard.IgnoreConflict(err); err == nil {
 			err = e.DiscardStream(ctx, stream)
 		}
 	}
 	return err
+}
+
+// publishFiles commits the events of files, unless an earlier leader may have.
+func (e *exporter) publishFiles(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
+	switch {
+	case len(streams) > 0:
+		return e.recordFiles(ctx, e.streams[streams[len(streams)-1].ID], streams, files)
+	case len(files) == 0, !files[0].IsCreated && !files[0].IsFromOwnParts:
+		return nil
+	case !files[0].IsCreated:
+		// The parts that a store may not remove outlast the record of their event.
+		if mayRemoveParts, err := e.forwarder.canRemoveParts(ctx); !mayRemoveParts {
+			return err
+		}
+	}
+	return e.recordFiles(ctx, e.describeMovedPart(ctx, files[0].LastPart), streams, files)
 }
 
 // DiscardStream implements inbox.Source.

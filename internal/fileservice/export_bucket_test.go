@@ -93,7 +93,7 @@ func (s listedPartStore) ListParts(context.Context) (map[string]int64, error) { 
 func TestPartsThatAreCopiedToTheBucketAreFound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lengths := map[string]int64{}
-		e := &exporter{mover: inbox.PartMover{Store: listedPartStore{lengths: lengths}}, incompleteCount: 1}
+		e := &exporter{forwarder: &forwarder{}, mover: inbox.PartMover{Store: listedPartStore{lengths: lengths}}, incompleteCount: 1}
 		_ = e.movePausedParts(t.Context(), fleet.StreamID{})
 		lengths["1-1.A@camera"] = 1
 		time.Sleep(maxExportRetryDelay)

@@ -48,6 +48,9 @@ const (
 	faultCutRequest         // the connection ends inside the body
 	faultLostResponse       // the request has its effect, and the connection ends
 	faultCount
+	// A test selects the others by itself.
+	faultArchived
+	faultThrottled
 )
 
 // exportFixture is a gateway's Service between a shard in memory and an S3 server, both of which can fail.
@@ -142,6 +145,10 @@ func (f *exportFixture) ServeHTTP(response http.ResponseWriter, request *http.Re
 	case faultEarlyError:
 		response.Header().Set("Connection", "close")
 		response.WriteHeader(http.StatusForbidden)
+	case faultArchived:
+		http.Error(response, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
+	case faultThrottled:
+		http.Error(response, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
 	case faultLateError:
 		_, _ = io.Copy(io.Discard, request.Body)
 		response.WriteHeader(http.StatusInternalServerError)

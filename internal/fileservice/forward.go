@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leadertask"
@@ -42,8 +43,10 @@ type forwarder struct {
 	activeIDs map[string]bool
 	expanded  []inbox.ExpandedPart
 	failedAt  time.Time
-	// mayRemoveParts is nil until the store has answered.
-	mayRemoveParts *bool
+	// mayRemoveParts is nil until the store has answered, and mayListParts until a listing has ended.
+	mayRemoveParts, mayListParts *bool
+	// unusableParts has the names of the parts that an exporter has found archived or incomplete.
+	unusableParts sync.Map
 }
 
 // acquireForwarder must be followed by release, unless it fails.
@@ -71,16 +74,16 @@ func (f *forwarder) removeUser() {
 	}
 }
 
-// findBucketKey returns false unless the scope's customer has a bucket.
-func (s *Service) findBucketKey(scope recordtable.RecordScope) (key leadertask.Key, hasBucket bool) {
-	if registry := s.GetRegistry(); registry != nil && registry.GetCustomer(scope.Customer) != nil {
-		key = leadertask.Key{Scope: scope, Bucket: registry.GetCustomer(scope.Customer).Bucket}
+// findBucketKey returns false unless the scope's customer has a bucket. registry may be nil.
+func findBucketKey(registry *fleet.Registry, scope recordtable.RecordScope) (key leadertask.Key, hasBucket bool) {
+	if key.Scope = scope; registry != nil && registry.GetCustomer(scope.Customer) != nil {
+		key.Bucket = registry.GetCustomer(scope.Customer).Bucket
 	}
 	return key, key.Bucket.URL != ""
 }
 
 func (s *Service) forwardStream(ctx context.Context, buffered shard.BufferedStream) {
-	key, hasBucket := s.findBucketKey(recordtable.RecordScope{Customer: buffered.Info.Spec.Customer, Spacecraft: buffered.Info.ID.Spacecraft})
+	key, hasBucket := findBucketKey(s.GetRegistry(), recordtable.RecordScope{Customer: buffered.Info.Spec.Customer, Spacecraft: buffered.Info.ID.Spacecraft})
 	if !hasBucket {
 		buffered.Finish(false)
 		return
@@ -122,12 +125,13 @@ func (f *forwarder) storeStream(ctx context.Context, buffered shard.BufferedStre
 	if f.update(func() { isFailing = time.Since(f.failedAt) < forwardRetryDelay }); isFailing || registry == nil {
 		return inbox.ErrNotForwarded
 	}
-	// A part that stays would double the file's size in the bucket, and one that the store cannot copy would triple its traffic.
+	// A part that stays would double the file's size in the bucket, one that the store cannot copy would triple its traffic,
+	// and the next leader would not find one that it cannot list.
 	var partStore inbox.PartStore
 	store := f.parts.Bucket.OmitBuffers()
 	if mayRemoveParts, err := f.canRemoveParts(ctx); err != nil {
 		return err
-	} else if mayRemoveParts && !f.parts.IsCopyRefused() {
+	} else if mayRemoveParts && !f.parts.IsCopyRefused() && f.canListParts(ctx) {
 		partStore = openPartStore(store, f.key.Scope)
 	}
 	source := &bufferedSource{recorder: f.newRecorder(f.key, inbox.LaneRoutine), BufferedStream: buffered}
@@ -136,11 +140,10 @@ func (f *forwarder) storeStream(ctx context.Context, buffered shard.BufferedStre
 	if err != nil || part == nil {
 		return err
 	}
-	if err := source.recorder.markMovedParts(ctx); err != nil {
-		return err
-	}
-	if key, _ := f.findBucketKey(f.key.Scope); key != f.key { // The next bucket would lack the part.
+	if err := source.recorder.admitMovedPart(ctx, buffered.Info); errors.Is(err, errFenced) {
 		return inbox.ErrNotForwarded
+	} else if err != nil {
+		return err
 	}
 	f.update(func() { f.expanded = append(f.expanded, *part) })
 	return nil
@@ -157,6 +160,19 @@ func (f *forwarder) canRemoveParts(ctx context.Context) (bool, error) {
 	}
 	return mayRemove, err
 }
+
+// canListParts reports whether the latest listing has succeeded. An exporter lists again once parts wait in the inbox.
+func (f *forwarder) canListParts(ctx context.Context) bool {
+	var known *bool
+	if f.update(func() { known = f.mayListParts }); known != nil {
+		return *known
+	}
+	_, err := f.parts.ListParts(ctx)
+	f.observeListing(err)
+	return err == nil
+}
+
+func (f *forwarder) observeListing(err error) { f.update(func() { f.mayListParts = new(err == nil) }) }
 
 // copyActiveIDs adds the streams in progress to ids.
 func (f *forwarder) copyActiveIDs(ids map[string]bool) {

@@ -53,6 +53,7 @@ func newService(config Config) *Service {
 func Start(ctx context.Context, config Config) *Service {
 	s := newService(config)
 	config.Shards.SetExportHandler(func(buffered shard.BufferedStream) { go s.forwardStream(ctx, buffered) })
+	config.Shards.SetTransferQueryHandler(func(query shard.TransferQuery) { go s.answerQuery(ctx, query) })
 	go leadertask.NewRunner(ctx, config.Logger).FollowWork(config.Shards, config.GetRegistry, s.listTasks)
 	return s
 }

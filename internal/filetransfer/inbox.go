@@ -136,6 +136,7 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 	if r.result.IncompleteCount += incompleteCount; r.options.IsRemoving {
 		err = errors.Join(err, r.movePausedParts(ctx, arriving))
 	}
+	err = errors.Join(err, r.mover.RemoveLeftoverParts(ctx))
 	if len(r.result.Files) > 0 {
 		if passes, err := r.client.api.ListPasses(ctx, r.options.Target, 1); err == nil {
 			r.result.EndedAt = fleet.FromTime(passes.Time.Add(-passes.UTCOffset))

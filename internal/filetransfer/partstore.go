@@ -63,7 +63,10 @@ func (p partStore) CopyPart(_ context.Context, name string, _ int64, output io.W
 
 func (p partStore) RemovePart(_ context.Context, name string) error {
 	err := p.root.Remove(path.Join(p.directory, name))
-	_ = p.root.Remove(p.directory) // It fails unless that was the last part.
+	_ = p.root.Remove(p.directory)      // It fails unless that was the last part.
+	if errors.Is(err, fs.ErrNotExist) { // Another process has joined the file too.
+		return nil
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
+	files "github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -24,6 +25,8 @@ type RecordStore interface {
 	// SetExportHandler has the shards that this gateway leads offer handler the inbox streams of customers with a bucket, instead
 	// of storing them. It runs on several loops at once, so it must not block.
 	SetExportHandler(handler func(BufferedStream))
+	// SetTransferQueryHandler has those shards pass handler the queries of file agents. It must not block either.
+	SetTransferQueryHandler(handler func(TransferQuery))
 	// ListLeaderWork describes the shards that this gateway leads, or has just led. It makes no call.
 	ListLeaderWork(ctx context.Context) (LeaderWork, error)
 }
@@ -37,6 +40,15 @@ type BufferedStream struct {
 	Chunks [][]byte
 	// Finish must be called once, and does not block. If isExported, the spacecraft may free the stream. Otherwise the replicas get it.
 	Finish func(isExported bool)
+}
+
+// TransferQuery is a file agent's query for the state of its transfers.
+type TransferQuery struct {
+	// Info describes the stream that has the query.
+	Info      custody.StreamInfo
+	Transfers []files.Transfer
+	// Finish must be called once, and does not block. The inbox streams with renewedNumbers get a new retention before the agent gets states.
+	Finish func(states []files.TransferState, renewedNumbers []uint64)
 }
 
 // LeaderWork is what a gateway's services have to do.

@@ -70,6 +70,8 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 		t.updateStream(stream, func() { t.endLink(stream) })
 	case *custody.ScheduleInbox:
 		t.updateStream(stream, func() { t.scheduleInbox(stream, o.Schedule) })
+	case *custody.RenewInbox:
+		t.updateStream(stream, func() { t.renewInbox(stream) })
 	case *custody.Fill:
 		t.updateStream(stream, func() { t.fillStream(stream, o) })
 	case *custody.SetCarrier:

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -34,6 +35,7 @@ const (
 	digestKey           = "Sha256"
 	modificationTimeKey = "Mtime"
 	originKey           = "Stream"
+	transferKey         = "Transfer"
 
 	// maxResponseBytes bounds a response's header and its body, which the S3 client reads into memory.
 	maxResponseBytes = 256 << 10
@@ -48,6 +50,9 @@ const (
 
 // Bucket is an inbox.Destination.
 type Bucket struct {
+	// Logger gets the failures that no caller does. Set it before the first request.
+	Logger *slog.Logger
+
 	client       *minio.Core
 	transport    *http.Transport
 	name, prefix string
@@ -96,7 +101,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
 		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: roundTripper, MaxRetries: maxAttemptCount,
 	})
-	return &Bucket{client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle, isCopyRefused: new(atomic.Bool)}, err
+	return &Bucket{Logger: slog.Default(), client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle, isCopyRefused: new(atomic.Bool)}, err
 }
 
 // limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
@@ -147,6 +152,8 @@ func (b *Bucket) wrapError(name string, err error) error {
 	switch minio.ToErrorResponse(err).Code {
 	case "ConditionalRequestConflict":
 		err = fmt.Errorf("%w: %w", inbox.ErrConcurrentChange, err)
+	case "InvalidObjectState":
+		err = fmt.Errorf("%w: %w", inbox.ErrArchived, err)
 	case "PreconditionFailed":
 		err = fmt.Errorf("%w: %w", fs.ErrExist, err)
 	case "KeyTooLongError", "InvalidObjectName", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory", "XMinioParentIsObject", "ExistingObjectIsDirectory", "ExistingObjectIsFile":

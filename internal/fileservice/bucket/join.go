@@ -45,10 +45,13 @@ func (p PartStore) JoinParts(ctx context.Context, name, origin string, header pr
 		parts := make([]minio.CompletePart, len(pieces))
 		group, groupCtx := errgroup.WithContext(ctx)
 		group.SetLimit(concurrentCopyCount)
+		var retrier partRetrier
 		for index := 0; index < len(pieces) && groupCtx.Err() == nil; index++ {
-			group.Go(func() (err error) {
-				parts[index], err = p.addPiece(groupCtx, key, uploadID, index+1, pieces[index])
-				return err
+			group.Go(func() error {
+				return retrier.runRequest(groupCtx, func() (err error) {
+					parts[index], err = p.addPiece(groupCtx, key, uploadID, index+1, pieces[index])
+					return err
+				})
 			})
 		}
 		return parts, cmp.Or(group.Wait(), ctx.Err())
@@ -57,11 +60,12 @@ func (p PartStore) JoinParts(ctx context.Context, name, origin string, header pr
 
 func (p PartStore) addPiece(ctx context.Context, key, uploadID string, number int, piece inbox.Piece) (part minio.CompletePart, err error) {
 	b := p.Bucket
+	var refusal error
 	if piece.PartName != "" && !p.IsCopyRefused() {
 		part, err = b.client.CopyObjectPart(ctx, b.name, p.getKey(piece.PartName), b.name, key, uploadID, number, piece.PartOffset, piece.Bytes, nil)
 		switch minio.ToErrorResponse(err).StatusCode {
 		case http.StatusNotImplemented, http.StatusMethodNotAllowed, http.StatusForbidden, http.StatusBadRequest:
-			b.isCopyRefused.Store(true)
+			refusal = err
 		case http.StatusNotFound: // The read reports it.
 		default:
 			if err != nil || part.ETag != "" {
@@ -72,9 +76,14 @@ func (p PartStore) addPiece(ctx context.Context, key, uploadID string, number in
 	err = piece.ReadContent(func(content io.Reader) error {
 		body, err := b.prepareBody(content, piece.Bytes)
 		if err == nil {
+			defer body.release()
 			part, err = b.uploadPart(ctx, key, uploadID, number, body, piece.Bytes)
 		}
 		return err
 	})
+	// A full quota or an archived part gives the same status, but fails the upload too.
+	if refusal != nil && err == nil && !b.isCopyRefused.Swap(true) {
+		b.Logger.Warn("the store refuses to copy parts, so large files wait in the inbox", "bucket", b.name, "error", refusal)
+	}
 	return part, err
 }

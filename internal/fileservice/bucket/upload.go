@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"path"
+	"regexp"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -74,9 +75,9 @@ func (b *Bucket) HasModificationTime(ctx context.Context, name string, header pr
 }
 
 // FindOrigin implements inbox.OriginRecorder.
-func (b *Bucket) FindOrigin(ctx context.Context, name string) (string, error) {
+func (b *Bucket) FindOrigin(ctx context.Context, name string) (origin, transferID string, err error) {
 	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
-	return info.UserMetadata[originKey], b.wrapError(name, err)
+	return info.UserMetadata[originKey], info.UserMetadata[transferKey], b.wrapError(name, err)
 }
 
 // CreateFileWithOrigin implements inbox.OriginRecorder.
@@ -92,8 +93,14 @@ func (b *Bucket) CreateFileWithOrigin(ctx context.Context, name, origin string, 
 	}))
 }
 
+// transferIDPattern keeps a payload's other text out of a request's header.
+var transferIDPattern = regexp.MustCompile(`^[A-Z2-7]{1,64}$`)
+
 func buildFileOptions(origin string, header protocol.Receipt) minio.PutObjectOptions {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String(), modificationTimeKey: formatModificationTime(header), originKey: origin}}
+	if transferIDPattern.MatchString(header.TransferID) {
+		options.UserMetadata[transferKey] = header.TransferID
+	}
 	maps.DeleteFunc(options.UserMetadata, func(_, value string) bool { return value == "" })
 	return options
 }
@@ -132,7 +139,9 @@ func (b *Bucket) uploadMultipart(ctx context.Context, key string, options minio.
 	if err != nil {
 		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), dialTimeout)
 		defer cancel()
-		_ = b.client.AbortMultipartUpload(abortCtx, b.name, key, uploadID) // Otherwise the bucket's lifecycle rule removes the parts.
+		if err := b.client.AbortMultipartUpload(abortCtx, b.name, key, uploadID); err != nil {
+			b.Logger.Warn("an incomplete multipart upload stays until a lifecycle rule of its bucket removes it", "bucket", b.name, "key", key, "error", err)
+		}
 	}
 	return err
 }
@@ -142,6 +151,7 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 	parts = make([]minio.CompletePart, (fileBytes+partBytes-1)/partBytes)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentPartCount)
+	var retrier partRetrier
 	for index := 0; index < len(parts) && err == nil; index++ {
 		byteCount := min(partBytes, fileBytes-int64(index)*partBytes)
 		var body requestBody
@@ -152,8 +162,14 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 			parts[index], err = b.uploadPart(groupCtx, key, uploadID, index+1, body, byteCount)
 			return err
 		}
-		if body.isBuffered() {
-			group.Go(uploadPart)
+		if buffer, isBuffered := body.reader.(*bytes.Reader); isBuffered {
+			group.Go(func() error {
+				defer body.release()
+				return retrier.runRequest(groupCtx, func() error {
+					_, _ = buffer.Seek(0, io.SeekStart) // It fails only for a negative offset.
+					return uploadPart()
+				})
+			})
 			err = groupCtx.Err()
 		} else {
 			err = uploadPart()
@@ -162,9 +178,7 @@ func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content 
 	return parts, cmp.Or(group.Wait(), err)
 }
 
-// uploadPart releases body.
 func (b *Bucket) uploadPart(ctx context.Context, key, uploadID string, number int, body requestBody, byteCount int64) (minio.CompletePart, error) {
-	defer body.release()
 	options := minio.PutObjectPartOptions{Md5Base64: body.md5Base64, DisableContentSha256: body.isBuffered()}
 	part, err := b.client.PutObjectPart(ctx, b.name, key, uploadID, number, body.reader, byteCount, options)
 	return minio.CompletePart{PartNumber: number, ETag: part.ETag}, err

@@ -82,6 +82,10 @@ type Collector struct {
 	LoadEarlierParts func(ctx context.Context) []Stream
 	// CanMovedPartsChange says that another program may complete a moved part without changing its length, so that each call reads an incomplete one again.
 	CanMovedPartsChange bool
+	// IsTransferStored, unless nil, reports whether Source.FinishStreams has had a file with that ID among its TransferIDs.
+	IsTransferStored func(ctx context.Context, transferID string) (bool, error)
+	// OnUnusablePart, unless nil, gets the name in the PartStore of each moved part that is archived or incomplete. It may be called concurrently.
+	OnUnusablePart func(name string)
 
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
@@ -90,6 +94,8 @@ type Collector struct {
 	waitingParts []Stream
 	// incompleteParts has the moved parts that could not be read to their end.
 	incompleteParts map[Stream]bool
+	// archivedParts has the moved parts of which a read has failed with ErrArchived. Another copy is preferred.
+	archivedParts sync.Map
 	// abandonments has the streams in which an agent ends a transfer without all its parts, with the transfer's ID.
 	abandonments map[Stream]string
 	// rejectedNames has the error for each name that the destination could not create in the current call.
@@ -130,6 +136,9 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 		}
 	}
 	discardErr := c.discardAbandonedParts(ctx)
+	if err := c.finishStoredTransfers(ctx); err != nil {
+		return 0, errors.Join(readErr, discardErr, err)
+	}
 	c.updateIncompleteParts(ctx)
 	var incompleteCount atomic.Int64
 	partsErr := visitConcurrently(c.AcquireSlot, c.groupParts(streams), func(parts []Stream) error {
@@ -168,13 +177,16 @@ func visitConcurrently[Item any](acquireSlot func() (release func()), items []It
 	return cmp.Or(group.Wait(), errors.Join(errs...))
 }
 
-// StreamError is the failure of one stream, which stays in the inbox.
+// StreamError is the failure of one stream, which stays in the inbox. Stream is zero if the failure concerns the PartStore.
 type StreamError struct {
 	Stream Stream
 	Err    error
 }
 
 func (e *StreamError) Error() string {
+	if e.Stream.ID == "" {
+		return e.Err.Error()
+	}
 	return fmt.Sprintf("stream %s from %s: %v", e.Stream.ID, e.Stream.Payload, e.Err)
 }
 
@@ -240,6 +252,9 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	}
 	if errors.Is(err, errIncompleteCopy) && len(files) > 0 {
 		err, storeErr = nil, nil // The stored files are reported with this stream. The agent sends the rest again.
+	}
+	if isMovedPart(stream) && (errors.Is(err, errIncompleteCopy) || isFormatError(err)) {
+		c.reportUnusablePart(stream)
 	}
 	if errors.Is(err, errIncompleteCopy) && !isMovedPart(stream) {
 		err = c.Source.DiscardStream(ctx, stream)
@@ -344,9 +359,15 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 // readStream passes read a stream's header and decompressed content.
-func (c *Collector) readStream(ctx context.Context, stream Stream, read func(protocol.Receipt, io.Reader) error) error {
+func (c *Collector) readStream(ctx context.Context, stream Stream, read func(protocol.Receipt, io.Reader) error) (err error) {
 	reader, closeReader := openStream(ctx, c.Source, stream)
 	defer closeReader()
+	defer func() {
+		if failure, isFailure := errors.AsType[sourceError](err); isFailure && errors.Is(failure.cause, ErrArchived) {
+			c.archivedParts.Store(stream, nil)
+			c.reportUnusablePart(stream)
+		}
+	}()
 	header, err := protocol.ReadMessage[protocol.Receipt](reader)
 	if err == nil && header.Status != protocol.StatusBatch {
 		header.Path, err = protocol.CleanPath(header.Path)

@@ -37,8 +37,8 @@ var ErrConcurrentChange = errors.New("another request has changed the name meanw
 type OriginRecorder interface {
 	// CreateFileWithOrigin is CreateFile, and stores origin with the file.
 	CreateFileWithOrigin(ctx context.Context, name, origin string, header protocol.Receipt, content io.Reader) error
-	// FindOrigin returns "" if the file at name has no origin.
-	FindOrigin(ctx context.Context, name string) (string, error)
+	// FindOrigin returns the origin of the file at name, and the TransferID of its header. Either can be "".
+	FindOrigin(ctx context.Context, name string) (origin, transferID string, err error)
 }
 
 // StoredFile is a file that a destination has confirmed.
@@ -55,6 +55,8 @@ type StoredFile struct {
 	IsCreated bool
 	// IsFromOwnParts says that OriginID is one of the file's parts, so that an earlier collector was interrupted before it had finished them.
 	IsFromOwnParts bool
+	// TransferIDs are those of the file's parts.
+	TransferIDs []string
 	// FormatError, unless nil, says why the stream is not in the agent's format. The file then has the stream's bytes.
 	FormatError error
 }
@@ -139,6 +141,12 @@ func (c *Collector) selectName(ctx context.Context, stream Stream, header protoc
 	return name, false, &destinationError{cause: errors.Join(errs...)}
 }
 
+// HasFile reports whether Destination has the file of header, from stream's payload.
+func (c *Collector) HasFile(ctx context.Context, stream Stream, header protocol.Receipt) (bool, error) {
+	_, isStored, err := c.selectName(ctx, stream, header)
+	return isStored, err
+}
+
 // storeFile fails with a *destinationError, or with the error of content.
 func (c *Collector) storeFile(ctx context.Context, stream Stream, header protocol.Receipt, content io.Reader) (StoredFile, error) {
 	return c.createFile(ctx, stream, header, func(name string) (destinationErr, contentErr error) {
@@ -155,6 +163,20 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 	})
 }
 
+// describeFile is selectName, and also returns the file at that name.
+func (c *Collector) describeFile(ctx context.Context, stream Stream, header protocol.Receipt) (file StoredFile, name string, isStored bool, err error) {
+	name, isStored, err = c.selectName(ctx, stream, header)
+	file = StoredFile{File: header.File, Stream: stream, WrittenAt: header.GetWriteTime(), Location: c.Destination.GetLocation(name)}
+	if isStored && c.Origins != nil {
+		var transferID string
+		if file.OriginID, transferID, err = c.Origins.FindOrigin(ctx, name); err != nil {
+			return file, name, false, &destinationError{cause: err}
+		}
+		file.IsFromOwnParts = file.OriginID != "" && transferID != "" && transferID == header.TransferID
+	}
+	return file, name, isStored, err
+}
+
 // createFile calls create with a free name, unless the destination has the file.
 func (c *Collector) createFile(ctx context.Context, stream Stream, header protocol.Receipt, create func(name string) (destinationErr, contentErr error)) (StoredFile, error) {
 	// The mutex avoids name conflicts within this collector, also on a file system that ignores case.
@@ -162,13 +184,7 @@ func (c *Collector) createFile(ctx context.Context, stream Stream, header protoc
 	mutex := &c.nameMutexes[byte(crc32.ChecksumIEEE([]byte(location)))]
 	mutex.Lock()
 	defer mutex.Unlock()
-	name, isStored, err := c.selectName(ctx, stream, header)
-	file := StoredFile{File: header.File, Stream: stream, WrittenAt: header.GetWriteTime(), Location: c.Destination.GetLocation(name)}
-	if isStored && c.Origins != nil {
-		if file.OriginID, err = c.Origins.FindOrigin(ctx, name); err != nil {
-			return file, &destinationError{cause: err}
-		}
-	}
+	file, name, isStored, err := c.describeFile(ctx, stream, header)
 	if err != nil || isStored {
 		return file, err
 	}

@@ -3,6 +3,7 @@ package inbox
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"maps"
 	"net/url"
@@ -23,6 +24,9 @@ const (
 	// expeditedMarker precedes that text in LaneExpedited.
 	expeditedMarker = "expedited-"
 )
+
+// ErrArchived reports that a PartStore has a part, but cannot read it until a user restores it.
+var ErrArchived = errors.New("the part is in an archive class")
 
 // PartStore holds the bytes of inbox streams by name. It is safe for concurrent use.
 type PartStore interface {
@@ -45,10 +49,17 @@ type PartMover struct {
 	FreeStream func(ctx context.Context, stream Stream) error
 	// FinishTimeout, unless zero, limits FinishStreams instead of its ctx.
 	FinishTimeout time.Duration
+	// IsPartMisnamed, unless nil, reports whether release 0.4 has named a part of LaneExpedited, from the stream sourceID, for LaneRoutine.
+	IsPartMisnamed func(ctx context.Context, sourceID string) (bool, error)
+	// OnLostPart, unless nil, gets a needed part that has left Store.
+	OnLostPart func(ctx context.Context, part Stream)
 
 	mutex sync.Mutex
 	// isNeeded has the parts in Store. It is false for those that are finished, which a store may refuse to remove.
 	isNeeded map[Stream]bool
+	// isLeftover has the finished parts whose removal has failed, and lanes has the lane of each part of the latest listing.
+	isLeftover map[Stream]bool
+	lanes      map[Stream]Lane
 	// hasFreedStream has the payloads of which a stream has left Inbox since AddMovedParts.
 	hasFreedStream map[string]bool
 }
@@ -91,15 +102,59 @@ func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err er
 	if err != nil {
 		return false, err
 	}
-	earlier := m.isNeeded
-	m.isNeeded = map[Stream]bool{}
+	lanes, isNeeded, isLeftover, listedIDs := map[Stream]Lane{}, map[Stream]bool{}, map[Stream]bool{}, map[string]bool{}
 	for name, length := range lengths {
-		if part, isPart := parsePartName(name, length); isPart && strings.Contains(part.ID, movedSeparator+expeditedMarker) == (m.Lane == LaneExpedited) {
-			isNeeded, isKnown := earlier[part]
-			m.isNeeded[part], hasNewPart = isNeeded || !isKnown, hasNewPart || !isKnown
+		part, isPart := parsePartName(name, length)
+		if !isPart {
+			continue
+		}
+		if lanes[part], err = m.findLane(ctx, part); err != nil {
+			return false, err
+		} else if listedIDs[part.ID] = true; lanes[part] != m.Lane {
+			continue
+		}
+		wasNeeded, isKnown := m.isNeeded[part]
+		if isNeeded[part], hasNewPart = wasNeeded || !isKnown, hasNewPart || !isKnown; !isNeeded[part] {
+			isLeftover[part] = true
 		}
 	}
+	for part, wasNeeded := range m.isNeeded {
+		if wasNeeded && !listedIDs[part.ID] && m.OnLostPart != nil {
+			m.OnLostPart(ctx, part)
+			break
+		}
+	}
+	m.lanes, m.isNeeded, m.isLeftover = lanes, isNeeded, isLeftover
 	return hasNewPart, nil
+}
+
+func (m *PartMover) findLane(ctx context.Context, part Stream) (Lane, error) {
+	if lane, isKnown := m.lanes[part]; isKnown {
+		return lane, nil
+	}
+	isExpedited := strings.Contains(part.ID, movedSeparator+expeditedMarker)
+	var err error
+	if !isExpedited && m.IsPartMisnamed != nil {
+		isExpedited, err = m.IsPartMisnamed(ctx, getSourceID(part.ID))
+	}
+	if isExpedited {
+		return LaneExpedited, err
+	}
+	return LaneRoutine, err
+}
+
+// HasLeftoverParts reports whether Store has a finished part.
+func (m *PartMover) HasLeftoverParts() bool { return len(m.isLeftover) > 0 }
+
+// RemoveLeftoverParts repeats the removals that have failed.
+func (m *PartMover) RemoveLeftoverParts(ctx context.Context) error {
+	for part := range m.isLeftover {
+		if err := m.Store.RemovePart(ctx, getPartName(part)); err != nil {
+			return err
+		}
+		delete(m.isLeftover, part)
+	}
+	return nil
 }
 
 // LoadInitialParts is a Collector.LoadEarlierParts. It returns the parts in Store, unless LoadMovedParts has already succeeded.
@@ -184,11 +239,12 @@ func (m *PartMover) DiscardStream(ctx context.Context, stream Stream) error {
 }
 
 func (m *PartMover) forgetStream(ctx context.Context, stream Stream) {
-	if isMovedPart(stream) {
-		_ = m.Store.RemovePart(ctx, getPartName(stream)) // A part that remains only takes space.
-	}
+	isLeftover := isMovedPart(stream) && m.Store.RemovePart(ctx, getPartName(stream)) != nil // RemoveLeftoverParts returns the error.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if isLeftover {
+		m.isLeftover[stream] = true
+	}
 	if isMovedPart(stream) {
 		m.isNeeded[stream] = false
 	} else {

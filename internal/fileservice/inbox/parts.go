@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// groupParts returns the streams of each file that has parts, by offset. Of two copies of a part, the longer is first.
+// groupParts returns the streams of each file that has parts, by offset. Of two copies of a part, one that is not archived is first, and then the longer.
 func (c *Collector) groupParts(streams []Stream) (groups [][]Stream) {
 	type fileKey struct {
 		payload, transferID string
@@ -34,9 +34,15 @@ func (c *Collector) groupParts(streams []Stream) (groups [][]Stream) {
 		}
 		indexes[payloadKey], indexes[transferKey], groups[index] = index, index, append(groups[index], stream)
 	}
+	rankArchivedLast := func(part Stream) int {
+		if _, isArchived := c.archivedParts.Load(part); isArchived {
+			return 1
+		}
+		return 0
+	}
 	for _, parts := range groups {
 		slices.SortFunc(parts, func(a, b Stream) int {
-			return cmp.Or(cmp.Compare(c.partHeaders[a].Offset, c.partHeaders[b].Offset), cmp.Compare(b.Bytes, a.Bytes))
+			return cmp.Or(cmp.Compare(c.partHeaders[a].Offset, c.partHeaders[b].Offset), rankArchivedLast(a)-rankArchivedLast(b), cmp.Compare(b.Bytes, a.Bytes))
 		})
 	}
 	return groups
@@ -51,21 +57,28 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 			selected, endOffset = append(selected, stream), endOffset+part.PartBytes
 		}
 	}
-	if endOffset != header.Bytes || len(selected) == 0 {
-		// After a reboot, the agent repeats the parts whose confirmation it missed. The others may be finished already.
-		_, isStored, err := c.selectName(ctx, parts[0], header)
-		if isStored {
-			err = c.Source.FinishStreams(ctx, parts, nil)
-		}
-		return isStored, wrapError(parts[0], err)
-	}
 	finishParts := func(file StoredFile) error {
 		file.LastPart = selected[len(selected)-1]
 		file.LastPart.ID = getSourceID(file.LastPart.ID)
-		if file.OriginID = getSourceID(file.OriginID); slices.ContainsFunc(parts, func(part Stream) bool { return getSourceID(part.ID) == file.OriginID }) {
+		if file.OriginID = getSourceID(file.OriginID); file.IsFromOwnParts || slices.ContainsFunc(parts, func(part Stream) bool { return getSourceID(part.ID) == file.OriginID }) {
 			file.Stream.ID, file.IsFromOwnParts = file.OriginID, true
 		}
+		for _, part := range parts {
+			if id := c.partHeaders[part].TransferID; id != "" && !slices.Contains(file.TransferIDs, id) {
+				file.TransferIDs = append(file.TransferIDs, id)
+			}
+		}
 		return c.Source.FinishStreams(ctx, parts, []StoredFile{file})
+	}
+	if endOffset != header.Bytes || len(selected) == 0 {
+		// After a reboot, the agent repeats the parts whose confirmation it missed. The others may be finished already.
+		file, _, isStored, err := c.describeFile(ctx, parts[0], header)
+		if selected = parts; file.IsFromOwnParts {
+			err = finishParts(file)
+		} else if isStored {
+			err = c.Source.FinishStreams(ctx, parts, nil)
+		}
+		return isStored, wrapError(parts[0], err)
 	}
 	if file, isJoined, err := c.joinParts(ctx, selected); isJoined && err == nil {
 		return true, wrapError(parts[0], finishParts(file))
@@ -121,6 +134,35 @@ func (c *Collector) copyPart(ctx context.Context, part Stream, output io.Writer)
 	})
 }
 
+func (c *Collector) reportUnusablePart(part Stream) {
+	if c.OnUnusablePart != nil {
+		c.OnUnusablePart(getPartName(part))
+	}
+}
+
+// finishStoredTransfers finishes the parts whose file has been stored, also if its consumer has removed it since.
+func (c *Collector) finishStoredTransfers(ctx context.Context) error {
+	partsByTransfer := map[string][]Stream{}
+	for part, header := range c.partHeaders {
+		if header.TransferID != "" && c.IsTransferStored != nil {
+			partsByTransfer[header.TransferID] = append(partsByTransfer[header.TransferID], part)
+		}
+	}
+	for transferID, parts := range partsByTransfer {
+		isStored, err := c.IsTransferStored(ctx, transferID)
+		if err == nil && isStored {
+			err = c.Source.FinishStreams(ctx, parts, nil)
+			for _, part := range parts {
+				delete(c.partHeaders, part)
+			}
+		}
+		if err != nil {
+			return wrapError(parts[0], err)
+		}
+	}
+	return nil
+}
+
 // copyParts stops at an incomplete part, and discards it if it is in the inbox.
 // A moved one stays until its file is stored or abandoned, because it may be the only copy, which another program is still writing.
 func (c *Collector) copyParts(ctx context.Context, parts []Stream, output io.Writer) error {
@@ -130,8 +172,12 @@ func (c *Collector) copyParts(ctx context.Context, parts []Stream, output io.Wri
 			c.mutex.Lock()
 			c.incompleteParts[stream] = true
 			c.mutex.Unlock()
+			c.reportUnusablePart(stream)
 			return err
 		case errors.Is(err, errIncompleteCopy):
+			if err := c.confirmIncompleteCopy(ctx, stream); !errors.Is(err, errIncompleteCopy) {
+				return err
+			}
 			return cmp.Or(hideCause(c.Source.DiscardStream(ctx, stream)), err)
 		case err != nil:
 			return err

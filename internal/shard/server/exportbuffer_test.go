@@ -23,11 +23,15 @@ type exportFixture struct {
 
 // startExport delivers the first chunk before the stream's opening is committed.
 func startExport(t *testing.T, priority fleet.Priority) *exportFixture {
+	return startExportAtPort(t, priority, 7)
+}
+
+func startExportAtPort(t *testing.T, priority fleet.Priority, port uint16) *exportFixture {
 	f := &exportFixture{streamLimitFixture: startStreamLimitFixture(t, "")}
 	host := f.hosts["leader"]
 	f.leader, host.config.GetRegistry().GetCustomer(1).Bucket.URL = host.replicas[1].queues[1], "s3://imagery"
 	host.SetExportHandler(func(stream shard.BufferedStream) { f.offered = append(f.offered, stream) })
-	spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: priority}
+	spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, port), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: priority}
 	f.leader.store.SaveReports([]custody.Report{{Number: 1, Spec: spec, Saved: 2 * exportChunkBytes, End: custody.EndFIN}})
 	f.receiveChunk(0)
 	return f
@@ -91,6 +95,7 @@ func TestStreamIsStoredWhileItsExportHangs(t *testing.T) {
 
 func TestExpeditedStreamIsStoredAtOnce(t *testing.T) {
 	startExport(t, fleet.PriorityExpedited).requireState(t, exportChunkBytes, exportChunkBytes)
+	startExportAtPort(t, fleet.PriorityBulk, fleet.InboxPort{Priority: fleet.PriorityExpedited}.Encode()).requireState(t, exportChunkBytes, exportChunkBytes)
 }
 
 func TestFormerLeaderConfirmsNoExport(t *testing.T) {

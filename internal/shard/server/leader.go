@@ -43,7 +43,7 @@ func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q.receiver = receive.NewReceiver(context, q.side, shard.receiveWindow, &q.host.Node.exportHandler, func(number uint64) { q.writers.publishWriter(number) })
 	q.writers, q.store = newWriterTable(q), newLinkStore(q.queueContext, q.receiver)
 	q.offers = offer.NewOfferer(context, q.side, q.isAttached, q.receiver.Pressure.IsPausedForStorage)
-	q.inbox = inboxkeeper.New(context, &q.host.Receipts)
+	q.inbox = inboxkeeper.New(context, &q.host.Receipts, &q.host.Node.transferQueryHandler)
 	return q
 }
 

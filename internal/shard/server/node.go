@@ -16,8 +16,9 @@ type Node struct {
 	hosts  []*Host
 	totals leader.Totals
 	// blobHandler is that of SetBlobLeaderHandler.
-	blobHandler   atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
-	exportHandler atomic.Pointer[func(shard.BufferedStream)]
+	blobHandler          atomic.Pointer[func(fleet.CustomerID, []byte) []byte]
+	exportHandler        atomic.Pointer[func(shard.BufferedStream)]
+	transferQueryHandler atomic.Pointer[func(shard.TransferQuery)]
 }
 
 // NewNode returns a node without replicas. It takes one configuration, or one for each of fleet.PartitionCount.
@@ -65,6 +66,16 @@ var (
 
 // SetExportHandler implements RecordStore.
 func (n *Node) SetExportHandler(handler func(shard.BufferedStream)) { n.exportHandler.Store(&handler) }
+
+// SetTransferQueryHandler implements RecordStore.
+func (n *Node) SetTransferQueryHandler(handler func(shard.TransferQuery)) {
+	n.transferQueryHandler.Store(&handler)
+}
+
+// SetTransferQueryHandler implements RecordStore.
+func (h *Host) SetTransferQueryHandler(handler func(shard.TransferQuery)) {
+	h.Node.SetTransferQueryHandler(handler)
+}
 
 // SetExportHandler implements RecordStore.
 func (h *Host) SetExportHandler(handler func(shard.BufferedStream)) { h.Node.SetExportHandler(handler) }

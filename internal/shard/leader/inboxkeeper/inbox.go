@@ -4,7 +4,9 @@ package inboxkeeper
 import (
 	"bytes"
 	"cmp"
+	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
@@ -34,40 +36,47 @@ type outboxRecord struct {
 }
 
 // Keeper serves one queue. On board, it applies the schedule in a header, and keeps the receipts.
-// On the ground, it consumes the agents' reports, and confirms the streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
+// On the ground, it consumes the agents' reports, answers their queries, and confirms the streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
 type Keeper struct {
 	*leader.Context
 	// receipts is used on board.
 	receipts     *receipt.Table
 	due, retries *loop.WorkQueue[uint64]
 	// isBusy has the streams with a read or a command in progress.
-	isBusy map[uint64]bool
+	isBusy       map[uint64]bool
+	queryHandler *atomic.Pointer[func(shard.TransferQuery)]
+	// isQuerying has the payloads whose query is with queryHandler.
+	isQuerying map[netip.Addr]bool
 }
 
 // New takes the host's receipts.
-func New(context *leader.Context, receipts *receipt.Table) *Keeper {
-	k := &Keeper{Context: context, receipts: receipts, isBusy: map[uint64]bool{}}
+func New(context *leader.Context, receipts *receipt.Table, queryHandler *atomic.Pointer[func(shard.TransferQuery)]) *Keeper {
+	k := &Keeper{Context: context, receipts: receipts, isBusy: map[uint64]bool{}, queryHandler: queryHandler, isQuerying: map[netip.Addr]bool{}}
 	k.due, k.retries = loop.NewWorkQueue(k.Loop, 0, k.handleStream), loop.NewWorkQueue(k.Loop, leader.ReadRetryDelay, k.handleStream)
 	return k
 }
 
 // ObserveStream follows a change of stream.
 func (k *Keeper) ObserveStream(stream *custody.Stream) {
-	if stream.Spec.IsToInbox() && (k.Machine.GetInboxAnswer(stream) != nil || k.Machine.NeedsInboxSchedule(stream) || hasUnreadReport(stream)) {
+	if stream.Spec.IsToInbox() && (k.Machine.GetInboxAnswer(stream) != nil || k.Machine.NeedsInboxSchedule(stream) || hasUnreadReport(stream) || mayAwaitAnswer(stream)) {
 		k.due.Add(stream.ID.Number)
 	}
 }
 
-func hasUnreadReport(stream *custody.Stream) bool {
+func isReportStream(stream *custody.Stream) bool {
 	port, _ := fleet.ParseInboxPort(stream.Spec.DeviceAddress)
-	return port.IsReport && stream.Device == fleet.InboxDevice && stream.In.End == custody.EndFIN && stream.In.CountHeldBytes() > 0
+	return port.IsReport && stream.Device == fleet.InboxDevice
+}
+
+func hasUnreadReport(stream *custody.Stream) bool {
+	return isReportStream(stream) && stream.In.End == custody.EndFIN && stream.In.CountHeldBytes() > 0
 }
 
 func (k *Keeper) handleStream(number uint64) {
 	switch stream, machine := k.Queue.GetStream(number), k.Machine; {
 	case stream == nil || k.isBusy[number]:
 	case machine.GetInboxAnswer(stream) != nil:
-		k.ProposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
+		k.ProposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{Offset: stream.Out.Saved, IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
 	case machine.NeedsInboxSchedule(stream):
 		k.readStart(stream, &stream.Out.Buffer, maxHeaderBytes, k.applySchedule)
 	case k.IsOnBoard() && hasUnreadAnswer(stream):
@@ -77,6 +86,8 @@ func (k *Keeper) handleStream(number uint64) {
 		})
 	case hasUnreadReport(stream):
 		k.readStart(stream, &stream.In.Buffer, files.MaxReportBytes, k.applyReport)
+	case mayAwaitAnswer(stream):
+		k.readStart(stream, &stream.In.Buffer, maxQueryBytes, k.handleQuery)
 	}
 }
 
@@ -119,11 +130,17 @@ func (k *Keeper) applySchedule(stream *custody.Stream, data []byte) {
 
 // applyReport frees the stream once its record and events are committed. It takes a malformed report for an empty one.
 func (k *Keeper) applyReport(stream *custody.Stream, data []byte) {
+	now, number := k.GetTime(), stream.ID.Number
+	free := custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}
+	freeStream := func() { k.ProposeCommand(number, free, nil, func(*custody.Result) { k.finishWork(number) }) }
+	if files.IsTransferQuery(data) {
+		freeStream()
+		return
+	}
 	var report files.OutboxReport
 	if _, err := wire.Decode(data, &report); err != nil || len(report.ExpiredFiles) > files.MaxReportedFileCount || len(report.Classes) > maxClassCount {
 		report = files.OutboxReport{}
 	}
-	now, number := k.GetTime(), stream.ID.Number
 	record := recordtable.Record{RecordScope: k.buildOutboxScope(stream.Spec.Customer), Key: stream.Spec.PayloadAddress.Addr().String()}
 	var value outboxRecord
 	if stored := k.Machine.GetRecord(record.RecordScope, record.Key); stored != nil {
@@ -145,13 +162,12 @@ func (k *Keeper) applyReport(stream *custody.Stream, data []byte) {
 		value.Sequence, value.Report = stream.Sequence, files.OutboxReport{Time: min(cmp.Or(report.Time, now), now), Classes: report.Classes}
 	}
 	record.Value = wire.Encode(value)
-	free := custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.MarkDelivered{Offset: stream.In.Saved, IsComplete: true}}
 	k.ProposeCommand(0, custody.Command{Operation: &custody.PutRecord{Record: record, LimitBytes: outboxRecordLimitBytes, Events: events}}, nil, func(result *custody.Result) {
 		if result.Failure != custody.FailureNone {
 			k.finishWork(number)
 			return
 		}
-		k.ProposeCommand(number, free, nil, func(*custody.Result) { k.finishWork(number) })
+		freeStream()
 	})
 }
 

@@ -70,6 +70,10 @@ func (e *exportBuffers) findExportedSpec(number uint64) *custody.Spec {
 	if spec == nil || spec.Priority == fleet.PriorityExpedited || e.handler.Load() == nil {
 		return nil
 	}
+	// The port selects the lane that joins a file's parts, also after a change of the stream's priority.
+	if port, _ := fleet.ParseInboxPort(spec.DeviceAddress); port.Priority == fleet.PriorityExpedited {
+		return nil
+	}
 	if customer := e.GetRegistry().GetCustomer(spec.Customer); customer == nil || customer.Bucket.URL == "" {
 		return nil
 	}

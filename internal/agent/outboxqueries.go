@@ -1,0 +1,200 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+)
+
+// The inbox's FIN says that the ground had one stream at that time. It permits a removal only of whole files, and only for confirmationLifetime.
+// Any other removal needs the ground's answer to a query, which this file sends.
+
+const (
+	confirmationLifetime = time.Minute
+	minQueryDelay        = 250 * time.Millisecond
+	maxQueryDelay        = 30 * time.Second
+	// A query has at most maxQueriedStreamCount streams, or one transfer.
+	maxQueriedStreamCount = 4096
+)
+
+var errMissingOnGround = errors.New("the ground no longer has a stream that it has confirmed")
+
+// transferQueries has the transfers that wait for the next query. One is in progress at a time, so a gap queues only one.
+type transferQueries struct {
+	mutex   sync.Mutex
+	waiting []queriedTransfer
+	// isActive says that a goroutine sends the queries.
+	isActive bool
+}
+
+type queriedTransfer struct {
+	protocol.Transfer
+	result chan protocol.TransferState
+}
+
+// findMissingStreams waits until the ground has saved all of transfer, or lacks the streams whose indexes it returns with errMissingOnGround.
+func (o *outbox) findMissingStreams(ctx context.Context, transfer protocol.Transfer) (indexes []int, err error) {
+	if len(transfer.Streams) == 0 {
+		return nil, errMissingOnGround
+	}
+	for delay := minQueryDelay; ; delay = min(2*delay, maxQueryDelay) {
+		switch state := o.queryTransfer(ctx, transfer); {
+		case len(state.MissingIndexes) > 0:
+			return state.MissingIndexes, errMissingOnGround
+		case state.IsSaved:
+			return nil, nil
+		}
+		if err := sleep.For(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// queryTransfer returns the zero state if the query fails.
+func (o *outbox) queryTransfer(ctx context.Context, transfer protocol.Transfer) protocol.TransferState {
+	queries, result := &o.queries, make(chan protocol.TransferState, 1)
+	queries.mutex.Lock()
+	if queries.waiting = append(queries.waiting, queriedTransfer{transfer, result}); !queries.isActive {
+		queries.isActive = true
+		o.confirmations.Go(func() { o.sendQueries(ctx) })
+	}
+	queries.mutex.Unlock()
+	return <-result // Each query ends with ctx.
+}
+
+// takeBatch returns nil, and clears isActive, if no transfer waits.
+func (q *transferQueries) takeBatch() (batch []queriedTransfer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for streamCount := 0; len(q.waiting) > 0 && len(batch) < protocol.MaxQueriedTransferCount; q.waiting = q.waiting[1:] {
+		if streamCount += len(q.waiting[0].Streams); streamCount > maxQueriedStreamCount && batch != nil {
+			break
+		}
+		batch = append(batch, q.waiting[0])
+	}
+	q.isActive = batch != nil
+	return batch
+}
+
+func (o *outbox) sendQueries(ctx context.Context) {
+	for batch := o.queries.takeBatch(); batch != nil; batch = o.queries.takeBatch() {
+		transfers := make([]protocol.Transfer, len(batch))
+		for index, queried := range batch {
+			transfers[index] = queried.Transfer
+		}
+		states, err := o.sendQuery(ctx, transfers)
+		if err == nil && len(states) != len(batch) {
+			err = fmt.Errorf("the answer has %d states, expected %d", len(states), len(batch))
+		}
+		if err != nil {
+			if states = make([]protocol.TransferState, len(batch)); ctx.Err() == nil {
+				o.Logger.Warn("sent outbox files are kept until the gateways answer", "transfer_count", len(batch), "error", err)
+				_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event.
+			}
+		}
+		for index, queried := range batch {
+			queried.result <- states[index]
+		}
+	}
+}
+
+func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer) (states []protocol.TransferState, err error) {
+	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, fleet.InboxReportPort.Encode()))
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	if _, err = connection.Write(protocol.EncodeTransferMessage(transfers)); err == nil {
+		states, err = protocol.ReadTransferMessage[protocol.TransferState](connection)
+	}
+	isAnswered := err == nil
+	o.confirmations.Go(func() { // A close before the inbox's FIN could fail the stream, with an event.
+		defer stopClosing()
+		defer connection.Close()
+		if isAnswered && closeWrite(connection) == nil {
+			_, _ = io.Copy(io.Discard, connection)
+		}
+	})
+	return states, err
+}
+
+// renewConfirmations queries the files whose removal is due, and whose confirmation is too old for it. A missing one is sent again.
+func (o *outbox) renewConfirmations(ctx context.Context, scan *outboxScan) {
+	filesByStream := map[protocol.StreamKey][]*outboxFile{}
+	renewFiles := func(files ...*outboxFile) {
+		o.confirmations.Go(func() {
+			_, err := o.findMissingStreams(ctx, files[0].transfer)
+			for _, file := range files {
+				file.finishQuery(err, o.latestScan.Load().time)
+			}
+		})
+	}
+	for _, file := range scan.stale {
+		switch {
+		case !file.startQuery(scan.time):
+		case len(file.transfer.Streams) == 1:
+			filesByStream[file.transfer.Streams[0]] = append(filesByStream[file.transfer.Streams[0]], file)
+		default:
+			renewFiles(file)
+		}
+	}
+	for _, files := range filesByStream {
+		renewFiles(files...)
+	}
+}
+
+// startQuery returns false if the file needs no query, or has one.
+func (f *outboxFile) startQuery(now time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.state != fileConfirmed || f.isQueried || f.isConfirmationCurrent(now) {
+		return false
+	}
+	f.isQueried = true
+	return true
+}
+
+func (f *outboxFile) finishQuery(err error, now time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isQueried = false; err == nil {
+		f.confirmedAt = now
+	} else if errors.Is(err, errMissingOnGround) && f.state == fileConfirmed {
+		f.state, f.mayHaveArrived = fileIdle, true
+	}
+}
+
+func (f *outboxFile) isConfirmationCurrent(now time.Time) bool {
+	return !f.confirmedAt.IsZero() && now.Sub(f.confirmedAt) < confirmationLifetime
+}
+
+// confirmWholeFile follows the confirmation of all parts. It forgets those that the ground lacks, so that the next attempt sends them.
+func (t *partedTransfer) confirmWholeFile(ctx context.Context) error {
+	header := protocol.Receipt{File: t.progress.File, TransferID: t.progress.TransferID}
+	header.SetModificationTime(time.Unix(0, t.progress.ModifiedAt))
+	transfer := protocol.Transfer{Header: &header}
+	for offset := int64(0); offset < header.Bytes; offset += partBytes {
+		transfer.Streams = append(transfer.Streams, t.progress.Streams[offset])
+	}
+	indexes, err := t.findMissingStreams(ctx, transfer)
+	if t.file.transfer = transfer; !errors.Is(err, errMissingOnGround) {
+		return err
+	}
+	t.updateProgress(func(progress *outboxProgress) {
+		progress.ConfirmedOffsets = slices.DeleteFunc(progress.ConfirmedOffsets, func(offset int64) bool {
+			isMissing := slices.Contains(indexes, int(offset/partBytes))
+			progress.RequiresKeys = progress.RequiresKeys || isMissing && progress.Streams[offset].Number == 0
+			return isMissing
+		})
+	})
+	return fmt.Errorf("%w, so %d parts are sent again; %w", err, len(indexes), errInDoubt)
+}

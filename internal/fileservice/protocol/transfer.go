@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// Before it deletes a file, the agent asks whether the ground still has the streams that it has confirmed.
+// It writes a []Transfer to fleet.InboxReportPort, reads a []TransferState of equal length, and only then sends its FIN.
+// Each of the two is a big-endian uint32 length and a wire value. See journal/transfer-queries.md.
+
+const (
+	// MaxTransferMessageBytes allows for a file of 3 TiB. It makes the first byte of a query 0, unlike that of an OutboxReport.
+	MaxTransferMessageBytes = 4 << 20
+	// MaxQueriedTransferCount limits the transfers of one query.
+	MaxQueriedTransferCount = 256
+)
+
+// StreamKey identifies one of a payload's streams to the inbox. It is zero if the spacecraft has not named the stream.
+type StreamKey struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	// Port is the payload's. A spacecraft on an old disk may repeat a Number.
+	Port uint16
+}
+
+// Transfer is one stream of whole files, or the parts of one file.
+type Transfer struct {
+	// Streams is in the order of the parts.
+	Streams []StreamKey
+	// Header has the File, modification time and TransferID of the parts. It is nil for whole files.
+	Header *Receipt `cbor:",omitempty"`
+}
+
+// TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.
+type TransferState struct {
+	// IsSaved says that the inbox has each stream, or that its consumer has taken it. For a file with a part in a bucket, it says that its object has been created.
+	IsSaved bool `cbor:",omitempty"`
+	// MissingIndexes are those of the streams that the agent must send again.
+	MissingIndexes []int `cbor:",omitempty"`
+}
+
+// IsTransferQuery reports whether the start of a stream to fleet.InboxReportPort is that of a query.
+func IsTransferQuery(start []byte) bool { return len(start) > 0 && start[0] == 0 }
+
+// EncodeTransferMessage returns a query or an answer with its length.
+func EncodeTransferMessage[Item Transfer | TransferState](items []Item) []byte {
+	encoded := wire.Encode(items)
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+}
+
+// ReadTransferMessage reverses EncodeTransferMessage. IsTruncated is true of its error if input ends early.
+func ReadTransferMessage[Item Transfer | TransferState](input io.Reader) (items []Item, err error) {
+	var length uint32
+	if err := binary.Read(input, binary.BigEndian, &length); err != nil {
+		return nil, err
+	} else if length > MaxTransferMessageBytes {
+		return nil, fmt.Errorf("the message has %d bytes, expected at most %d", length, MaxTransferMessageBytes)
+	}
+	encoded, err := io.ReadAll(io.LimitReader(input, int64(length)))
+	if err != nil {
+		return nil, err
+	} else if len(encoded) < int(length) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	// The items are counted first, because one byte can stand for an item of many.
+	var skipped []struct{}
+	if _, err := wire.Decode(encoded, &skipped); err != nil || len(skipped) > MaxQueriedTransferCount {
+		return nil, fmt.Errorf("%w: expected at most %d transfers", wire.ErrMalformed, MaxQueriedTransferCount)
+	} else if _, err := wire.Decode(encoded, &items); err != nil {
+		return nil, fmt.Errorf("%w: a transfer has a field of another type", wire.ErrMalformed)
+	}
+	return items, nil
+}

@@ -1,0 +1,356 @@
+package fileservice
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// testTransfer is what an agent keeps of a file with parts.
+type testTransfer struct {
+	testFile
+	parts [][]byte
+	keys  []protocol.StreamKey
+}
+
+func newTestTransfer(name string) *testTransfer {
+	file := generateFile(name, 2*testPartBytes+100)
+	return &testTransfer{file, file.encodeParts(), make([]protocol.StreamKey, 3)}
+}
+
+func (f *exportFixture) sendPart(transfer *testTransfer, index int, isOffered bool) *testStream {
+	stream := f.addStream(transfer.parts[index], fleet.InboxPort{}, isOffered)
+	transfer.keys[index] = protocol.StreamKey{Number: stream.info.ID.Number, Port: stream.info.Spec.PayloadAddress.Port()}
+	return stream
+}
+
+func (f *exportFixture) queryTransfer(transfer *testTransfer) (state protocol.TransferState, renewedNumbers []uint64) {
+	info := custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}, Spec: f.streams[0].info.Spec}
+	f.service.answerQuery(f.t.Context(), shard.TransferQuery{
+		Info: info, Transfers: []protocol.Transfer{{Streams: transfer.keys, Header: &transfer.Receipt}},
+		Finish: func(states []protocol.TransferState, numbers []uint64) { state, renewedNumbers = states[0], numbers },
+	})
+	return state, renewedNumbers
+}
+
+func (f *exportFixture) requireState(transfer *testTransfer, isSaved bool, missingIndexes ...int) {
+	f.t.Helper()
+	if state, _ := f.queryTransfer(transfer); state.IsSaved != isSaved || !slices.Equal(state.MissingIndexes, missingIndexes) {
+		f.t.Fatalf("the state is %+v, expected IsSaved %t and the missing parts %v", state, isSaved, missingIndexes)
+	}
+}
+
+func (f *exportFixture) listParts() []string {
+	recorder := httptest.NewRecorder()
+	f.store.ServeHTTP(recorder, httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, "/imagery?list-type=2&prefix=raw/"+inbox.PartDirectory, nil))
+	var keys []string
+	for _, entry := range strings.Split(recorder.Body.String(), "<Key>")[1:] {
+		key, _, _ := strings.Cut(entry, "</Key>")
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (f *exportFixture) removeObject(key string) {
+	f.store.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(f.t.Context(), http.MethodDelete, "/imagery/"+key, nil))
+}
+
+func (f *exportFixture) countFailureEvents() (count int) {
+	for _, event := range f.events {
+		if event.Kind == custody.EventStoreFailed {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *exportFixture) lacksStoredEvent() (isLacking bool) {
+	f.update(func() { isLacking = len(f.created) > len(f.events)-f.countFailureEvents() })
+	return isLacking
+}
+
+// failRequests gives faultEarlyError to the requests to the store for which isFailed is true.
+func (f *exportFixture) failRequests(isFailed func(*http.Request) bool) {
+	f.setFaults(func(request *http.Request) fault {
+		if request != nil && isFailed(request) {
+			return faultEarlyError
+		}
+		return faultNone
+	})
+}
+
+func isListing(request *http.Request) bool { return request.URL.Query().Has("list-type") }
+
+func TestFileIsSavedOnlyOnceNoPartInABucketIsItsOnlyCopy(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	for index := range 3 {
+		f.sendPart(transfer, index, index < 2)
+	}
+	f.requireState(transfer, false)
+	f.removeObject(f.listParts()[1])
+	f.failRequests(isListing)
+	f.requireState(transfer, false)
+	f.exportAll()
+	f.requireState(transfer, false, 1)
+	f.sendPart(transfer, 1, true)
+	f.exportAll()
+	f.requireFiles(transfer.testFile)
+	f.removeObject("raw/camera/scene")
+	f.requireState(transfer, true)
+}
+
+func TestPartsInTheInboxAreSavedAndRenewed(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.sendPart(transfer, 0, true)
+	f.setBucket(fleet.Bucket{})
+	f.sendPart(transfer, 1, false).markDelivered() // receive --remove has moved it.
+	expired := f.sendPart(transfer, 2, false)
+	expired.info.State = custody.StateExpired
+	f.requireState(transfer, false, 0, 2)
+	old, recent := f.sendPart(transfer, 0, false), f.sendPart(transfer, 2, false)
+	old.info.Deadline, recent.info.Deadline = f.Now().Add(time.Hour), f.Now().Add(fleet.InboxRetention)
+	if state, renewed := f.queryTransfer(transfer); !state.IsSaved || !slices.Equal(renewed, []uint64{old.info.ID.Number}) {
+		t.Errorf("the state is %+v with the renewed streams %v, expected only %d", state, renewed, old.info.ID.Number)
+	}
+	transfer.keys[0].Port++
+	transfer.keys[2].Number = 99
+	f.requireState(transfer, false, 0, 2)
+}
+
+func TestArchivedPartIsReplaced(t *testing.T) {
+	for _, mayRemove := range []bool{true, false} {
+		f, transfer := newExportFixture(t), newTestTransfer("scene")
+		e := f.startExporter(inbox.LaneRoutine)
+		for index := range 3 {
+			f.sendPart(transfer, index, true)
+		}
+		archived := f.listParts()[0]
+		f.setFaults(func(request *http.Request) fault {
+			switch {
+			case request == nil:
+			case request.Method == http.MethodDelete && !mayRemove:
+				return faultEarlyError
+			case request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, archived), strings.Contains(request.Header.Get("X-Amz-Copy-Source"), strings.Split(archived, "@")[0]):
+				return faultArchived
+			}
+			return faultNone
+		})
+		if e.exportStreams(t.Context()) == nil || e.forwarder.parts.IsCopyRefused() {
+			t.Fatal("an archived part was joined, or has turned copying off")
+		}
+		f.requireState(transfer, false, 0)
+		f.sendPart(transfer, 0, false)
+		_ = e.exportStreams(t.Context()) // The first may still read the removed part.
+		_ = e.exportStreams(t.Context())
+		f.requireFiles(transfer.testFile)
+		f.requireState(transfer, true)
+	}
+}
+
+func TestFailedListingKeepsPartsInTheInboxAndIsReported(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.sendPart(transfer, 0, true)
+	f.failRequests(isListing)
+	f.restartService()
+	if f.sendPart(transfer, 1, true); len(f.listParts()) != 1 {
+		t.Errorf("the bucket has the parts %v, expected only the first", f.listParts())
+	}
+	if err := f.startExporter(inbox.LaneRoutine).exportStreams(t.Context()); !strings.Contains(fmt.Sprint(err), "cannot be joined") {
+		t.Errorf("the export gave %v, expected the failure of the listing", err)
+	}
+}
+
+func TestLossOfAPartIsReported(t *testing.T) {
+	f := newExportFixture(t)
+	e := f.startExporter(inbox.LaneRoutine)
+	f.sendPart(newTestTransfer("scene"), 0, true)
+	for _, expectedCount := range []int{0, 1} {
+		e.listedAt = time.Time{}
+		if err := e.exportStreams(t.Context()); err != nil || f.countFailureEvents() != expectedCount {
+			t.Fatalf("got the events %+v and error %v, expected %d store_failed", f.events, err, expectedCount)
+		}
+		for _, key := range f.listParts() {
+			f.removeObject(key)
+		}
+	}
+}
+
+func TestObjectGetsItsEventAlthoughAPartIsGone(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	for index := range 3 {
+		f.sendPart(transfer, index, true)
+	}
+	f.setFaults(func(request *http.Request) fault {
+		if request == nil && len(f.created) > 0 {
+			return faultEarlyError
+		}
+		return faultNone
+	})
+	_ = f.startExporter(inbox.LaneRoutine).exportStreams(t.Context())
+	f.removeObject(f.listParts()[0])
+	f.exportAll()
+	f.requireFiles(transfer.testFile)
+}
+
+func TestLeftoverPartsCreateNoSecondObject(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f, transfer := newExportFixture(t), newTestTransfer("scene")
+		e := f.startExporter(inbox.LaneRoutine)
+		for index := range 3 {
+			f.sendPart(transfer, index, true)
+		}
+		f.failRequests(func(request *http.Request) bool { return request.Method == http.MethodDelete })
+		_ = e.exportStreams(t.Context())
+		f.removeObject("raw/camera/scene")
+		if f.setFaults(nil); isRestarted {
+			f.exportAll()
+		} else if e.listedAt = (time.Time{}); e.exportStreams(t.Context()) != nil {
+			t.Fatal("the export has failed")
+		}
+		if f.requireFiles(transfer.testFile); len(f.listParts()) > 0 {
+			t.Errorf("the parts %v remain", f.listParts())
+		}
+	}
+}
+
+func TestPartsOfARemovedPayloadKeepItsName(t *testing.T) {
+	for _, isTombstoneUsed := range []bool{true, false} { // Release 0.4 did not use it.
+		f, transfer := newExportFixture(t), newTestTransfer("scene")
+		f.sendPart(transfer, 0, true)
+		records := fleet.Records{Customers: f.registry.Customers}
+		f.registry = fleet.NewRegistry(records)
+		records.Tombstones = []fleet.Tombstone{{Key: fleet.TombstoneKey{Spacecraft: 1, PayloadAddress: testPayloadAddress}, Name: "camera", Customer: 1}}
+		if !isTombstoneUsed {
+			f.sendPart(transfer, 1, true)
+		}
+		f.registry = fleet.NewRegistry(records)
+		if isTombstoneUsed {
+			f.sendPart(transfer, 1, false)
+		}
+		f.sendPart(transfer, 2, false)
+		small := generateFile("small", 1)
+		f.addStream(encodeBatch(small), fleet.InboxPort{}, false)
+		f.exportAll()
+		f.requireFiles(transfer.testFile, small)
+		for _, event := range f.events {
+			if !strings.HasPrefix(event.Path, "s3://imagery/raw/camera/") {
+				t.Errorf("a file is stored as %s", event.Path)
+			}
+		}
+	}
+}
+
+func TestExpeditedPartThatRelease04ForwardedIsJoined(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	for index, part := range transfer.parts {
+		f.addStream(part, fleet.InboxPort{Priority: fleet.PriorityExpedited}, index == 0)
+	}
+	f.exportAll()
+	f.requireFiles(transfer.testFile)
+}
+
+func TestNoPartGoesToABucketAfterItsChangeIsAccepted(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	next := f.key.Bucket
+	next.URL = "s3://imagery/next"
+	checkChange := func() error {
+		return f.service.CheckBucketChange(t.Context(), f.registry, f.registry.GetCustomer(1), next)
+	}
+	if err := checkChange(); err != nil || f.sendPart(transfer, 0, true).info.State == custody.StateDelivered {
+		t.Fatalf("the check gave %v, expected it to pass and to keep the next part in the inbox", err)
+	}
+	if checkChange() == nil || f.sendPart(transfer, 1, true).info.State != custody.StateDelivered {
+		t.Error("expected the part's copy to refuse the change, and the next part to be forwarded")
+	}
+}
+
+func TestAgentThatFollowsTheAnswersLosesNoFile(t *testing.T) {
+	transfers := []*testTransfer{newTestTransfer("first"), newTestTransfer("second")}
+	small, medium := generateFile("small", 100), generateFile("medium", 2*protocol.MaxSmallFileBytes)
+	batch := encodeBatch(medium, small)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f, random, faultRandom := newExportFixture(t), rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+			f.setFaults(func(request *http.Request) fault {
+				// A refusal of the probe is no fault: it says that the key may not delete.
+				if faultRandom.IntN(12) > 0 || request != nil && strings.HasSuffix(request.URL.Path, "/probe") {
+					return faultNone
+				}
+				return faultEarlyError + fault(faultRandom.IntN(int(faultCount-faultEarlyError)))
+			})
+			var onBoard []*testTransfer
+			for _, transfer := range transfers {
+				onBoard = append(onBoard, &testTransfer{transfer.testFile, transfer.parts, make([]protocol.StreamKey, len(transfer.parts))})
+			}
+			f.addStream(batch, fleet.InboxPort{}, true)
+			runAgent := func() {
+				index := random.IntN(len(onBoard))
+				if partIndex := slices.Index(onBoard[index].keys, protocol.StreamKey{}); partIndex >= 0 {
+					f.sendPart(onBoard[index], partIndex, random.IntN(4) > 0)
+					return
+				}
+				state, _ := f.queryTransfer(onBoard[index])
+				for _, partIndex := range state.MissingIndexes {
+					onBoard[index].keys[partIndex] = protocol.StreamKey{}
+				}
+				if state.IsSaved {
+					onBoard = slices.Delete(onBoard, index, index+1)
+				}
+			}
+			for step, e := 0, f.startExporter(inbox.LaneRoutine); step < 40; step++ {
+				switch action, parts := random.IntN(10), f.listParts(); {
+				case action < 5 && len(onBoard) > 0:
+					runAgent()
+				case action == 5:
+					f.restartService()
+					e = f.startExporter(inbox.LaneRoutine)
+				case action == 6 && len(parts) > 0 && !f.lacksStoredEvent(): // A lifecycle rule. The last part of an object causes its event.
+					f.removeObject(parts[random.IntN(len(parts))])
+				default:
+					_ = e.exportStreams(t.Context()) // A failure is repeated.
+				}
+			}
+			for step := 0; step == 0 || len(onBoard) > 0; step++ {
+				if f.exportAll(); step == 40 {
+					t.Fatalf("%s stays on board after the last fault", onBoard[0].Path)
+				} else if len(onBoard) > 0 {
+					runAgent()
+				}
+			}
+			f.exportAll()
+			f.requireFiles(transfers[0].testFile, transfers[1].testFile, small, medium)
+		})
+	}
+}
+
+func TestThrottledCopiesCompleteTheirUpload(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	for index := range 3 {
+		f.sendPart(transfer, index, true)
+	}
+	counts := map[string]int{}
+	f.setFaults(func(request *http.Request) fault {
+		if request == nil || request.Header.Get("X-Amz-Copy-Source") == "" {
+			return faultNone
+		} else if counts[request.URL.RawQuery]++; counts[request.URL.RawQuery] <= 3 {
+			return faultThrottled
+		}
+		return faultNone
+	})
+	if err := f.startExporter(inbox.LaneRoutine).exportStreams(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.requireFiles(transfer.testFile)
+}
