@@ -69,7 +69,7 @@ type Omission struct {
 	Message string `json:"message"`
 }
 
-// pullRecord is what a repeated pull needs. It is kept until every file is stored.
+// pullRecord is what a repeated pull needs. It is kept until every file of the command is stored.
 type pullRecord struct {
 	// StreamID, unless empty, is the request whose result has not been reported.
 	StreamID string `cbor:",omitempty"`
@@ -78,6 +78,8 @@ type pullRecord struct {
 	// IsComplete says that the whole reply is decoded.
 	IsComplete bool `cbor:",omitempty"`
 	Files      []pulledFile
+	// IsAppending is that of the sources when StreamID was opened.
+	IsAppending bool `cbor:",omitempty"`
 }
 
 type pull struct {
@@ -89,6 +91,8 @@ type pull struct {
 	progress   PullProgress
 	// isEarlierReply is Download.IsEarlierReply.
 	isEarlierReply bool
+	// isEarlierRequest says that an earlier call has opened the stream, which later jobs therefore follow.
+	isEarlierRequest bool
 
 	// mutex guards record and store while a reply is read.
 	mutex  sync.Mutex
@@ -108,7 +112,10 @@ func getMarkerName(target, remotePath, absolutePath string) string {
 
 // Pull fetches sources from open.Target into localDirectory. A repeated call continues the same stream.
 // Without an error, there is a Download for each source, sorted by LocalName, which names the files that are not stored.
-func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, sources []PullSource, localDirectory string, report func(PullProgress)) ([]Download, error) {
+// Once it has stored every file, it calls waitForOthers, which reports whether the other pulls of the same command have too.
+func (c *Client) Pull(
+	ctx context.Context, open api.OpenStreamRequest, sources []PullSource, localDirectory string, report func(PullProgress), waitForOthers func() bool,
+) ([]Download, error) {
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b PullSource) int { return cmp.Compare(a.LocalName, b.LocalName) })
 	store, err := openPullStore(c.ClusterID, open.Target, sources, localDirectory)
 	if err != nil {
@@ -123,12 +130,15 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, sources [
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	downloads := store.listDownloads(Download{Stream: p.progress.Stream, IsEarlierReply: p.isEarlierReply})
-	if p.record = (pullRecord{}); slices.ContainsFunc(downloads, func(download Download) bool { return len(download.Failed) > 0 }) {
+	hasFailed := slices.ContainsFunc(downloads, func(download Download) bool { return len(download.Failed) > 0 })
+	switch {
+	case !hasFailed && waitForOthers():
+		store.removeMarkers()
+		_ = c.state.Remove(p.recordName)
+	case hasFailed || ctx.Err() == nil || p.isEarlierReply: // The repeat asks for what has changed. After an interruption, it can take this reply once.
+		p.record = pullRecord{}
 		_ = p.saveProgress() // Otherwise the next call reports the same result as an earlier one.
-		return downloads, nil
 	}
-	store.removeMarkers()
-	_ = c.state.Remove(p.recordName)
 	return downloads, nil
 }
 
@@ -139,6 +149,9 @@ func (p *pull) loadRecord(ctx context.Context) error {
 		return err
 	}
 	p.record = record
+	for index := range p.store.sources {
+		p.store.sources[index].IsAppending = p.store.sources[index].IsAppending || record.IsAppending
+	}
 	if p.store.restoreFiles(record.Files); directory != "" && directory != filepath.Clean(p.state.Name()) {
 		if err := p.saveProgress(); err != nil {
 			return err
@@ -174,7 +187,7 @@ func (p *pull) fetchResult(ctx context.Context) error {
 		switch {
 		case err == nil && p.store.hasLostFiles():
 			err = fmt.Errorf("%w: files that had arrived have changed on this machine", errInterrupted)
-		case err == nil && p.isEarlierReply && p.mayBeOutdated(ctx):
+		case err == nil && p.isEarlierRequest && p.mayBeOutdated(ctx):
 			p.progress.ReplacesEarlierReply, err = true, errInterrupted
 		}
 		if !errors.Is(err, errInterrupted) {
@@ -193,7 +206,7 @@ func (p *pull) fetchResult(ctx context.Context) error {
 
 // findOrSendRequest opens a stream, unless an earlier call has left one that has, or can get, a reply.
 func (p *pull) findOrSendRequest(ctx context.Context) (err error) {
-	if p.isEarlierReply = false; p.record.StreamID != "" {
+	if p.isEarlierRequest, p.isEarlierReply = false, false; p.record.StreamID != "" {
 		stream, err := p.api.GetStream(ctx, p.record.StreamID)
 		switch {
 		case client.HasCode(err, api.CodeNotFound):
@@ -202,7 +215,7 @@ func (p *pull) findOrSendRequest(ctx context.Context) (err error) {
 		case !stream.IsComplete && stream.ReplySavedBytes == 0: // The earlier call ended before its request was saved.
 			_, _ = p.api.CancelStream(ctx, stream.ID) // Otherwise it expires.
 		case stream.EndedAt.IsZero() || stream.State == api.StateDelivered || stream.ReplySavedBytes > 0 && stream.State != api.StateCancelled:
-			p.progress.Stream, p.isEarlierReply = stream, stream.State != api.StateQueued
+			p.progress.Stream, p.isEarlierRequest, p.isEarlierReply = stream, true, stream.State != api.StateQueued
 			return p.updatePriority(ctx)
 		}
 	}
@@ -215,7 +228,7 @@ func (p *pull) findOrSendRequest(ctx context.Context) (err error) {
 		return err
 	}
 	// The record precedes the request, because a reply that no repeat can find counts towards the downlink limit until it expires.
-	p.record = pullRecord{StreamID: opened.ID}
+	p.record = pullRecord{StreamID: opened.ID, IsAppending: slices.ContainsFunc(p.store.sources, func(source PullSource) bool { return source.IsAppending })}
 	if err := p.saveProgress(); err != nil {
 		_, _ = p.api.CancelStream(ctx, opened.ID) // Otherwise the empty stream expires.
 		return err
@@ -321,11 +334,13 @@ func (p *pull) storeEntry(entry protocol.PullEntry) error {
 	return err
 }
 
-// mayBeOutdated reports whether the payload is asked again after an earlier reply: it is in contact, or a job may have changed a source since.
+// mayBeOutdated reports whether the payload is asked again after an earlier request: it may have answered before this call and is in contact,
+// or a job may have changed a source since.
 func (p *pull) mayBeOutdated(ctx context.Context) bool {
-	list, err := p.api.ListPasses(ctx, p.open.Target, 1)
-	if err != nil || len(list.Passes) > 0 && !list.Passes[0].Start.After(list.Time) {
-		return true
+	if p.isEarlierReply {
+		if list, err := p.api.ListPasses(ctx, p.open.Target, 1); err != nil || len(list.Passes) > 0 && !list.Passes[0].Start.After(list.Time) {
+			return true
+		}
 	}
 	for _, source := range p.store.sources {
 		manifest, err := p.api.GetManifestSince(ctx, p.progress.Stream.Payload, source.RemotePath, p.progress.Stream.OpenedAt)

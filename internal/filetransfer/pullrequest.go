@@ -31,8 +31,10 @@ type localPrefix struct {
 func (s *pullStore) buildRequest() api.PullRequest {
 	request := api.PullRequest{Prefixes: map[string]api.FilePrefix{}}
 	var partialFiles, localFiles []localPrefix
+	isShared := s.buildSharingTest()
 	for _, file := range s.files {
 		switch {
+		case isShared(s.getRemotePath(file)):
 		case file.State == stateStored && len(request.Fingerprints) < 8*maxFingerprintCount:
 			request.Fingerprints = binary.BigEndian.AppendUint64(request.Fingerprints, protocol.File{Path: s.getRemotePath(file), Digest: file.Digest}.GetFingerprint())
 		case file.State == statePartial || file.State == stateUnnamed:
@@ -48,12 +50,28 @@ func (s *pullStore) buildRequest() api.PullRequest {
 	listBytes := 0
 	for _, prefix := range slices.Concat(partialFiles, localFiles) {
 		encodedPath, _ := json.Marshal(prefix.remotePath)
-		if _, isListed := request.Prefixes[prefix.remotePath]; !isListed && listBytes < maxPrefixListBytes {
+		if _, isListed := request.Prefixes[prefix.remotePath]; !isListed && !isShared(prefix.remotePath) && listBytes < maxPrefixListBytes {
 			listBytes += len(encodedPath) + prefixEntryBytes
 			request.Prefixes[prefix.remotePath] = api.FilePrefix{Bytes: prefix.byteCount, SHA256: s.hashFile(prefix.localName, prefix.byteCount).String()}
 		}
 	}
 	return request
+}
+
+// buildSharingTest returns a function that reports whether several sources have a remote path.
+// The agent would omit the same bytes for each, although only one of the local copies may have them.
+func (s *pullStore) buildSharingTest() func(remotePath string) bool {
+	countByPath := map[string]int{}
+	for _, source := range s.sources {
+		countByPath[path.Clean(source.RemotePath)]++
+	}
+	return func(remotePath string) bool {
+		sourceCount := countByPath[remotePath]
+		for parent := path.Dir(remotePath); parent != remotePath; remotePath, parent = parent, path.Dir(parent) {
+			sourceCount += countByPath[parent]
+		}
+		return sourceCount > 1
+	}
 }
 
 // listLocalFiles returns the files that earlier pulls of source may have stored. One that it cannot read comes down whole.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -174,12 +175,22 @@ func (o *pullOptions) pullFromTargets(s *session.Session, transfers *filetransfe
 	var totalBytes, writtenBytes int64
 	var savedCount int
 	var mutex sync.Mutex
-	var group sync.WaitGroup
+	var group, unfinished sync.WaitGroup
+	var storedCount atomic.Int64
+	unfinished.Add(len(sources))
 	for key := range sources {
 		open, target := o.Request, key.target
 		open.Target, open.LifetimeSeconds = target, o.Lifetime.Seconds()
 		group.Go(func() {
 			var previous filetransfer.PullProgress
+			finish := sync.OnceFunc(unfinished.Done)
+			defer finish()
+			waitForOthers := func() bool {
+				storedCount.Add(1)
+				finish()
+				unfinished.Wait()
+				return storedCount.Load() == int64(len(sources))
+			}
 			downloads, pullErr := transfers.Pull(s.Context, open, sources[key], key.directory, func(progress filetransfer.PullProgress) {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -193,7 +204,7 @@ func (o *pullOptions) pullFromTargets(s *session.Session, transfers *filetransfe
 				}
 				totalBytes, writtenBytes, previous = totalBytes+progress.Bytes-previous.Bytes, writtenBytes+progress.WrittenBytes-previous.WrittenBytes, progress
 				bars.updateBars(session.SelectText(len(sources) == 1, "request saved as stream "+progress.Stream.ID, fmt.Sprintf("%d of %d requests saved", savedCount, len(sources))), totalBytes, writtenBytes)
-			})
+			}, waitForOthers)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if pullErr != nil && len(sources) > 1 {

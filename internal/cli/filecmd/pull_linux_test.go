@@ -239,7 +239,7 @@ func TestLinuxPullRemovesItsMarkerFromARenamedDirectory(t *testing.T) {
 		if progress.WrittenBytes > 0 {
 			renameDirectory()
 		}
-	}))
+	}, hasNoOthers))
 	expectFileContent(t, "new/scenes/a", content)
 	if entries := clitest.RequireResult(os.ReadDir("new/scenes")); len(entries) != 1 {
 		t.Errorf("the directory has %v, expected only the pulled file", entries)

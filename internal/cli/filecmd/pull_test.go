@@ -46,7 +46,7 @@ func (p testPull) runWithOptions(ctx context.Context, open api.OpenStreamRequest
 		if download.Stream = progress.Stream; mustStop != nil && mustStop(progress) {
 			cancel()
 		}
-	})
+	}, hasNoOthers)
 	if err != nil {
 		return download, err
 	} else if len(downloads[0].Failed) > 0 {
