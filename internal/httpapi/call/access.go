@@ -103,8 +103,8 @@ func (r *Request) WaitForToken(hash string) {
 }
 
 // watchRevocation ends a long request once its token is no longer valid, or its grants no longer allow it.
-func (r *Request) watchRevocation(cancel context.CancelCauseFunc) {
-	for isRunning := true; isRunning; isRunning = sleep.For(r.Context, accessCheckInterval) == nil {
+func (r *Request) watchRevocation(ctx context.Context, cancel context.CancelCauseFunc) {
+	for isRunning := true; isRunning; isRunning = sleep.For(ctx, accessCheckInterval) == nil {
 		if err := r.CheckRevocation(); err != nil {
 			cancel(err)
 		}

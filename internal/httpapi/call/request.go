@@ -86,7 +86,8 @@ func (r *Request) AdmitAccount(required Access, cancel context.CancelCauseFunc) 
 		return nil, NewError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.Account.Name, maxAccountRequestCount)
 	}
 	r.Context = rpc.WithCredentialSource(r.Context, r.newCredentialSource())
-	watcher := time.AfterFunc(accessCheckInterval, func() { r.watchRevocation(cancel) })
+	ctx := r.Context // A handler may replace the field.
+	watcher := time.AfterFunc(accessCheckInterval, func() { r.watchRevocation(ctx, cancel) })
 	return func() {
 		watcher.Stop()
 		r.changeRequestCount(r.Account.ID, -1)
