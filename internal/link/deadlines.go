@@ -6,13 +6,10 @@ import (
 
 // This file sends the deadlines of stream bytes in the same segment as the bytes. A report has only those of the oldest and the newest.
 
-// A new stream of up to maxUnmarkedBytes fits the first TCP segment of its connection, so its connect deadline suffices.
-const maxUnmarkedBytes = 512
-
 // listUnreportedDeadlines returns the marks of added, unless a report that went with the cursor's bytes has them.
 func (o *outbox) listUnreportedDeadlines(c *cursor, added byteRange) []custody.DeadlineMark {
 	report := &c.view.Report
-	if added.start == added.end || report.LastDeadline == 0 && report.Saved <= maxUnmarkedBytes {
+	if added.start == added.end {
 		return nil
 	}
 	marks := o.store.ListDeadlines(c.number, added.start, added.end)

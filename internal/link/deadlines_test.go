@@ -16,7 +16,7 @@ func TestEveryByteCrossesTheLinkWithItsDeadline(t *testing.T) {
 	for name, test := range map[string]struct {
 		isUplink   bool
 		writeBytes uint64
-	}{"uplink": {true, 3000}, "small uplink": {true, 100}, "downlink": {false, 3000}, "large downlink": {false, 256 << 10}} {
+	}{"uplink": {true, 3000}, "small uplink": {true, 100}, "keystrokes": {true, 1}, "downlink": {false, 3000}, "large downlink": {false, 256 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			p := newConnectedPair(t)
 			sender, receiver, number := p.space.store, p.ground.store, uint64(3)

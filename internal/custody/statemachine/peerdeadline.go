@@ -20,9 +20,9 @@ func recordLastDeadline(o *custody.Outbound, latestStart fleet.Time) {
 // getLastDeadline requires a byte in custody.
 func getLastDeadline(b *custody.Buffer) fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
 
-// addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
+// addUplinkDeadlines covers a new stream too. Its ConnectDeadline limits no byte once the payload has accepted it.
 func addUplinkDeadlines(s *custody.Stream, report *custody.Report) {
-	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > custody.OpeningBytes) {
+	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 {
 		report.LastDeadline = custody.RoundDeadline(getLastDeadline(&out.Buffer))
 		report.OldestMark = findOldestMark(s, report.LastDeadline)
 	}

@@ -155,3 +155,21 @@ func TestDeadlinesOfSlowWritesAreLateByAFractionOfTheirDuration(t *testing.T) {
 		}
 	}
 }
+
+func TestP5SmallWriteToAnUnreportedConnectionKeepsItsDeadlineOnBoard(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.ground.openStream(0)
+	transmitWrite := func(offset uint64, delay time.Duration) {
+		pair.ground.apply(number, custody.Command{Operation: &custody.Append{Offset: offset}}, 10)
+		pair.advanceTime(delay)
+		pair.ground.release(number, offset+10)
+		pair.ground.transmit(number, pair.space)
+	}
+	transmitWrite(0, 0)
+	pair.deliverToPayload(number, 10)
+	deadline := pair.now.Add(testLifetime)
+	transmitWrite(10, testLifetime/2)
+	if actual := pair.space.getStream(number).In.GetDeadline(); actual != custody.RoundDeadline(deadline) {
+		t.Errorf("the second write expires on board %v after its deadline", actual.Sub(deadline))
+	}
+}
