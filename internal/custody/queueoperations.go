@@ -62,8 +62,12 @@ type PeerReport struct {
 // SaveBoot records the spacecraft's boot.
 type SaveBoot struct{ Boot KnownBoot }
 
-// SaveOneWayProgress replaces the positions up to which uplink-only passes have transmitted.
-type SaveOneWayProgress struct{ Positions []StreamPosition }
+// SaveOneWayProgress replaces the positions up to which the passes without a report have transmitted.
+type SaveOneWayProgress struct {
+	Positions []StreamPosition
+	// Until is the time up to which Positions account for the passes. It is 0 in the logs of 0.4.
+	Until fleet.Time `cbor:",omitempty"`
+}
 
 // SaveDatagram queues the entry's body, unless the edge with this
 // Incarnation has already saved Counter or a later one. Without a body it

@@ -269,11 +269,11 @@ func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (isNew bool) {
 }
 
 // ReceiveStatus processes the status of a station's spool.
-func (g *Ground) ReceiveStatus(status *segmentcache.Status) {
+func (g *Ground) ReceiveStatus(now time.Duration, status *segmentcache.Status) {
 	g.receiveDiscardStatus(status)
 	for _, s := range g.stagers {
 		if s.contact.ID == status.Contact {
-			s.receiveStatus(status)
+			s.receiveStatus(now, status)
 		}
 	}
 }
@@ -316,7 +316,7 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 	}
 	for _, ended := range previous {
 		if !slices.Contains(g.stagers, ended) {
-			g.endStager(ended)
+			g.endStager(now, ended)
 		}
 	}
 	if len(g.stagers) == 0 {
@@ -328,7 +328,7 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 }
 
 // endStager records what the station may have delivered without the ground's knowledge.
-func (g *Ground) endStager(ended *stager) {
+func (g *Ground) endStager(now time.Duration, ended *stager) {
 	isCutShort := ended.contact.End > g.config.Clock.Now()
 	if isCutShort {
 		g.startDiscard(ended.contact.ID, ended.contact.Station)
@@ -337,8 +337,10 @@ func (g *Ground) endStager(ended *stager) {
 		return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
 	})
 	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
-	if ended.status.Hop.IsSelected || ended.isOneWay && (!isCutShort || isExtended) {
-		g.recordInFlight(ended, ended.listDeparted())
+	if presumedBytes := ended.countPresumedBytes(now); (ended.isOneWay || presumedBytes > 0) && (!isCutShort || isExtended) {
+		g.recordInFlight(ended, ended.listProtected(presumedBytes))
+	} else if ended.status.Hop.IsSelected {
+		g.recordInFlight(ended, ended.listUnprotected())
 	}
 	g.saveInFlight()
 }

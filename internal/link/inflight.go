@@ -3,6 +3,7 @@ package link
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -12,6 +13,16 @@ import (
 
 // This file has the leader's one table of what stations have transmitted without a confirmation. Each spool gets a copy.
 // A two-way hop transmits those bytes again after its first feedback, and a one-way hop when it has nothing else.
+
+const (
+	// Each of the two kinds of segmentcache.Grant.RepeatBytes has 1/repeatShareDivisor of a pass.
+	repeatShareDivisor = 64
+	// A two-way pass without a backhaul is presumed to spend 1/repairShareDivisor on repairs, and to leave its last lastRepairTime unrepaired.
+	repairShareDivisor = 16
+	lastRepairTime     = time.Second
+	// A station answers each update, so it has no backhaul after statusTimeout without a status.
+	statusTimeout = 2 * idleUpdateInterval
+)
 
 // inFlightTable is segmentcache.InFlight, by stream. The zero value is empty.
 type inFlightTable struct {
@@ -25,18 +36,28 @@ func (g *Ground) recordInFlight(source *stager, added *segmentcache.InFlight) {
 	if !t.isProtected || !added.IsProtected {
 		*t = inFlightTable{positions: map[uint64]uint64{}, isProtected: added.IsProtected}
 	}
-	for _, progress := range added.Positions {
-		if _, isListed := t.positions[progress.Stream]; isListed || !t.isProtected || len(t.positions) < segmentcache.MaxInFlightCount {
-			t.positions[progress.Stream] = progress.Position
-		}
+	changes := slices.DeleteFunc(slices.Clone(added.Positions), func(progress segmentcache.Progress) bool {
+		return !readStream(g.config.Store, progress.Stream).HasOutput()
+	})
+	for _, progress := range changes {
+		t.positions[progress.Stream] = progress.Position
 	}
-	maps.DeleteFunc(t.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
-	table := t.buildMessage()
 	for _, s := range g.stagers {
-		if s != source {
-			s.pending.InFlight = table
+		if s == source || s.isOutOfSync { // A new epoch has the whole table.
+			continue
 		}
+		if unsent := s.pending.InFlight; unsent == nil || !unsent.IsProtected || !added.IsProtected {
+			s.pending.InFlight = &segmentcache.InFlight{IsProtected: added.IsProtected}
+		}
+		s.pending.InFlight.Positions = append(s.pending.InFlight.Positions, changes...)
 	}
+}
+
+func (t *inFlightTable) getProtectedPosition(number uint64) uint64 {
+	if !t.isProtected {
+		return 0
+	}
+	return t.positions[number]
 }
 
 func (t *inFlightTable) buildMessage() *segmentcache.InFlight {
@@ -56,6 +77,7 @@ func (g *Ground) loadInFlight() {
 
 // saveInFlight lets a later leader continue after an uplink-only pass.
 func (g *Ground) saveInFlight() {
+	maps.DeleteFunc(g.inFlight.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
 	var positions []custody.StreamPosition
 	if g.inFlight.isProtected {
 		for _, progress := range g.inFlight.buildMessage().Positions {
@@ -67,49 +89,87 @@ func (g *Ground) saveInFlight() {
 	}
 }
 
-// listDeparted returns what the station has transmitted at the end of its contact.
-func (s *stager) listDeparted() *segmentcache.InFlight {
-	table := &segmentcache.InFlight{IsProtected: s.isOneWay}
+// countRepeatBytes returns segmentcache.Grant.RepeatBytes.
+func (s *stager) countRepeatBytes() int { return s.contact.PassBytes / repeatShareDivisor }
+
+// listUnprotected returns what the station has transmitted at the end of a two-way pass.
+func (s *stager) listUnprotected() *segmentcache.InFlight {
+	table := &segmentcache.InFlight{}
 	unreportedBytes := uint64(s.contact.Rates.Send.CountBytes(segmentcache.StatusInterval + s.contact.RoundTrip/2)) // They followed the last status.
-	if s.isOneWay && !s.contact.IsConnected {
-		s.replaySchedule()
-	}
 	for _, number := range slices.Sorted(maps.Keys(s.outbox.cursors)) {
-		switch c := s.outbox.cursors[number]; {
-		case c.departed <= c.view.SendStart || c.view.Priority == fleet.PriorityExpedited: // For that, a round trip costs more than a repeat.
-		case !s.isOneWay:
+		// For an expedited stream, a round trip costs more than a repeat.
+		if c := s.outbox.cursors[number]; c.departed > c.view.SendStart && c.view.Priority != fleet.PriorityExpedited {
 			table.Positions = append(table.Positions, segmentcache.Progress{Stream: number, Position: 2 + min(c.departed+unreportedBytes, c.next)})
-		case c.view.SendEnd > custody.OpeningBytes: // No feedback would correct a guess.
-			table.Positions = append(table.Positions, segmentcache.Progress{Stream: number, Position: 1 + c.departed})
 		}
 	}
 	return table
 }
 
-// replaySchedule advances the cursors as a station without a backhaul has transmitted, if it has carried its planned volume since its last status.
-func (s *stager) replaySchedule() {
-	var turns schedule.Scheduler[*cursor]
+// countPresumedBytes returns how much a station without a backhaul is presumed to have delivered since its last status.
+// Too much would leave a hole. The planned volume of a one-way pass has a margin, whereas that of a two-way pass has none for repairs.
+func (s *stager) countPresumedBytes(now time.Duration) int {
+	switch {
+	case s.contact.IsConnected && now < s.statusAt+statusTimeout:
+		return 0
+	case s.isOneWay:
+		return s.unreportedBytes
+	default:
+		return s.unreportedBytes - s.unreportedBytes/repairShareDivisor - s.contact.Rates.Send.CountBytes(lastRepairTime)
+	}
+}
+
+// listProtected returns what the station has transmitted at the end of its contact, if presumedBytes followed its last status.
+func (s *stager) listProtected(presumedBytes int) *segmentcache.InFlight {
+	table, earlier := &segmentcache.InFlight{IsProtected: true}, &s.ground.inFlight
+	var cursors []*cursor
 	for _, number := range slices.Sorted(maps.Keys(s.outbox.cursors)) {
 		c := s.outbox.cursors[number]
-		turns.Update(&schedule.Item[*cursor]{Value: c}, c.getSpoolRank(), c.departed < c.next && !c.class.isLive)
+		if cursors = append(cursors, c); !s.isOneWay { // Feedback has told the station what the spacecraft has.
+			c.spooled.Departed = max(c.spooled.Departed, earlier.getProtectedPosition(number))
+		}
 	}
-	for remainingBytes := s.unreportedBytes; remainingBytes > 0 && turns.Peek() != nil; {
-		item := turns.Peek()
+	s.replaySchedule(cursors, presumedBytes)
+	for _, c := range cursors {
+		if c.spooled.Departed > earlier.getProtectedPosition(c.number) {
+			table.Positions = append(table.Positions, segmentcache.Progress{Stream: c.number, Position: c.spooled.Departed})
+		}
+	}
+	return table
+}
+
+// replaySchedule advances the statuses of cursors by remainingBytes, in the station's order.
+func (s *stager) replaySchedule(cursors []*cursor, remainingBytes int) {
+	var turns schedule.Scheduler[*cursor]
+	updateTurn := func(item *schedule.Item[*cursor]) {
 		c := item.Value
-		byteCount := int(min(c.next-c.departed, uint64(min(s.outbox.segmentBytes, remainingBytes))))
+		c.departed = max(c.spooled.Departed, 1) - 1
+		turns.Update(item, c.getSpoolRank(), c.spooled.Departed < c.spooled.End && !c.class.isLive)
+	}
+	for _, c := range cursors {
+		updateTurn(&schedule.Item[*cursor]{Value: c})
+	}
+	for item := turns.Peek(); item != nil; item = turns.Peek() {
+		spooled := &item.Value.spooled
+		if spooled.Departed == 0 {
+			remainingBytes -= segmentOverheadBytes + openingCostBytes
+		}
+		if remainingBytes <= 0 {
+			return
+		}
+		byteCount := int(min(spooled.End-spooled.Departed, uint64(min(s.outbox.segmentBytes, remainingBytes))))
 		turns.Charge(item.GetRank(), byteCount)
-		c.departed, remainingBytes = c.departed+uint64(byteCount), remainingBytes-byteCount
-		turns.Update(item, c.getSpoolRank(), c.departed < c.next)
+		spooled.Departed, remainingBytes = spooled.Departed+uint64(byteCount), remainingBytes-byteCount
+		updateTurn(item)
 	}
 }
 
 // peekCursor returns the stream that starts the next segment, or nil. For an uplink-only contact, a stream continues
 // beyond its bytes in flight, and returns to them while no stream has new ones.
 func (s *stager) peekCursor() *cursor {
-	table := &s.ground.inFlight
 	for c := s.outbox.peekCursor(); c != nil; c = s.outbox.peekCursor() {
-		end := min(max(table.positions[c.number], 1)-1, c.view.SendLimit, max(c.view.SendEnd, 1)-1)
-		if !s.isOneWay || !table.isProtected || end <= c.next || c.needsOpening() || c.view.Priority == fleet.PriorityExpedited {
+		end := min(max(s.ground.inFlight.getProtectedPosition(c.number), 1)-1, c.view.SendLimit, max(c.view.SendEnd, 1)-1)
+		mayBeRepeatedEarly := c.view.SendEnd <= custody.OpeningBytes || c.view.Priority == fleet.PriorityExpedited && end <= c.view.SendStart+uint64(s.countRepeatBytes())
+		if !s.isOneWay || end <= c.next || c.needsOpening() || mayBeRepeatedEarly {
 			return c
 		}
 		s.skipped = append(s.skipped, byteRange{c.number, c.next, end})

@@ -34,6 +34,8 @@ type cursor struct {
 	// reportedSaved and reportedEnd are those of the last report that went with the bytes.
 	reportedSaved uint64
 	reportedEnd   custody.End
+	// spooled is the station's latest status of the stream.
+	spooled segmentcache.StreamStatus
 	// adoptableEnd is the most that an earlier leader or epoch can have left in the spool.
 	adoptableEnd uint64
 	// The bytes below dataEnd go in data segments, so that none overtakes the earlier ones.

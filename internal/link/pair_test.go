@@ -142,7 +142,7 @@ func (p *pair) runTick() {
 	p.forwardDownlink(now)
 	if status, _ := p.station.TakeStatus(now); status != nil {
 		status.LimitBytes = math.MaxInt
-		p.groundLink.ReceiveStatus(status)
+		p.groundLink.ReceiveStatus(p.scheduler.Now(), status)
 	}
 	p.groundLink.Advance(now, p.contacts)
 	frame, _ := p.groundLink.RepeatInitiation(now, p.rates.Send)

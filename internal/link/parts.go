@@ -100,3 +100,13 @@ func (s *stager) sealPart(order uint64, streams []streamPart) (part segmentcache
 	part.Segment = s.sealSegment(builder)
 	return part
 }
+
+// sealReports sets Piece.Report in the entry that was filled last.
+func (s *stager) sealReports(entry *segmentcache.Entry) {
+	for index := range entry.Pieces {
+		if piece := &entry.Pieces[index]; piece.HasReport && piece.End <= piece.SavedBytes {
+			report := streamPart{StreamData: chunk.StreamData{Number: piece.Stream}, report: &s.outbox.cursors[piece.Stream].view.Report}
+			piece.Report = s.sealPart(*s.ground.config.LastOrder, []streamPart{report}).Segment
+		}
+	}
+}

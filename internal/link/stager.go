@@ -49,9 +49,10 @@ type Contact struct {
 	ID         fleet.ContactID
 	Station    string
 	Start, End fleet.Time
-	// IsUplinkOnly says that no part of it has a planned downlink. OneWayBytes is then the planned volume that remains for it.
+	// IsUplinkOnly says that no part of it has a planned downlink.
 	IsUplinkOnly bool
-	OneWayBytes  int
+	// AssignedBytes is the planned volume that remains for it.
+	AssignedBytes int
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and StandbyWindows are as in segmentcache.Update.
@@ -82,6 +83,7 @@ type stager struct {
 	// status is the station's latest, apart from its streams.
 	status      segmentcache.Status
 	statusCount uint64
+	statusAt    time.Duration
 	// sessionStartCount, unless 0, is the UpdateCount at which the station will have the first segment of the session.
 	sessionStartCount uint64
 	// unheardBytes is Store.CountUnheardBytes at that status.
@@ -95,7 +97,7 @@ type stager struct {
 	isInterrupted bool
 	// isOneWay says that the contact's last route, or else its plan, has no downlink.
 	isOneWay bool
-	// unreportedBytes is what Contact.OneWayBytes left for the spool at the last status.
+	// unreportedBytes is what Contact.AssignedBytes left for the spool at the last status.
 	unreportedBytes int
 	// skipped has the bytes in flight that peekCursor has passed, and repeatedBytes counts those to which it has returned.
 	skipped                    []byteRange
@@ -110,7 +112,7 @@ func (s *stager) startEpoch(now time.Duration) {
 	*g.config.LastOrder++
 	s.pending = segmentcache.Update{Contact: s.contact.ID, Fence: g.config.Fence, Epoch: *g.config.LastOrder, Grant: &segmentcache.Grant{
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
-		IsOverlapping: s.contact.IsOverlapping,
+		IsOverlapping: s.contact.IsOverlapping, RepeatBytes: s.countRepeatBytes(),
 	}}
 	s.pending.Revocations, s.pending.InFlight = slices.Sorted(maps.Keys(s.revocations)), g.inFlight.buildMessage()
 	for number := range s.revocations {
@@ -200,7 +202,7 @@ func (s *stager) revokeStream(number uint64) {
 	s.outbox.updateStream(number, nil)
 }
 
-func (s *stager) receiveStatus(status *segmentcache.Status) {
+func (s *stager) receiveStatus(now time.Duration, status *segmentcache.Status) {
 	if status.Fence != s.pending.Fence || status.Epoch != s.pending.Epoch || s.isOutOfSync {
 		return
 	}
@@ -208,9 +210,9 @@ func (s *stager) receiveStatus(status *segmentcache.Status) {
 		return
 	}
 	s.status, s.statusCount, s.unheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
-	s.status.Streams, s.isSpoolListed = nil, s.isSpoolListed || !status.HasMore
+	s.status.Streams, s.statusAt, s.isSpoolListed = nil, now, s.isSpoolListed || !status.HasMore
 	s.isInterrupted = status.Hop.IsSilent || s.isInterrupted && (!status.Hop.IsAnswered || !s.contact.IsLocked)
-	if s.unreportedBytes = s.contact.OneWayBytes - max(status.QueuedBytes, 0); status.InFlight != nil && status.InFlight.IsProtected {
+	if s.unreportedBytes = s.contact.AssignedBytes - max(status.QueuedBytes, 0); status.InFlight != nil && status.InFlight.IsProtected {
 		s.ground.recordInFlight(s, status.InFlight)
 	}
 	if status.UpdateCount >= s.sessionStartCount {
@@ -252,6 +254,7 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 		return
 	}
 	c.skipBytes(max(status.Departed, 1)-1, min(status.End-1, c.adoptableEnd))
+	c.spooled = status
 	c.isRequested, c.isOpened, c.hasDeparted = true, view.Report.Spec != nil, c.hasDeparted || status.Departed > 0
 	s.outbox.rankCursor(c)
 }
@@ -340,6 +343,7 @@ func (s *stager) sealEntries(roomBytes int) (byteCount int) {
 		}
 		entry.Segment = s.sealSegment(builder)
 		entry.Parts = s.sealParts(&entry, builder.Plaintext)
+		s.sealReports(&entry)
 		s.pending.Entries, byteCount = append(s.pending.Entries, entry), byteCount+len(entry.Segment)
 		g.config.Counters.SentSegments++
 	}

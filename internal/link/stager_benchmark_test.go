@@ -14,8 +14,8 @@ func BenchmarkListDeparted(b *testing.B) {
 		s.outbox.cursors[number] = &cursor{view: &custody.LinkStream{}, departed: 1, next: 1}
 	}
 	for b.Loop() {
-		if count := len(s.listDeparted().Positions); count == 0 {
-			b.Fatal("listDeparted returned no stream")
+		if count := len(s.listUnprotected().Positions); count == 0 {
+			b.Fatal("listUnprotected returned no stream")
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Piece struct {
 	After uint64 `cbor:",omitempty"`
 	// HasReport says that the segment also has the stream's report.
 	HasReport bool `cbor:",omitempty"`
+	// Report is a segment with only that report, if it describes later pieces too. They need it even if this one is skipped.
+	Report []byte `cbor:",omitempty"`
 }
 
 // Entry is a sealed segment, and what a station needs to schedule it.
@@ -81,6 +83,8 @@ type Grant struct {
 	HopKey  fleet.Key
 	// IsOverlapping says that another station is expected to be transmitting at AOS, so this one listens first.
 	IsOverlapping bool `cbor:",omitempty"`
+	// RepeatBytes limits the commands in flight that are repeated before new bytes, and separately the openings and expedited bytes.
+	RepeatBytes int `cbor:",omitempty"`
 }
 
 // IsEmpty reports whether the grant permits nothing, and so only has the station discard its spool and close its hop.
@@ -109,7 +113,7 @@ type Update struct {
 	Orders []Order `cbor:",omitempty"`
 	// Awaited has the streams for whose opening a later stream waits on board.
 	Awaited []uint64 `cbor:",omitempty"`
-	// InFlight is the leader's table, at the start of an epoch and when another station has changed it.
+	// InFlight is the leader's table, at the start of an epoch, or what another station has changed in it.
 	InFlight *InFlight `cbor:",omitempty"`
 	Entries  []Entry   `cbor:",omitempty"`
 	// Segments belong to the session. They are transmitted at once, or never.
@@ -148,7 +152,7 @@ type Status struct {
 	Hop         HopStatus
 	// IsStarved says that Update.Segments have occupied the hop since the previous status.
 	IsStarved bool `cbor:",omitempty"`
-	// InFlight is what this station's one-way hops have transmitted, if that has changed.
+	// InFlight has the changes in what this station's one-way hops have transmitted.
 	InFlight *InFlight `cbor:",omitempty"`
 	// QueuedBytes have departed, or are their parity, and wait in a one-way hop.
 	QueuedBytes int `cbor:",omitempty"`

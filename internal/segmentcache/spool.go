@@ -34,9 +34,13 @@ type Stored struct {
 	Grant *Grant
 	// IsSmall is set by Peek.
 	IsSmall bool
+	// MayLackParity says that a one-way hop took the entry too late for its parity, so that it does not count as departed.
+	MayLackParity bool
 
 	// isRepeatQueued says that Spool.repeats has it.
 	isSent, isRemoved, isRepeatQueued bool
+	// isRepeatedEarly says that a protected mark does not skip it.
+	isRepeatedEarly bool
 	// queueCount is the number of streams that still need the entry.
 	queueCount int
 }
@@ -60,6 +64,8 @@ type queue struct {
 	// The pieces up to inFlight are skipped. isProtected is as in InFlight, and isMarked says that Spool.marked has the stream.
 	inFlight              uint64
 	isProtected, isMarked bool
+	// skippedReport, unless nil, is the Piece.Report of a piece that was skipped or confirmed without a transmission.
+	skippedReport *Stored
 	// isAwaited says that a later stream waits on board for this one's opening.
 	isAwaited                      bool
 	isChanged                      bool
@@ -77,6 +83,8 @@ type Spool struct {
 	bypassBytes, heldBytes  int
 	// repeats has what a one-way hop transmits while it has nothing else.
 	repeats []*Stored
+	// These count the two kinds of Grant.RepeatBytes.
+	repeatedCommandBytes, repeatedOtherBytes int
 }
 
 // New returns an empty spool.
@@ -160,6 +168,9 @@ func (s *Spool) Confirm(stream, position uint64) {
 	q := s.ensureQueue(stream)
 	q.confirmed = max(q.confirmed, position)
 	for len(q.pieces) > 0 && min(q.pieces[0].End, Finished) <= position {
+		if q.nextIndex == 0 {
+			q.keepSkippedReport(q.pieces[0])
+		}
 		if entry := q.pieces[0].entry; entry.queueCount == 1 {
 			if q.needsTransmission(q.pieces[0]) {
 				s.chargeTurn(q.item.GetRank(), len(entry.Segment)) // The turns follow those of the station that transmits.
@@ -218,7 +229,7 @@ func (s *Spool) Revoke(stream uint64) {
 		for _, piece := range q.pieces {
 			s.Drop(piece.entry)
 		}
-		q.pieces, q.nextIndex, q.end, q.isLost = nil, 0, 0, false
+		q.pieces, q.nextIndex, q.end, q.isLost, q.skippedReport = nil, 0, 0, false, nil
 	}
 }
 
@@ -241,7 +252,9 @@ func (s *Spool) Rewind() {
 		for _, piece := range q.pieces {
 			piece.entry.isSent = false
 		}
-		q.nextIndex = 0
+		if q.nextIndex = 0; q.skippedReport != nil {
+			q.skippedReport.isSent = false
+		}
 		s.updateQueue(q)
 	}
 	s.sent = map[uint64]*queue{}
@@ -249,8 +262,13 @@ func (s *Spool) Rewind() {
 
 // updateQueue schedules a stream by its next piece, and notes it for the next status.
 func (s *Spool) updateQueue(q *queue) {
-	for ; q.nextIndex < len(q.pieces) && !q.needsTransmission(q.pieces[q.nextIndex]); q.nextIndex++ {
-		s.queueSkipped(q, q.pieces[q.nextIndex].entry)
+	for ; q.nextIndex < len(q.pieces); q.nextIndex++ {
+		piece := q.pieces[q.nextIndex]
+		if s.selectEarlyRepeat(q, piece); q.needsTransmission(piece) {
+			break
+		}
+		q.keepSkippedReport(piece)
+		s.queueSkipped(q, piece.entry)
 	}
 	rank, next := q.item.GetRank(), q.getNextPiece()
 	if next != nil {
@@ -369,10 +387,7 @@ func (s *Spool) HasChanges() bool { return len(s.changed) > 0 }
 func (s *Spool) TakeChanges(maxCount int) (statuses []StreamStatus) {
 	for len(s.changed) > 0 && len(statuses) < maxCount {
 		q := s.changed[0]
-		status := StreamStatus{Stream: q.stream, End: q.end, Departed: q.end, IsLost: q.isLost}
-		if q.nextIndex < len(q.pieces) {
-			status.Departed = max(q.pieces[q.nextIndex].Start, min(q.inFlight, q.end))
-		}
+		status := StreamStatus{Stream: q.stream, End: q.end, Departed: s.GetDeparted(q.stream), IsLost: q.isLost}
 		q.isChanged, s.changed[0], s.changed, statuses = false, nil, s.changed[1:], append(statuses, status)
 	}
 	return statuses

@@ -99,7 +99,7 @@ func (t *transaction) applyQueueOperation(operation custody.Operation) bool {
 	case *custody.SaveBoot:
 		t.saveBoot(o.Boot)
 	case *custody.SaveOneWayProgress:
-		t.queue.oneWayProgress = o.Positions
+		t.queue.oneWayProgress, t.queue.oneWayProgressUntil = o.Positions, o.Until
 	case *custody.SaveDatagram:
 		t.saveDatagram(o)
 	case *custody.TakeDatagrams:

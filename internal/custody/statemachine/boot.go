@@ -21,8 +21,11 @@ func (t *transaction) saveBoot(boot custody.KnownBoot) {
 	q.lastBoot = boot
 }
 
-// GetOneWayProgress returns how far the last pass got, if it had no downlink. The result is read-only.
+// GetOneWayProgress returns how far the passes without a report have got. The result is read-only.
 func (q *Queue) GetOneWayProgress() []custody.StreamPosition { return q.oneWayProgress }
+
+// GetOneWayProgressUntil returns custody.SaveOneWayProgress.Until.
+func (q *Queue) GetOneWayProgressUntil() fleet.Time { return q.oneWayProgressUntil }
 
 // getStageableUntil returns the time before which a contact must end for the stream to be staged in it.
 func getStageableUntil(s *custody.Stream) fleet.Time {

@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
 )
 
-// Nothing confirms an uplink-only pass, so its bytes stay pending. This file replays it with the link's scheduler.
+// Nothing confirms an uplink-only pass, so its bytes stay pending. This file replays, with the link's scheduler, what follows the link's own account of such passes.
 
 // replayedStream counts the pending bytes of one stream that the replay has yet to send.
 type replayedStream struct {
@@ -25,9 +25,9 @@ type linkInput struct {
 	startBytes, byteCount uint64
 }
 
-// ListRemainingPositions is ListPositions without the bytes that the volume before now has carried. countVolumeBytes returns the volume before a time.
-func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []custody.Position {
-	carriedBytes := v.replayLink(now, countVolumeBytes)
+// ListRemainingPositions is ListPositions without the bytes below transmitted, and those that the volume before now has carried since. countVolumeBytes returns the volume before a time.
+func (v *View) ListRemainingPositions(transmitted []custody.StreamPosition, now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []custody.Position {
+	carriedBytes := v.replayLink(transmitted, now, countVolumeBytes)
 	return listPositions(func(yield func(*custody.Stream) bool) {
 		for copied := range v.iterateCopies(v.pending) {
 			if copied.Out.Durable += carriedBytes[copied.ID.Number]; copied.Out.CountPendingBytes() > 0 && !yield(copied) {
@@ -38,9 +38,16 @@ func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(flee
 }
 
 // replayLink returns the bytes of each stream that were sent before now.
-func (v *View) replayLink(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
+func (v *View) replayLink(transmitted []custody.StreamPosition, now fleet.Time, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
 	var inputs []linkInput
+	carriedBytes, offsets := map[uint64]uint64{}, make(map[uint64]uint64, len(transmitted))
+	for _, progress := range transmitted {
+		offsets[progress.Stream] = max(progress.Position, 1) - 1
+	}
 	for stream := range v.iterateCopies(v.pending) {
+		if offset := min(offsets[stream.ID.Number], stream.Out.SendLimit); offset > stream.Out.Durable {
+			carriedBytes[stream.ID.Number], stream.Out.Durable = offset-stream.Out.Durable, offset
+		}
 		inputs = appendLinkInputs(stream, inputs, now, countVolumeBytes)
 	}
 	slices.SortStableFunc(inputs, func(a, b linkInput) int { return cmp.Compare(a.startBytes, b.startBytes) })
@@ -50,7 +57,7 @@ func (v *View) replayLink(now fleet.Time, countVolumeBytes func(fleet.Time) uint
 		rank.IsSmall, rank.IsShort = item.Value.unsentBytes <= custody.OpeningBytes, item.Value.unsentBytes <= schedule.MaxShortBytes
 		scheduler.Update(item, rank, item.Value.availableBytes > 0)
 	}
-	carriedBytes, limitBytes := map[uint64]uint64{}, countVolumeBytes(now)
+	limitBytes := countVolumeBytes(now)
 	for sentBytes := uint64(0); sentBytes < limitBytes; {
 		for ; len(inputs) > 0 && inputs[0].startBytes <= sentBytes; inputs = inputs[1:] {
 			inputs[0].item.Value.availableBytes += inputs[0].byteCount

@@ -25,7 +25,8 @@ type Queue struct {
 	datagramMarks []datagramMark
 	lastBoot      custody.KnownBoot
 	// oneWayProgress is replaced, and never modified.
-	oneWayProgress []custody.StreamPosition
+	oneWayProgress      []custody.StreamPosition
+	oneWayProgressUntil fleet.Time
 	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.
 	savedUptime custody.BootUptime
 	// stoppedBoot, on board, is the ShutdownProof of the streams without a record.

@@ -40,18 +40,19 @@ type Snapshot struct {
 
 // QueueSnapshot is the stored form of a Queue.
 type QueueSnapshot struct {
-	Spacecraft      fleet.SpacecraftID
-	LastSequence    uint64
-	StreamCount     int
-	Streams         []*custody.Stream `cbor:"-"`
-	Datagrams       map[custody.Class][]custody.Datagram
-	DatagramMarks   []datagramMark `cbor:",omitempty"`
-	PassLog         passlog.Log
-	LastBoot        custody.KnownBoot        `cbor:",omitzero"`
-	SavedUptime     custody.BootUptime       `cbor:",omitzero"`
-	StoppedBoot     uint64                   `cbor:",omitempty"`
-	PendingOutcomes []dependencyOutcome      `cbor:",omitempty"`
-	OneWayProgress  []custody.StreamPosition `cbor:",omitempty"`
+	Spacecraft          fleet.SpacecraftID
+	LastSequence        uint64
+	StreamCount         int
+	Streams             []*custody.Stream `cbor:"-"`
+	Datagrams           map[custody.Class][]custody.Datagram
+	DatagramMarks       []datagramMark `cbor:",omitempty"`
+	PassLog             passlog.Log
+	LastBoot            custody.KnownBoot        `cbor:",omitzero"`
+	SavedUptime         custody.BootUptime       `cbor:",omitzero"`
+	StoppedBoot         uint64                   `cbor:",omitempty"`
+	PendingOutcomes     []dependencyOutcome      `cbor:",omitempty"`
+	OneWayProgress      []custody.StreamPosition `cbor:",omitempty"`
+	OneWayProgressUntil fleet.Time               `cbor:",omitempty"`
 }
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
@@ -69,7 +70,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		state.Queues = append(state.Queues, QueueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams,
 			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.Clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
-			queue.oneWayProgress,
+			queue.oneWayProgress, queue.oneWayProgressUntil,
 		})
 	}
 	return func() []byte {
@@ -135,7 +136,7 @@ func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machin
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
 		queue.lastSequence, queue.datagramMarks, queue.passLog, queue.lastBoot = saved.LastSequence, saved.DatagramMarks, saved.PassLog, saved.LastBoot
-		queue.savedUptime, queue.oneWayProgress = saved.SavedUptime, saved.OneWayProgress
+		queue.savedUptime, queue.oneWayProgress, queue.oneWayProgressUntil = saved.SavedUptime, saved.OneWayProgress, saved.OneWayProgressUntil
 		queue.pendingOutcomes, queue.stoppedBoot = saved.PendingOutcomes, saved.StoppedBoot
 		for _, stream := range saved.Streams {
 			machine.insertStream(stream)

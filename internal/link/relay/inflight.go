@@ -14,23 +14,31 @@ import (
 // protectedTable is the station's part of the leader's segmentcache.InFlight.
 type protectedTable struct {
 	positions map[uint64]uint64
-	isChanged bool
+	// changed has the streams whose position no status has had.
+	changed map[uint64]bool
 	// pieces has those of the last lockLossDelay, oldest first. The parity of the first protectedCount was sent.
 	pieces         []sentPiece
 	protectedCount int
 }
 
 type sentPiece struct {
-	segmentcache.Piece
+	// Its transmission took the stream's StreamStatus.Departed from start to end.
+	stream, start, end uint64
 	// hopEnd is the end of its segment in the bulk lane.
 	hopEnd      uint64
 	protectedAt time.Duration
 }
 
-func (r *Relay) recordSentPieces(entry *segmentcache.Stored) {
-	for _, piece := range entry.Pieces {
-		if r.dialer.IsOneWay() && !entry.IsAlwaysRepeated(&piece) {
-			r.protected.pieces = append(r.protected.pieces, sentPiece{Piece: piece, hopEnd: r.dialer.GetPosition()[hop.LaneBulk]})
+// markSentOneWay is Spool.MarkSent for a one-way hop. A repeat moves no position.
+func (r *Relay) markSentOneWay(entry *segmentcache.Stored) {
+	starts := make([]uint64, len(entry.Pieces))
+	for index, piece := range entry.Pieces {
+		starts[index] = r.spool.GetDeparted(piece.Stream)
+	}
+	r.spool.MarkSent(entry)
+	for index, piece := range entry.Pieces {
+		if end := r.spool.GetDeparted(piece.Stream); end > starts[index] {
+			r.protected.pieces = append(r.protected.pieces, sentPiece{stream: piece.Stream, start: starts[index], end: end, hopEnd: r.dialer.GetPosition()[hop.LaneBulk]})
 		}
 	}
 }
@@ -43,7 +51,7 @@ func (r *Relay) advanceProtected(now time.Duration) {
 		for ; t.protectedCount < len(t.pieces) && t.pieces[t.protectedCount].hopEnd <= settledEnd; t.protectedCount++ {
 			piece := &t.pieces[t.protectedCount]
 			piece.protectedAt = now
-			t.setPosition(piece.Stream, piece.End)
+			t.setPosition(piece.stream, piece.end)
 		}
 	}
 	for ; t.protectedCount > 0 && t.pieces[0].protectedAt < now-lockLossDelay; t.protectedCount-- {
@@ -53,11 +61,27 @@ func (r *Relay) advanceProtected(now time.Duration) {
 
 func (t *protectedTable) setPosition(stream, position uint64) {
 	if t.positions == nil {
-		t.positions = map[uint64]uint64{}
+		t.positions, t.changed = map[uint64]uint64{}, map[uint64]bool{}
 	}
-	if _, isListed := t.positions[stream]; isListed || len(t.positions) < segmentcache.MaxInFlightCount {
-		t.positions[stream], t.isChanged = position, true
+	t.positions[stream], t.changed[stream] = position, true
+}
+
+func (t *protectedTable) markAllChanged() {
+	for stream := range t.positions {
+		t.changed[stream] = true
 	}
+}
+
+// takeChanges returns segmentcache.Status.InFlight.
+func (t *protectedTable) takeChanges() *segmentcache.InFlight {
+	streams := slices.Sorted(maps.Keys(t.changed))
+	if streams = streams[:min(len(streams), maxStatusStreams)]; len(streams) == 0 {
+		return nil
+	}
+	for _, stream := range streams {
+		delete(t.changed, stream)
+	}
+	return t.buildTable(streams)
 }
 
 // interruptOneWayHop follows a loss of lock. The next hop continues before the recent pieces, and repeats the earlier ones when it is idle.
@@ -65,15 +89,15 @@ func (r *Relay) interruptOneWayHop(now time.Duration) {
 	r.advanceProtected(now)
 	for _, piece := range slices.Backward(r.protected.pieces) {
 		if !r.conditions.IsEnding { // A planned LOS is not preceded by a fade.
-			r.protected.setPosition(piece.Stream, piece.Start)
+			r.protected.setPosition(piece.stream, piece.start)
 		}
 	}
-	r.spool.ApplyInFlight(r.protected.buildTable())
+	r.spool.ApplyInFlight(r.protected.buildTable(slices.Sorted(maps.Keys(r.protected.positions))))
 }
 
-func (t *protectedTable) buildTable() *segmentcache.InFlight {
+func (t *protectedTable) buildTable(streams []uint64) *segmentcache.InFlight {
 	table := &segmentcache.InFlight{IsProtected: true}
-	for _, stream := range slices.Sorted(maps.Keys(t.positions)) {
+	for _, stream := range streams {
 		table.Positions = append(table.Positions, segmentcache.Progress{Stream: stream, Position: t.positions[stream]})
 	}
 	return table

@@ -49,7 +49,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limi
 		r.applyGrant(now, update.Grant)
 		*status, r.leader.nextStatusAt = segmentcache.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
 		r.spool.MarkAllChanged()
-		r.protected.isChanged = len(r.protected.positions) > 0
+		r.protected.markAllChanged()
 		for index := range r.revocations.pending {
 			r.revocations.pending[index].updateNumber = 0
 		}
@@ -133,21 +133,19 @@ func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadlin
 		leader.status.UnsettledCount, leader.isStatusDue = count, true
 	}
 	r.advanceProtected(now)
-	leader.isStatusDue = leader.isStatusDue || r.protected.isChanged
+	leader.isStatusDue = leader.isStatusDue || len(r.protected.changed) > 0
 	if leader.grant != nil && (hopStatus != leader.status.Hop || now >= leader.nextStatusAt && (leader.isStatusDue || r.spool.HasChanges())) {
 		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+segmentcache.StatusInterval
 		due = new(leader.status)
 		due.Streams = r.spool.TakeChanges(maxStatusStreams)
-		if due.HasMore = r.spool.HasChanges(); r.protected.isChanged {
-			due.InFlight, r.protected.isChanged = r.protected.buildTable(), false
-		}
+		due.HasMore, due.InFlight = r.spool.HasChanges(), r.protected.takeChanges()
 		if r.dialer != nil && r.dialer.IsOneWay() {
 			due.QueuedBytes = r.dialer.CountQueuedBytes() + r.dialer.CountParityBytes()
 		}
 		due.IsStarved, leader.hadControlGap = !leader.hadControlGap && !r.isControlLaneFree(), false
 		leader.status.Number++
 	}
-	if leader.isStatusDue || r.spool.HasChanges() {
+	if leader.isStatusDue || r.spool.HasChanges() || len(r.protected.changed) > 0 {
 		return due, leader.nextStatusAt
 	}
 	return due, airtime.Never

@@ -361,8 +361,12 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if r.dialer.IsOneWay() && r.isRepeatDue(now, entry) {
 		return r.sendRepeat(now, remainingBytes)
 	}
-	// The next one-way pass continues after these bytes, so their parity must precede LOS.
-	if entry == nil || remainingBytes <= 0 || r.dialer.IsOneWay() && !entry.IsSmall && remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes() {
+	if entry == nil || remainingBytes <= 0 {
+		return false
+	}
+	// The next one-way pass continues after these bytes, so their parity must precede LOS. A last command may follow that.
+	mayLackParity := r.dialer.IsOneWay() && remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes()
+	if mayLackParity && (!entry.IsSmall || r.dialer.CountParityBytes() > 0) {
 		return false
 	}
 	if entry.IsLive && !r.conditions.HasGateway {
@@ -375,15 +379,23 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if !r.dialer.NeedsMessage(lane) {
 		return false
 	}
+	if r.dialer.IsOneWay() || !r.conditions.HasGateway { // Otherwise the session carries the reports.
+		for _, report := range r.spool.TakeSkippedReports(entry) {
+			r.sendSegments(lane, report, remainingBytes)
+		}
+	}
 	r.sendSegments(lane, entry, remainingBytes)
-	if r.recordSentPieces(entry); entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
+	if entry.MayLackParity = mayLackParity; entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
 		r.dialer.RepeatQueued(lane)
 	}
 	if entry.IsKeystroke() {
 		r.interactiveUntil = now + segmentcache.InteractiveTime
 	}
-	if r.spool.MarkSent(entry); r.dialer.IsOneWay() {
+	if r.dialer.IsOneWay() {
+		r.markSentOneWay(entry)
 		r.recordWrite(now, entry)
+	} else {
+		r.spool.MarkSent(entry)
 	}
 	return true
 }

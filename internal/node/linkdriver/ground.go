@@ -90,7 +90,7 @@ func (g *Ground) ReceiveInventory(holder string, inventory *segment.Inventory) {
 
 // ReceiveSpoolStatus is the callback of Backhaul.OnSpoolStatus.
 func (g *Ground) ReceiveSpoolStatus(id fleet.SpacecraftID, status *segmentcache.Status) {
-	g.updateLink(id, func(served *groundLink) { served.ReceiveStatus(status) })
+	g.updateLink(id, func(served *groundLink) { served.ReceiveStatus(g.config.Loop.Now(), status) })
 }
 
 // ObservePlan must follow each change of the plan.
@@ -263,9 +263,8 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact, rou
 	})
 	overlapping := schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End)
 	contact.StandbyWindows = l.listStandbyWindows(now, planned, overlapping, routes)
-	if contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 }); contact.IsUplinkOnly {
-		contact.OneWayBytes = l.countAssignedBytes(max(now, planned.Start), planned.End, contact.StandbyWindows)
-	}
+	contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 })
+	contact.AssignedBytes = l.countAssignedBytes(max(now, planned.Start), planned.End, contact.StandbyWindows)
 	for _, other := range overlapping {
 		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RatePeriod) bool { return rate.UplinkBPS > 0 }) {
 			contact.Listeners = append(contact.Listeners, segmentcache.Window{Start: other.Start, End: other.End})

@@ -41,10 +41,12 @@ func ListOneWayPasses(queue *statemachine.Queue, now fleet.Time) (passes oneWayP
 	return passes
 }
 
-// OneWayProgress is what uplink-only passes have carried since the spacecraft could last report. Those bytes are still pending, and estimates must not count them again.
+// OneWayProgress is what passes have carried since the spacecraft could last report. Those bytes are still pending, and estimates must not count them again.
 type OneWayProgress struct {
 	spacecraft string
-	// plan has the passes, and locks their disjoint intervals with lock since then.
+	// transmitted is the table from which the link continues.
+	transmitted []custody.StreamPosition
+	// plan has the uplink-only passes, and locks their disjoint intervals with lock that the table does not cover.
 	plan  *plan.Plan
 	locks []passlog.Interval
 	// AwaitsReport says that a downlink has just begun, so the pending bytes may or may not include those of the passes.
@@ -59,10 +61,10 @@ type OneWayProgress struct {
 }
 
 func (passes oneWayPasses) BuildProgress(queue *statemachine.Queue, now fleet.Time) (progress OneWayProgress) {
-	if len(passes) == 0 {
+	transmitted, start := queue.GetOneWayProgress(), queue.GetOneWayProgressUntil()
+	if len(passes)+len(transmitted) == 0 {
 		return progress
 	}
-	var start fleet.Time
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
 		if len(record.Locks) == 0 || !slices.ContainsFunc(record.Contact.Rates, func(rate fleet.RatePeriod) bool { return rate.DownlinkBPS > 0 }) {
 			continue
@@ -71,6 +73,12 @@ func (passes oneWayPasses) BuildProgress(queue *statemachine.Queue, now fleet.Ti
 			start = max(start, record.Contact.End)
 		}
 		progress.AwaitsReport = progress.AwaitsReport || now.Sub(record.Locks[0].Start) < EstimateInterval
+	}
+	if start != 0 && start == queue.GetOneWayProgressUntil() { // Otherwise a later pass has brought reports.
+		progress.transmitted = transmitted
+	}
+	if len(passes) == 0 {
+		return progress
 	}
 	var contacts []fleet.Contact
 	var locks []passlog.Interval
@@ -105,10 +113,10 @@ func (p OneWayProgress) countVolumeBytes(end fleet.Time) (byteCount uint64) {
 
 // ReplayPasses returns p with the carriedBytes of positions, which are those of view.
 func (p OneWayProgress) ReplayPasses(view *statemachine.View, positions []custody.Position, now fleet.Time) OneWayProgress {
-	if p.volumeBytes = p.countVolumeBytes(now); p.volumeBytes == 0 {
+	if p.volumeBytes = p.countVolumeBytes(now); p.volumeBytes == 0 && len(p.transmitted) == 0 {
 		return p
 	}
-	remaining := IndexPositions(view.ListRemainingPositions(now, p.countVolumeBytes))
+	remaining := IndexPositions(view.ListRemainingPositions(p.transmitted, now, p.countVolumeBytes))
 	p.carriedBytes, p.SentBytes, p.ConfirmedBytes = make(map[uint64]uint64, len(positions)), make(map[uint64]uint64, len(positions)), view.CarriedBytes
 	for _, position := range positions {
 		p.carriedBytes[position.Number] = position.Bytes - min(position.Bytes, remaining[position.Number].Bytes)

@@ -79,7 +79,7 @@ func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.Queue.GetLastBoot
 
 func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
 	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
-	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions}}, nil, nil)
+	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions, Until: s.GetTime()}}, nil, nil)
 }
 
 func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.Queue.GetOneWayProgress() }

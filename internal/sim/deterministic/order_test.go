@@ -54,11 +54,7 @@ func startCommandRun(seed uint64, options commandRunOptions) *simulation {
 	s.addExactPass(last)
 	s.startSingleSpacecraft()
 	if !options.isLastPassUplinkOnly {
-		s.scheduler.Schedule(lastPassStart-time.Second, func() {
-			for _, gateway := range s.gateways {
-				s.network.impairments = append(s.network.impairments, &impairment{from: gateway, to: s.stations[1], loss: 1}, &impairment{from: s.stations[1], to: gateway, loss: 1})
-			}
-		})
+		s.scheduler.Schedule(lastPassStart-time.Second, func() { s.cutBackhaul(s.stations[1]) })
 	}
 	s.advanceTo(firstCommandTime)
 	return s
@@ -88,12 +84,18 @@ func (s *simulation) sendCommand(lifetime time.Duration, dependency *transfer) *
 
 // saveTransfer completes and starts a transfer of byteCount bytes without a reply.
 func (s *simulation) saveTransfer(started *transfer, byteCount uint64) *transfer {
-	started.spacecraft, started.startedAt, started.acceptorBehavior = s.spacecraft[0], s.scheduler.Now(), behavior{awaitsFIN: true}
-	started.request.Priority, started.opener = new(fleet.PriorityNormal), s.newSocket(started, behavior{sendLength: byteCount})
-	s.workload.transfers, s.workload.transfersByFlow[flow{started.request.DeviceAddress, started.request.PayloadAddress}] = append(s.workload.transfers, started), started
-	s.dialTransfer(started)
+	started.request.Priority = new(fleet.PriorityNormal)
+	s.startUpload(started, byteCount)
 	s.scheduler.RunUntil(5*time.Second, func() bool { return started.opener.isFINAcked })
 	return started
+}
+
+// startUpload is saveTransfer with the priority of started.request, and without the wait.
+func (s *simulation) startUpload(started *transfer, byteCount uint64) {
+	started.spacecraft, started.startedAt, started.acceptorBehavior = s.spacecraft[0], s.scheduler.Now(), behavior{awaitsFIN: true}
+	started.opener = s.newSocket(started, behavior{sendLength: byteCount})
+	s.workload.transfers, s.workload.transfersByFlow[flow{started.request.DeviceAddress, started.request.PayloadAddress}] = append(s.workload.transfers, started), started
+	s.dialTransfer(started)
 }
 
 // requireArrivals checks that the commands arrive in order by the end of the last pass.

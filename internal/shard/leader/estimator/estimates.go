@@ -105,6 +105,9 @@ func (e *Estimator) ObserveResult(command *custody.Command, result *custody.Resu
 	if custody.IsOperation[custody.Append](command) || custody.IsOperation[custody.Fill](command) {
 		e.ScheduleUpdate()
 	}
+	if custody.IsOperation[custody.SaveOneWayProgress](command) {
+		e.timer.Reset(0) // The forecast omits what the table covers.
+	}
 }
 
 func (e *Estimator) updateEstimates() {
@@ -119,6 +122,7 @@ func (e *Estimator) updateEstimates() {
 	e.isUpdating = true
 	contactPlan, forecast, clientForecast := e.GetPlan(), e.forecaster.sampleLastingForecast(), e.forecaster.getForecast()
 	progress := estimate.ListOneWayPasses(e.Queue, forecast.Now).BuildProgress(e.Queue, forecast.Now)
+	unheardBytes := e.Queue.CountUnheardBytes()
 	e.Maintenance.AddJob(func(view *statemachine.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
@@ -129,7 +133,7 @@ func (e *Estimator) updateEstimates() {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}
 		}
-		byNumber, uncertain := estimate.IndexPositions(positions), sumUncertainBytes(view, contactPlan, clientForecast, progress)
+		byNumber, uncertain := estimate.IndexPositions(positions), sumUncertainBytes(view, contactPlan, clientForecast, unheardBytes, progress)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent, e.progress = byNumber, view.CarriedBytes, false, progress
 			e.uncertain, e.uncertainCarriedBytes = uncertain, view.CarriedBytes

@@ -33,7 +33,9 @@ func (f *forecaster) getForecast() estimate.Forecast {
 
 // buildForecast takes the plan without the silent contacts.
 func (f *forecaster) buildForecast(usable *plan.Plan, silent []fleet.ContactID) estimate.Forecast {
-	name, now, unreportedBytes := f.Spacecraft.Name, f.GetTime(), f.Queue.CountUnheardBytes()
+	name, now := f.Spacecraft.Name, f.GetTime()
+	// The link's table has the passes that ended earlier.
+	unreportedBytes := f.Queue.CountUnheardBytesOf(func(contact *fleet.Contact) bool { return contact.End > f.Queue.GetOneWayProgressUntil() })
 	result := estimate.Forecast{Plan: usable, Spacecraft: name, Now: now, AutonomousBytes: unreportedBytes, UnreportedBytes: unreportedBytes, AutonomousStart: now}
 	for _, spool := range f.ListSpools(fleet.StreamID{Spacecraft: f.Spacecraft.ID}) {
 		if !spool.IsCutOff || spool.Bytes == 0 || !slices.Contains(silent, spool.Contact) {

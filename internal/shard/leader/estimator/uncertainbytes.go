@@ -16,13 +16,14 @@ const MaxVolumeBytes = 1 << 60
 // uncertainBytes has the pending bytes that may be on board without a report, or that expire before the next uplink.
 type uncertainBytes map[custody.Class]int64
 
-// sumUncertainBytes takes the volume of the cut-off stations from current.
-func sumUncertainBytes(view *statemachine.View, contactPlan *plan.Plan, current estimate.Forecast, progress estimate.OneWayProgress) uncertainBytes {
+// sumUncertainBytes takes the volume of the cut-off stations from current, and that of their ended passes from unheardBytes, which is an upper bound.
+func sumUncertainBytes(view *statemachine.View, contactPlan *plan.Plan, current estimate.Forecast, unheardBytes uint64, progress estimate.OneWayProgress) uncertainBytes {
+	limitBytes := current.AutonomousBytes - current.UnreportedBytes + unheardBytes
 	nextUplink, _ := contactPlan.EstimateDelivery(current.Spacecraft, current.Now, 1)
 	sums, autonomousBytes := uncertainBytes{}, map[custody.Class]uint64{}
 	for stream := range view.IterateStreams() {
 		class, pendingBytes := custody.Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}, stream.Out.CountPendingBytes()
-		byteCount := min(pendingBytes-min(pendingBytes, stream.CountUnreleasedBytes()), current.AutonomousBytes-autonomousBytes[class])
+		byteCount := min(pendingBytes-min(pendingBytes, stream.CountUnreleasedBytes()), limitBytes-autonomousBytes[class])
 		autonomousBytes[class] += byteCount
 		if byteCount += progress.SentBytes[stream.ID.Number]; FindLastDeadline(stream) < cmp.Or(nextUplink, plan.MaxTime) {
 			byteCount = pendingBytes

@@ -1,0 +1,178 @@
+package deterministic
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+	"unicode"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
+	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+)
+
+// This file checks each sequence of passes against its planned volume and the delivery estimates.
+// A letter is a pass: T is two-way, and U uplink-only. In lower case, its station has no backhaul.
+
+const (
+	sequenceUplinkBPS                = 200_000
+	sequencePeriod, sequencePassTime = 50 * time.Second, 30 * time.Second
+	sequenceLength                   = 3
+	// A pass must deliver minVolumeShare of its planned volume. After a two-way one without a backhaul, it repeats that one's margin for repairs.
+	minVolumeShare, minShareAfterCutOff = 0.95, 0.8
+	// maxEstimateError is the share of a pass's time by which a stream may arrive later than estimated before that pass.
+	maxEstimateError = 0.2
+)
+
+// sequenceBacklog exceeds the volume of a sequence.
+type sequenceBacklog struct {
+	streamCount int
+	streamBytes uint64
+	priority    fleet.Priority
+}
+
+var sequenceBacklogs = map[string]sequenceBacklog{
+	"commands":        {800, 3000, fleet.PriorityNormal},
+	"small files":     {200, 12_000, fleet.PriorityNormal},
+	"large files":     {8, 300_000, fleet.PriorityNormal},
+	"expedited files": {8, 300_000, fleet.PriorityExpedited},
+}
+
+func getSequencePassStart(index int) time.Duration { return time.Duration(index+1) * sequencePeriod }
+
+// startSequenceRun alternates the stations, and saves the backlog in the first gap.
+func startSequenceRun(seed uint64, sequence string, backlog sequenceBacklog, stagingLead time.Duration) *simulation {
+	s := newSimulation(Options{Seed: seed})
+	s.scenario = &scenario{
+		segmentBytes: 4 << 20, stagingLead: stagingLead, faultDuration: getSequencePassStart(len(sequence)), monitorInterval: 10 * time.Second, modemStatusInterval: 100 * time.Millisecond,
+	}
+	s.addExactPass(s.addContact(0, 0, 6*time.Second, 10*time.Second))
+	s.addExactPass(s.addContact(0, 0, getSequencePassStart(len(sequence)), time.Hour))
+	for index, kind := range sequence {
+		contact := s.addContact(index%2, 0, getSequencePassStart(index), getSequencePassStart(index)+sequencePassTime)
+		if contact.Rates[0].UplinkBPS = sequenceUplinkBPS; unicode.ToUpper(kind) == 'U' {
+			contact.Rates[0].DownlinkBPS = 0
+		}
+		s.addExactPass(contact)
+	}
+	s.startSingleSpacecraft()
+	s.advanceTo(firstCommandTime)
+	records := &s.seed.Records
+	for index := range backlog.streamCount {
+		s.startUpload(&transfer{request: shard.OpenRequest{
+			DeviceAddress: netip.AddrPortFrom(records.Devices[0].Address, uint16(firstEphemeralPort+index)), PayloadAddress: netip.AddrPortFrom(records.Payloads[0].Address, defaultPort),
+			Lifetime: time.Hour, Priority: &backlog.priority,
+		}}, backlog.streamBytes)
+		s.scheduler.RunFor(10 * time.Second / time.Duration(backlog.streamCount))
+	}
+	return s
+}
+
+// cutBackhaul loses all messages between a station and the gateways, until restore is called.
+func (s *simulation) cutBackhaul(station *node) (restore func()) {
+	var added []*impairment
+	for _, gateway := range s.gateways {
+		added = append(added, &impairment{from: gateway, to: station, loss: 1}, &impairment{from: station, to: gateway, loss: 1})
+	}
+	s.network.impairments = append(s.network.impairments, added...)
+	return func() {
+		s.network.impairments = slices.DeleteFunc(s.network.impairments, func(other *impairment) bool { return slices.Contains(added, other) })
+	}
+}
+
+// describeTransfers returns what `stream show` says of each.
+func (s *simulation) describeTransfers(transfers ...*transfer) []custody.StreamInfo {
+	infos, gateway, answerCount := make([]custody.StreamInfo, len(transfers)), s.gateways[0].process, 0
+	for index, described := range transfers {
+		gateway.loop.Post(func() {
+			request := protocol.GetStreamRequest{Stream: described.id}
+			client.StartFetchInfo(gateway.shards.GetSpacecraftHost(described.id.Spacecraft).Host, described.id, protocol.MethodGetStream, request, rpc.Options{Timeout: time.Second}, func(info custody.StreamInfo, _ error) {
+				infos[index], answerCount = info, answerCount+1
+			})
+		})
+	}
+	s.scheduler.RunUntil(2*time.Second, func() bool { return answerCount == len(transfers) })
+	return infos
+}
+
+func (t *transfer) hasArrived() bool { return t.acceptor != nil && t.acceptor.hasReceivedFIN }
+
+// countBytesOnBoard includes those that the spacecraft holds back from the payload.
+func (s *simulation) countBytesOnBoard() (byteCount uint64) {
+	machine := s.spacecraft[0].process.shards.GetLeadingMachine(onboardShard)
+	for _, upload := range s.workload.transfers {
+		if stream := machine.GetStream(upload.id); stream != nil {
+			byteCount += stream.In.Saved
+		} else if upload.hasArrived() {
+			byteCount += upload.opener.sendLength
+		}
+	}
+	return byteCount
+}
+
+func checkSequence(t *testing.T, s *simulation, sequence string) {
+	contactPlan := requireValue(plan.New(1, 0, s.contacts))
+	for index, kind := range sequence {
+		start, earlierBytes, restore := getSequencePassStart(index), s.countBytesOnBoard(), func() {}
+		s.advanceTo(start - 4*time.Second)
+		waiting := slices.DeleteFunc(slices.Clone(s.workload.transfers), (*transfer).hasArrived)
+		infos := s.describeTransfers(waiting...)
+		if s.advanceTo(start - 2*time.Second); unicode.IsLower(kind) {
+			restore = s.cutBackhaul(s.stations[index%2])
+		}
+		end := start + sequencePassTime
+		s.advanceTo(end + time.Second)
+		restore()
+		volumeBytes, _ := contactPlan.GetUplinkVolume(s.spacecraft[0].Name, startTime.Add(start), startTime.Add(end))
+		share, minShare := float64(s.countBytesOnBoard()-earlierBytes)/float64(volumeBytes), minVolumeShare
+		if index > 0 && sequence[index-1] == 't' && unicode.ToUpper(kind) == 'U' {
+			minShare = minShareAfterCutOff
+		}
+		if t.Logf("pass %d delivered %.3f of its volume", index, share); share < minShare {
+			t.Errorf("pass %d delivered %.3f of its planned volume, expected at least %g", index, share, minShare)
+		}
+		margin := time.Duration(maxEstimateError * float64(sequencePassTime))
+		for streamIndex, upload := range waiting {
+			estimate := infos[streamIndex].EstimatedDelivery.Sub(startTime)
+			isLate, isEarly := estimate < end-margin && !upload.hasArrived(), estimate > end+sequencePeriod-sequencePassTime+margin && upload.hasArrived()
+			if infos[streamIndex].EstimatedDelivery == 0 || isLate || isEarly {
+				t.Errorf("pass %d ends at %s; %s was estimated at %s, and hasArrived is %t", index, end, upload, estimate, upload.hasArrived())
+				break
+			}
+		}
+	}
+	if s.result.Violation != nil {
+		t.Error(s.result.Violation)
+	}
+}
+
+func listPassSequences(length int) (sequences []string) {
+	if length == 0 {
+		return []string{""}
+	}
+	for _, prefix := range listPassSequences(length - 1) {
+		sequences = append(sequences, prefix+"T", prefix+"t", prefix+"U", prefix+"u")
+	}
+	return sequences
+}
+
+func TestEachPassOfASequenceCarriesItsVolumeAsEstimated(t *testing.T) {
+	t.Parallel()
+	for _, sequence := range listPassSequences(sequenceLength) {
+		for name, backlog := range sequenceBacklogs {
+			for _, stagingLead := range []time.Duration{15 * time.Second, linkdriver.DefaultStagingLead} {
+				t.Run(fmt.Sprintf("%s/%s/%s", sequence, name, stagingLead), func(t *testing.T) {
+					t.Parallel()
+					checkSequence(t, startSequenceRun(*firstSeed, sequence, backlog, stagingLead), sequence)
+				})
+			}
+		}
+	}
+}
