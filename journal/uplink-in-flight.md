@@ -36,3 +36,22 @@ From `linkdriver`'s tests, at 2 Mbit/s unless stated.
 - Deleting the preemption of repeats was not tried. At 9.6 kbit/s a command would wait for a part and its parity, about 3 s instead of 1.2 s.
 
 **Cost.** The code grew, by the buffer. On a slow uplink-only pass, steady small writes wait up to 6 s for a turn of repeats. Delivery still waits for the repair of a hole, which a full pass has no time for.
+
+## One account for all streams
+
+**Problem.** Point 5 above, with commands and expedited bytes, made every pass repeat those pieces before any new one, without a limit ([passes-2](bugs/0.4-passes-2.md)). A two-way pass without a backhaul was missing from the table ([passes-4](bugs/0.4-passes-4.md)). The estimator replayed the passes by itself, and knew of neither.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Lost commands | Never repeating them leaves one behind a bulk backlog, and its successors with it. Always repeating them starves the rest | They keep their turn for 1/64 of the pass. A few commands behave as before |
+| A skipped report | Repeating its piece costs up to 4 KiB for each stream that continues | The leader also seals the report alone. A two-way station with a gateway omits it: at 9.6 kbit/s it lowered a short pass's efficiency below its test's 0.965 |
+| A cut-off two-way pass | No presumption wastes the next pass. A presumption alone repeated its margin: the next pass delivered 0.74 to 0.78 of its volume after two such passes, and it is wrong for a dead station | A presumption, until the station gives its own account |
+| When a station counts as cut off | The transport's state stayed "connected" under total loss in the simulator | 2 s without a status |
+| Estimates | The estimator's own replay of all passes | It starts from the logged table, and replays only the passes after the table's time |
+
+**Result.** All 125 sequences of three passes (two-way or uplink-only, with or without a backhaul, or with a dead station) ran with four backlogs and two staging leads. Each working pass delivered at least 0.95 of its planned volume.
+
+**Remaining.** A presumption is only in the leader's memory, so a new leader keeps it uncorrected. If no leader sees the end of a pass, the table lacks it, and the estimator still counts it.
+Two cut-off uplink-only passes in one outage transmit the same bytes, because the second spool cannot hear of the first.
+
+**Rolling upgrade.** These fixes log new fields, at which a replica of 0.4 exits. The hello has a new version, and a leader omits the fields while a gateway has the old one.

@@ -68,7 +68,7 @@ type Backhaul struct {
 	broadcastKeys   map[fleet.SpacecraftID]fleet.Key
 	changeCallbacks []func(fleet.SpacecraftID)
 	handleDownlink  func(fleet.SpacecraftID, *Downlink)
-	handleStatus    func(fleet.SpacecraftID, *segmentcache.Status)
+	handleStatus    func(fleet.SpacecraftID, string, *segmentcache.Status)
 	holders         holders
 	counters        Counters
 }
@@ -79,7 +79,7 @@ func New(config Config) *Backhaul {
 		config: config, table: route.NewTable(config.Control), sessions: map[string]*session{},
 		fences:         map[fleet.SpacecraftID]fleet.Fence{},
 		broadcastKeys:  map[fleet.SpacecraftID]fleet.Key{},
-		handleDownlink: func(fleet.SpacecraftID, *Downlink) {}, handleStatus: func(fleet.SpacecraftID, *segmentcache.Status) {},
+		handleDownlink: func(fleet.SpacecraftID, *Downlink) {}, handleStatus: func(fleet.SpacecraftID, string, *segmentcache.Status) {},
 	}
 	b.startHolders()
 	config.Network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
@@ -107,8 +107,8 @@ func (b *Backhaul) OnDownlink(callback func(fleet.SpacecraftID, *Downlink)) {
 	b.handleDownlink = callback
 }
 
-// OnSpoolStatus sets the receiver of spool statuses. The spacecraft is 0 unless the contact is the sender's.
-func (b *Backhaul) OnSpoolStatus(callback func(fleet.SpacecraftID, *segmentcache.Status)) {
+// OnSpoolStatus sets the receiver of spool statuses. The spacecraft is 0 unless the contact is the sender's, or the status IsEnded.
+func (b *Backhaul) OnSpoolStatus(callback func(spacecraft fleet.SpacecraftID, station string, status *segmentcache.Status)) {
 	b.handleStatus = callback
 }
 
@@ -188,7 +188,11 @@ func (b *Backhaul) handleMessage(station string, message []byte) (isValid bool) 
 		}
 	case KindSpoolStatus:
 		if status, err := radio.DecodeValue[segmentcache.Status](message); err == nil {
-			b.handleStatus(b.findSpacecraft(b.config.Clock.Now(), MaxStagingLead, station, status.Contact), &status)
+			spacecraft := status.Spacecraft
+			if !status.IsEnded {
+				spacecraft = b.findSpacecraft(b.config.Clock.Now(), MaxStagingLead, station, status.Contact)
+			}
+			b.handleStatus(spacecraft, station, &status)
 			return true
 		}
 	case KindDownlink:

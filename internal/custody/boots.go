@@ -24,6 +24,8 @@ type KnownBoot struct {
 	MinKeySerial uint64 `cbor:",omitempty"`
 	// DataSalt, unless 0, is that of the key of the downlink's data segments. Without it, no earlier segment can be opened.
 	DataSalt uint64 `cbor:",omitempty"`
+	// DataSecret, unless zero, replaces Secret in that key, because the process has resumed the key of an earlier one.
+	DataSecret fleet.Key `cbor:",omitzero"`
 	// IsRescue says that the process has not opened the saved data, and takes only updates. The link tells it of no customer's traffic.
 	IsRescue bool `cbor:",omitempty"`
 }
@@ -37,10 +39,19 @@ func (b KnownBoot) GetPeer() PeerBoot {
 // StreamPosition is a position of a stream, as in package spool.
 type StreamPosition struct{ Stream, Position uint64 }
 
+// Spool is a contact whose station may transmit staged bytes until End.
+type Spool struct {
+	Contact fleet.ContactID
+	Station string
+	End     fleet.Time
+}
+
 // SpoolInfo describes what one station holds for one contact.
 type SpoolInfo struct {
 	Contact fleet.ContactID
 	Station string
+	// End is the LOS of the last plan that the station is known to have.
+	End fleet.Time `cbor:",omitempty"`
 	// Bytes have yet to be transmitted.
 	Bytes uint64
 	// IsRecalling says that the station has not yet confirmed that it dropped the stream.

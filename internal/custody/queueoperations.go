@@ -24,8 +24,8 @@ type Open struct {
 	RegistryVersion uint64 `cbor:",omitempty"`
 	// IsTentative and IsUnattended are those of the Stream.
 	IsTentative, IsUnattended bool `cbor:",omitempty"`
-	// IsRetained is that of the Stream.
-	IsRetained bool `cbor:",omitempty"`
+	// IsRetained and IsOrderedByFirstUse are those of the Stream.
+	IsRetained, IsOrderedByFirstUse bool `cbor:",omitempty"`
 	// ExpectedBytes, if not 0, is the length for which the leader reserves space.
 	ExpectedBytes uint64 `cbor:",omitempty"`
 	// CallID, if not 0, identifies the call for WithdrawOpen. Its retransmissions have the same one.
@@ -46,6 +46,8 @@ type SaveReports struct {
 	Peer    PeerBoot
 	Reports []PeerReport
 	Tallies []passlog.Tally `cbor:",omitempty"`
+	// IsPartial says that all Reports are partial and Tallies is empty, so that the command says nothing about the uplink.
+	IsPartial bool `cbor:",omitempty"`
 }
 
 // PeerReport is a report and, on the ground, the recipient that its Spec addresses.
@@ -68,6 +70,9 @@ type SaveOneWayProgress struct {
 	// Until is the time up to which Positions account for the passes. It is 0 in the logs of 0.4.
 	Until fleet.Time `cbor:",omitempty"`
 }
+
+// SaveSpools replaces the spools that a later leader must update or empty.
+type SaveSpools struct{ Spools []Spool }
 
 // SaveDatagram queues the entry's body, unless the edge with this
 // Incarnation has already saved Counter or a later one. Without a body it

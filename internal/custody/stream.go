@@ -58,6 +58,10 @@ type Stream struct {
 	DemotedFrom *fleet.Priority `cbor:",omitempty"`
 	// ScheduleSequence, unless 0, replaces Sequence in the order of transmission. Only Command.ScheduleInbox sets it.
 	ScheduleSequence uint64 `cbor:",omitempty"`
+	// IsOrderedByFirstUse says that the stream takes its position in the order of connections when it ceases to be tentative.
+	// FirstUseOffset is then how far the queue's sequence has advanced since Sequence.
+	IsOrderedByFirstUse bool   `cbor:",omitempty"`
+	FirstUseOffset      uint64 `cbor:",omitempty"`
 	// OrderPosition, unless 0, replaces the stream's number in the order of connections.
 	OrderPosition uint64 `cbor:",omitempty"`
 	// OrderSpanStart is 0 until the position is fixed. No stream of the class from that position up to this one has a later Spec.ConnectDeadline.

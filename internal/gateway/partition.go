@@ -111,9 +111,9 @@ func (c *Core) forwardBackhaulEvents() {
 		p := c.getSpacecraftPartition(inventory.Spacecraft)
 		p.handover.ForwardMessage(spoolStatusBytes, func() { p.links.ReceiveInventory(holder, inventory) })
 	})
-	c.Backhaul.OnSpoolStatus(func(id fleet.SpacecraftID, status *segmentcache.Status) {
+	c.Backhaul.OnSpoolStatus(func(id fleet.SpacecraftID, station string, status *segmentcache.Status) {
 		p := c.getSpacecraftPartition(id)
-		p.handover.ForwardMessage(spoolStatusBytes, func() { p.links.ReceiveSpoolStatus(id, status) })
+		p.handover.ForwardMessage(spoolStatusBytes, func() { p.links.ReceiveSpoolStatus(id, station, status) })
 	})
 }
 

@@ -5,59 +5,113 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
-// This file empties the spools that have no stager, as after a contact was postponed. No revocation would reach them.
+// This file empties the spools that have no stager, as after a contact was postponed or removed. No revocation would reach them.
+// A station without a backhaul follows its last plan, so only its own answer or the end of its permit settles a spool.
 
-// discard is an empty grant that the station has yet to confirm.
+// discard is an empty grant that the station has yet to confirm. Its End is 0 if only the station has told of the spool.
 type discard struct {
-	contact fleet.ContactID
-	station string
-	epoch   uint64
-	dueAt   time.Duration
+	custody.Spool
+	// spooledBytes waited there when its stager ended.
+	spooledBytes int
+	// presumed, unless nil, is what the table has of this contact without the station's word.
+	presumed presumedPositions
+	epoch    uint64
+	dueAt    time.Duration
 }
 
-// startDiscard accepts the empty station of a contact that is not planned.
-func (g *Ground) startDiscard(contact fleet.ContactID, station string) {
-	if station != "" && !slices.ContainsFunc(g.discards, func(d *discard) bool { return d.contact == contact && d.station == station }) {
-		*g.config.LastOrder++
-		g.discards = append(g.discards, &discard{contact: contact, station: station, epoch: *g.config.LastOrder})
+func (g *Ground) ensureDiscard(spool custody.Spool) *discard {
+	for _, d := range g.discards {
+		if d.Contact == spool.Contact && d.Station == spool.Station {
+			d.End = max(d.End, spool.End)
+			return d
+		}
 	}
+	*g.config.LastOrder++
+	g.discards = append(g.discards, &discard{Spool: spool, epoch: *g.config.LastOrder})
+	return g.discards[len(g.discards)-1]
 }
 
-func (g *Ground) receiveDiscardStatus(status *segmentcache.Status) {
-	if status.Epoch == 0 {
-		g.startDiscard(status.Contact, g.config.FindStation(status.Contact))
+func (g *Ground) receiveDiscardStatus(station string, status *segmentcache.Status) {
+	if status.Epoch == 0 && g.config.FindStation(status.Contact) == station {
+		g.ensureDiscard(custody.Spool{Contact: status.Contact, Station: station})
 	}
-	g.discards = slices.DeleteFunc(g.discards, func(d *discard) bool {
-		return d.contact == status.Contact && status.Fence == g.config.Fence && status.Epoch == d.epoch && status.UpdateCount > 0
+	index := slices.IndexFunc(g.discards, func(d *discard) bool {
+		return d.Contact == status.Contact && d.Station == station && status.Fence == g.config.Fence && status.Epoch == d.epoch && status.UpdateCount > 0
 	})
+	if index < 0 {
+		return
+	}
+	presumed := g.discards[index].presumed
+	if g.discards = slices.Delete(g.discards, index, index+1); presumed != nil && status.IsEnded && status.InFlight != nil {
+		g.replacePresumed(presumed, status.InFlight.Positions)
+	}
 }
 
-// sendDiscards returns when to call it again. A contact that has left the plan gets one, since its station discards the spool by itself.
+// sendDiscards returns when to call it again.
 func (g *Ground) sendDiscards(now time.Duration) time.Duration {
 	deadline := airtime.Never
 	g.discards = slices.DeleteFunc(g.discards, func(d *discard) bool {
-		if slices.ContainsFunc(g.stagers, func(s *stager) bool { return s.contact.ID == d.contact && s.contact.Station == d.station }) {
+		if index := slices.IndexFunc(g.stagers, func(s *stager) bool { return s.contact.ID == d.Contact && s.contact.Station == d.Station }); index >= 0 {
+			g.stagers[index].spoolEnd = max(g.stagers[index].spoolEnd, d.End)
 			return true
 		}
 		if now >= d.dueAt {
 			d.dueAt = now + idleUpdateInterval
-			g.config.SendUpdate(d.station, &segmentcache.Update{Contact: d.contact, Fence: g.config.Fence, Epoch: d.epoch, Grant: &segmentcache.Grant{}})
+			g.config.SendUpdate(d.Station, &segmentcache.Update{Spacecraft: g.config.Spacecraft, Contact: d.Contact, Fence: g.config.Fence, Epoch: d.epoch, Grant: &segmentcache.Grant{}})
 		}
 		deadline = min(deadline, d.dueAt)
-		return g.config.FindStation(d.contact) != d.station
+		return len(d.presumed) == 0 && !g.mayTransmit(d)
 	})
 	return deadline
 }
 
+func (g *Ground) mayTransmit(d *discard) bool {
+	return g.config.Clock.Now() < d.End.Add(permitGrace) && d.End != 0 || g.config.FindStation(d.Contact) == d.Station
+}
+
+func (s *stager) getSpool() custody.Spool {
+	return custody.Spool{Contact: s.contact.ID, Station: s.contact.Station, End: s.spoolEnd}
+}
+
+// loadSpools makes a discard of each spool of an earlier leader. A stager for its contact replaces that.
+func (g *Ground) loadSpools() {
+	g.savedSpools = g.config.Store.GetSpools()
+	for _, spool := range g.savedSpools {
+		g.ensureDiscard(spool)
+	}
+}
+
+// saveSpools must precede the releases for a new spool.
+func (g *Ground) saveSpools() {
+	spools := make([]custody.Spool, 0, 8)
+	for _, s := range g.stagers {
+		spools = append(spools, s.getSpool())
+	}
+	for _, d := range g.discards {
+		if d.End != 0 {
+			spools = append(spools, d.Spool)
+		}
+	}
+	if len(spools) != len(g.savedSpools) || slices.ContainsFunc(spools, func(spool custody.Spool) bool { return !slices.Contains(g.savedSpools, spool) }) {
+		g.savedSpools = slices.Clone(spools)
+		g.config.Store.SaveSpools(g.savedSpools)
+	}
+}
+
+// listDiscardedSpools is ListSpools for the discards.
 func (g *Ground) listDiscardedSpools(number uint64) (spools []custody.SpoolInfo) {
 	for _, d := range g.discards {
-		if g.isCutAfterRelease(number) {
-			spools = append(spools, custody.SpoolInfo{Contact: d.contact, Station: d.station, IsRecalling: true})
+		switch info := (custody.SpoolInfo{Contact: d.Contact, Station: d.Station, End: d.End, IsRecalling: true}); {
+		case !g.mayTransmit(d):
+		case number == 0:
+			info.Bytes = uint64(d.spooledBytes)
+			spools = append(spools, info)
+		case g.isCutAfterRelease(number):
+			spools = append(spools, info)
 		}
 	}
 	return spools

@@ -64,7 +64,7 @@ type unsettledSegment struct {
 	sentAt time.Duration
 }
 
-// SavedKey lets the next process of the same boot use a pass in which no handshake is possible. The ground replaces the key at the next handshake.
+// SavedKey lets the next process of the same boot use a pass in which no handshake is possible.
 type SavedKey struct {
 	Key   session.DataKey
 	Epoch uint64

@@ -1,11 +1,13 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/chunk"
 	"github.com/kovarra-orbital/passvpn/internal/link/held"
@@ -36,9 +38,27 @@ type fetch struct {
 	available     []segment.Range
 }
 
+// selectDataKey returns the DataSecret and DataSalt for the process that has answered a handshake.
+// One that has resumed the current key keeps it, because the end of the pass could keep a new salt from it.
+func (g *Ground) selectDataKey(boot *session.Boot) (secret fleet.Key, salt uint64) {
+	peer := &g.peer
+	switch {
+	case peer.DataSalt == 0 || peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(): // Whoever has stolen a revoked key may have the salt too.
+	case boot.Secret == peer.Secret && peer.DataSecret == fleet.Key{}:
+		return secret, peer.DataSalt
+	case boot.ID == peer.ID && boot.ResumedKeyID == g.deriveDataKey().ID:
+		return cmp.Or(peer.DataSecret, peer.Secret), peer.DataSalt
+	}
+	return secret, max(g.config.readRandomNumber(), 1)
+}
+
+func (g *Ground) deriveDataKey() session.DataKey {
+	return session.DeriveDataKey(cmp.Or(g.peer.DataSecret, g.peer.Secret), g.config.Keys.PeerPublic, g.config.Fence.Epoch, g.peer.DataSalt)
+}
+
 // startFetch begins new subscriptions under the key of g.peer, if that has one.
 func (g *Ground) startFetch() {
-	key := session.DeriveDataKey(g.peer.Secret, g.config.Keys.PeerPublic, g.config.Fence.Epoch, g.peer.DataSalt)
+	key := g.deriveDataKey()
 	if key.ID == 0 {
 		return
 	}

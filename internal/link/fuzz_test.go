@@ -96,7 +96,7 @@ func FuzzSpoolMessages(f *testing.F) {
 					status := fuzzinput.ReadValue[segmentcache.Status](input)
 					status.Contact, status.Fence, status.Epoch, status.Number = update.Contact, update.Fence, update.Epoch, s.statusCount
 					status.Streams = append(status.Streams, segmentcache.StreamStatus{Stream: readStream(), End: readPosition(), Departed: readPosition(), IsLost: readFlag()})
-					p.groundLink.ReceiveStatus(p.scheduler.Now(), &status)
+					p.groundLink.ReceiveStatus(p.getTime(), stationName, &status)
 				case 5:
 					s.sendUpdate(p.getTime())
 					p.station.SetConditions(p.getTime(), relay.Conditions{Rates: p.rates, MayTransmit: true})

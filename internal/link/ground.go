@@ -54,6 +54,8 @@ type Ground struct {
 	inbox    *inbound.Inbox
 	stagers  []*stager
 	discards []*discard
+	// savedSpools is from the latest Store.SaveSpools.
+	savedSpools []custody.Spool
 	// uploadRuns is empty without a stager.
 	uploadRuns runTracker
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
@@ -84,6 +86,7 @@ func NewGround(config GroundConfig) *Ground {
 	g := &Ground{config: config, wholeStore: config.Store, peer: config.Store.GetLastBoot()}
 	g.selectStore()
 	g.loadInFlight()
+	g.loadSpools()
 	config.Store.Subscribe(func(number uint64) {
 		if g.inbox != nil || len(g.stagers) > 0 {
 			g.refreshStream(number)
@@ -219,13 +222,13 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		g.inbox.Flush(airtime.Never)
 		g.Stop()
 	}
-	dataSalt := g.peer.DataSalt
+	dataSecret, dataSalt := g.selectDataKey(&answer.Boot)
 	if answer.Secret != g.peer.Secret {
-		g.stagers, g.inFlight = nil, inFlightTable{}
+		g.stagers = nil
+		g.clearInFlight(false)
 	}
-	// Whoever has stolen a revoked key may have the salt too.
-	if answer.Secret != g.peer.Secret || dataSalt == 0 || g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial() {
-		dataSalt, g.fetch, g.inbox = max(g.config.readRandomNumber(), 1), nil, nil
+	if answer.Secret != g.peer.Secret || dataSalt != g.peer.DataSalt {
+		g.fetch, g.inbox = nil, nil
 	}
 	for _, s := range g.stagers {
 		s.isInterrupted = false
@@ -234,13 +237,15 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion, MinKeySerial: g.config.Keys.GetCertifiedMinSerial(),
-		DataSalt: dataSalt, IsRescue: answer.IsRescue,
+		DataSalt: dataSalt, DataSecret: dataSecret, IsRescue: answer.IsRescue,
 	}
 	g.selectStore()
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)
 	g.channel = newChannel(&g.config.Config, established, g.config.Fence, g.config.LastOrder)
-	g.channel.readTime, g.channel.dataSalt, g.unrefreshed = g.config.Clock.Now, dataSalt, g.config.Store.OpenCursor()
+	if g.channel.readTime, g.unrefreshed = g.config.Clock.Now, g.config.Store.OpenCursor(); dataSecret == (fleet.Key{}) {
+		g.channel.dataSalt = dataSalt
+	}
 	if g.ensureInbox(); g.fetch == nil {
 		g.startFetch()
 	}
@@ -269,10 +274,10 @@ func (g *Ground) ReceiveSegment(now time.Duration, sealed []byte) (isNew bool) {
 }
 
 // ReceiveStatus processes the status of a station's spool.
-func (g *Ground) ReceiveStatus(now time.Duration, status *segmentcache.Status) {
-	g.receiveDiscardStatus(status)
+func (g *Ground) ReceiveStatus(now time.Duration, station string, status *segmentcache.Status) {
+	g.receiveDiscardStatus(station, status)
 	for _, s := range g.stagers {
-		if s.contact.ID == status.Contact {
+		if s.contact.ID == status.Contact && s.contact.Station == station {
 			s.receiveStatus(now, status)
 		}
 	}
@@ -284,6 +289,7 @@ func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.D
 	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now), g.advanceFetch(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
+	g.saveSpools()
 	for _, s := range g.stagers {
 		deadline = min(deadline, s.advance(now))
 	}
@@ -330,15 +336,15 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 // endStager records what the station may have delivered without the ground's knowledge.
 func (g *Ground) endStager(now time.Duration, ended *stager) {
 	isCutShort := ended.contact.End > g.config.Clock.Now()
-	if isCutShort {
-		g.startDiscard(ended.contact.ID, ended.contact.Station)
+	if ended.spoolEnd > g.config.Clock.Now() {
+		g.ensureDiscard(ended.getSpool()).spooledBytes = ended.countSpooledBytes()
 	}
 	isExtended := slices.ContainsFunc(g.stagers, func(s *stager) bool {
 		return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
 	})
 	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
 	if presumedBytes := ended.countPresumedBytes(now); (ended.isOneWay || presumedBytes > 0) && (!isCutShort || isExtended) {
-		g.recordInFlight(ended, ended.listProtected(presumedBytes))
+		g.recordProtected(ended, presumedBytes)
 	} else if ended.status.Hop.IsSelected {
 		g.recordInFlight(ended, ended.listUnprotected())
 	}
@@ -360,7 +366,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}
-	return &stager{ground: g, permit: permit, revocations: map[uint64]uint64{}}
+	return &stager{ground: g, permit: permit, spoolEnd: contact.End, revocations: map[uint64]uint64{}}
 }
 
 // getVersion ignores a version that an earlier release has saved, so that a spacecraft which still runs that release refuses the permit.
@@ -409,7 +415,7 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 		carrier.sessionStartCount = carrier.pending.Number + 1
 	}
 	rates.Send = carrier.contact.Rates.Send
-	g.channel.setPath(path{g.pathID, rates, carrier.mayGoLive() && carrier.status.Hop.IsAnswered})
+	g.channel.setPath(path{g.pathID, rates, carrier.mayGoLive() && carrier.status.Hop.IsAnswered && !carrier.isUplinkChanging()})
 	deadline = min(deadline, g.channel.advanceDatagrams(now, carrier.outbox))
 	sealDatagrams := func(now time.Duration) []byte { return g.channel.sealDatagrams(now, hop.LaneControl) }
 	for _, seal := range [...]func(time.Duration) []byte{g.channel.sealControl, sealDatagrams} {

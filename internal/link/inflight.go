@@ -30,11 +30,22 @@ type inFlightTable struct {
 	isProtected bool
 }
 
+// presumedPositions has, by stream, how a presumption about one contact has changed the table.
+type presumedPositions map[uint64]struct{ before, after uint64 }
+
+// clearInFlight also ends the presumptions.
+func (g *Ground) clearInFlight(isProtected bool) {
+	g.inFlight = inFlightTable{positions: map[uint64]uint64{}, isProtected: isProtected}
+	for _, d := range g.discards {
+		d.presumed = nil
+	}
+}
+
 // recordInFlight adds what the station of source has transmitted. The end of a two-way pass replaces everything, because that pass has shown the holes.
 func (g *Ground) recordInFlight(source *stager, added *segmentcache.InFlight) {
 	t := &g.inFlight
 	if !t.isProtected || !added.IsProtected {
-		*t = inFlightTable{positions: map[uint64]uint64{}, isProtected: added.IsProtected}
+		g.clearInFlight(added.IsProtected)
 	}
 	changes := slices.DeleteFunc(slices.Clone(added.Positions), func(progress segmentcache.Progress) bool {
 		return !readStream(g.config.Store, progress.Stream).HasOutput()
@@ -69,7 +80,7 @@ func (t *inFlightTable) buildMessage() *segmentcache.InFlight {
 }
 
 func (g *Ground) loadInFlight() {
-	g.inFlight = inFlightTable{positions: map[uint64]uint64{}, isProtected: true}
+	g.clearInFlight(true)
 	for _, saved := range g.config.Store.GetOneWayProgress() {
 		g.inFlight.positions[saved.Stream] = saved.Position
 	}
@@ -78,6 +89,13 @@ func (g *Ground) loadInFlight() {
 // saveInFlight lets a later leader continue after an uplink-only pass.
 func (g *Ground) saveInFlight() {
 	maps.DeleteFunc(g.inFlight.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
+	for _, d := range g.discards {
+		for number := range d.presumed {
+			if g.inFlight.positions[number] == 0 {
+				delete(d.presumed, number)
+			}
+		}
+	}
 	var positions []custody.StreamPosition
 	if g.inFlight.isProtected {
 		for _, progress := range g.inFlight.buildMessage().Positions {
@@ -115,6 +133,46 @@ func (s *stager) countPresumedBytes(now time.Duration) int {
 		return s.unreportedBytes
 	default:
 		return s.unreportedBytes - s.unreportedBytes/repairShareDivisor - s.contact.Rates.Send.CountBytes(lastRepairTime)
+	}
+}
+
+// recordProtected adds the result of listProtected, and asks the station for the truth if that has a presumption.
+func (g *Ground) recordProtected(ended *stager, presumedBytes int) {
+	added, presumed := ended.listProtected(presumedBytes), presumedPositions{}
+	for _, progress := range added.Positions {
+		presumed[progress.Stream] = struct{ before, after uint64 }{g.inFlight.getProtectedPosition(progress.Stream), progress.Position}
+	}
+	if g.recordInFlight(ended, added); presumedBytes > 0 {
+		g.ensureDiscard(custody.Spool{Contact: ended.contact.ID, Station: ended.contact.Station}).presumed = presumed
+	}
+}
+
+// replacePresumed takes the station's own positions, except for a stream that a later pass has continued.
+func (g *Ground) replacePresumed(presumed presumedPositions, actual []segmentcache.Progress) {
+	corrected, table := inFlightTable{positions: map[uint64]uint64{}, isProtected: true}, g.inFlight.positions
+	for number, change := range presumed {
+		if table[number] == change.after {
+			corrected.positions[number] = change.before
+		}
+	}
+	for _, progress := range actual {
+		position, isRetracted := corrected.positions[progress.Stream]
+		if !isRetracted {
+			position = table[progress.Stream]
+		}
+		corrected.positions[progress.Stream] = max(position, progress.Position)
+	}
+	g.recordInFlight(nil, corrected.buildMessage())
+	g.saveInFlight()
+	for _, s := range g.stagers { // A spool lacks the bytes that its stager has skipped.
+		s.skipped = slices.DeleteFunc(s.skipped, func(skipped byteRange) bool {
+			c, position := s.outbox.cursors[skipped.number], g.inFlight.positions[skipped.number]
+			if c == nil || position > skipped.end {
+				return false
+			}
+			s.restageStream(c)
+			return true
+		})
 	}
 }
 

@@ -34,6 +34,8 @@ type cursor struct {
 	// reportedSaved and reportedEnd are those of the last report that went with the bytes.
 	reportedSaved uint64
 	reportedEnd   custody.End
+	// openingTag is the segmentcache.Piece.OpeningTag that was sealed or adopted, or 0.
+	openingTag uint32
 	// spooled is the station's latest status of the stream.
 	spooled segmentcache.StreamStatus
 	// adoptableEnd is the most that an earlier leader or epoch can have left in the spool.
@@ -273,7 +275,8 @@ func (o *outbox) addPiece(builder *chunk.Builder, c *cursor, maxBytes int) (segm
 	}
 	piece := segmentcache.Piece{Stream: c.number, Start: 1 + added.start, End: 1 + added.end, SavedBytes: report.Saved}
 	if c.needsOpening() {
-		piece.Start, piece.After = 0, report.After
+		c.openingTag = computeOpeningTag(c.view)
+		piece.Start, piece.After, piece.OpeningTag = 0, report.After, c.openingTag
 	}
 	var addedReport *custody.Report
 	if c.needsReport(added.end) {

@@ -126,7 +126,7 @@ func (p *pair) setCarrier(number uint64, uplink, downlink airtime.Rate) {
 	if p.contacts, p.rates = nil, (airtime.Rates{Send: uplink, Receive: downlink}); number != 0 {
 		volumeBytes := uplink.CountBytes(10 * time.Minute)
 		p.contacts = []Contact{{
-			ID: fleet.ContactID(fmt.Sprint(number)), End: fleet.Time(p.getTime() + 10*time.Minute),
+			ID: fleet.ContactID(fmt.Sprint(number)), Station: stationName, End: fleet.Time(p.getTime() + 10*time.Minute),
 			IsLocked: true, IsConnected: true, Rates: p.rates, PassBytes: volumeBytes, VolumeBytes: volumeBytes,
 		}}
 	}
@@ -142,7 +142,7 @@ func (p *pair) runTick() {
 	p.forwardDownlink(now)
 	if status, _ := p.station.TakeStatus(now); status != nil {
 		status.LimitBytes = math.MaxInt
-		p.groundLink.ReceiveStatus(p.scheduler.Now(), status)
+		p.groundLink.ReceiveStatus(p.getTime(), stationName, status)
 	}
 	p.groundLink.Advance(now, p.contacts)
 	frame, _ := p.groundLink.RepeatInitiation(now, p.rates.Send)

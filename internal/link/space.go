@@ -177,7 +177,9 @@ func (s *Space) receiveInitiation(now time.Duration, frame []byte) error {
 	previous := s.responder.Candidate
 	response, err := s.responder.Respond(&s.config.Keys, frame, s.getSession(), func() session.Boot {
 		boot := s.config.DescribeBoot()
-		boot.Secret = s.secret
+		if boot.Secret = s.secret; s.downlink.processSalt != 0 {
+			boot.ResumedKeyID = s.downlink.key.ID
+		}
 		return boot
 	})
 	if err == nil {

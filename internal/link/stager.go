@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -53,6 +54,8 @@ type Contact struct {
 	IsUplinkOnly bool
 	// AssignedBytes is the planned volume that remains for it.
 	AssignedBytes int
+	// UplinkChangeAt, unless 0, is the next planned fall of its uplink rate or loss of its downlink, or one that its route has yet to show.
+	UplinkChangeAt fleet.Time
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and StandbyWindows are as in segmentcache.Update.
@@ -74,7 +77,9 @@ type stager struct {
 	ground  *Ground
 	contact Contact
 	permit  *session.Permit
-	outbox  *outbox
+	// spoolEnd is the latest LOS with which the station may hold segments of this contact.
+	spoolEnd fleet.Time
+	outbox   *outbox
 	// pending collects the next update.
 	pending   segmentcache.Update
 	confirmed map[uint64]uint64
@@ -202,6 +207,14 @@ func (s *stager) revokeStream(number uint64) {
 	s.outbox.updateStream(number, nil)
 }
 
+// restageStream replaces all that the spool has of a stream.
+func (s *stager) restageStream(c *cursor) {
+	view := c.view
+	s.revokeStream(c.number)
+	s.outbox.updateStream(c.number, view)
+	s.outbox.cursors[c.number].adoptableEnd = 0
+}
+
 func (s *stager) receiveStatus(now time.Duration, status *segmentcache.Status) {
 	if status.Fence != s.pending.Fence || status.Epoch != s.pending.Epoch || s.isOutOfSync {
 		return
@@ -244,17 +257,15 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 		return
 	}
 	view := c.view
-	if status.IsLost {
-		s.revokeStream(c.number)
-		s.outbox.updateStream(c.number, view)
-		s.outbox.cursors[c.number].adoptableEnd = 0
+	if status.IsLost || c.hasStaleOpening(status) {
+		s.restageStream(c)
 		return
 	}
 	if !view.IsReleased {
 		return
 	}
 	c.skipBytes(max(status.Departed, 1)-1, min(status.End-1, c.adoptableEnd))
-	c.spooled = status
+	c.spooled, c.openingTag = status, cmp.Or(c.openingTag, status.OpeningTag)
 	c.isRequested, c.isOpened, c.hasDeparted = true, view.Report.Spec != nil, c.hasDeparted || status.Departed > 0
 	s.outbox.rankCursor(c)
 }
@@ -275,6 +286,11 @@ func (s *stager) mayGoLive() bool {
 	isAwaitingHandshake := s.ground.needsHandshake() && (s.ground.hasTwoWayRoute() || s.ground.channel != nil || s.ground.isRefused())
 	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isInterrupted || !s.contact.Rates.IsTwoWay()) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
+}
+
+// isUplinkChanging reports whether the station would discard a datagram that is taken now, as at LOS.
+func (s *stager) isUplinkChanging() bool {
+	return s.contact.UplinkChangeAt != 0 && s.contact.UplinkChangeAt.Sub(s.ground.config.Clock.Now()) <= s.contact.RoundTrip+endingTime
 }
 
 func (s *stager) computeHorizon() (limits horizon) {

@@ -39,7 +39,7 @@ func (g *Ground) GetStatus() Status {
 // ListSpools describes what each station holds of one stream, or of all if number is 0.
 func (g *Ground) ListSpools(number uint64) (spools []custody.SpoolInfo) {
 	for _, s := range g.stagers {
-		info := custody.SpoolInfo{Contact: s.contact.ID, Station: s.contact.Station, IsCutOff: !s.contact.IsConnected, IsSelected: s.status.Hop.IsSelected}
+		info := custody.SpoolInfo{Contact: s.contact.ID, Station: s.contact.Station, End: s.contact.End, IsCutOff: !s.contact.IsConnected, IsSelected: s.status.Hop.IsSelected}
 		if c := s.outbox.cursors[number]; c != nil {
 			info.Bytes = c.next - c.departed
 		} else if number == 0 {

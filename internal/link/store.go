@@ -28,9 +28,12 @@ type Store interface {
 	// SaveBoot commits, on the ground, what a later leader needs to stage without a session. GetLastBoot returns that.
 	SaveBoot(boot custody.KnownBoot)
 	GetLastBoot() custody.KnownBoot
-	// SaveOneWayProgress commits how far the last pass got if it had no downlink, or else no position. GetOneWayProgress returns that.
+	// SaveOneWayProgress commits how far the passes without a report have got. GetOneWayProgress returns that.
 	SaveOneWayProgress(positions []custody.StreamPosition)
 	GetOneWayProgress() []custody.StreamPosition
+	// SaveSpools commits the spools that a later leader must update or empty. GetSpools returns those.
+	SaveSpools(spools []custody.Spool)
+	GetSpools() []custody.Spool
 	// CountUnheardBytes is that of statemachine.Queue.
 	CountUnheardBytes() uint64
 

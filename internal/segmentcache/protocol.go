@@ -19,6 +19,8 @@ type Piece struct {
 	SavedBytes uint64
 	// After is the stream that must connect before this one, or 0.
 	After uint64 `cbor:",omitempty"`
+	// OpeningTag, if Start is 0, is a hash of the stream's priority and of what it waits for on board.
+	OpeningTag uint32 `cbor:",omitempty"`
 	// HasReport says that the segment also has the stream's report.
 	HasReport bool `cbor:",omitempty"`
 	// Report is a segment with only that report, if it describes later pieces too. They need it even if this one is skipped.
@@ -95,6 +97,8 @@ type Window struct{ Start, End fleet.Time }
 
 // Update goes from a leader to a station. The updates of one Fence and Epoch are numbered from 0, and the first has the Grant.
 type Update struct {
+	// Spacecraft accompanies an empty Grant, because the station's plan may no longer have the contact.
+	Spacecraft    fleet.SpacecraftID `cbor:",omitempty"`
 	Contact       fleet.ContactID
 	Fence         fleet.Fence
 	Epoch, Number uint64
@@ -124,6 +128,8 @@ type Update struct {
 type StreamStatus struct {
 	// The spool was given the stream up to End, and has nothing below Departed left to transmit.
 	Stream, End, Departed uint64
+	// OpeningTag is that of the opening in the spool, or 0.
+	OpeningTag uint32 `cbor:",omitempty"`
 	// IsLost says that the spool dropped some of it. It stays set until the stream is revoked.
 	IsLost bool `cbor:",omitempty"`
 }
@@ -145,6 +151,10 @@ type Status struct {
 	Contact                    fleet.ContactID
 	Fence                      fleet.Fence
 	Epoch, Number, UpdateCount uint64
+	// IsEnded answers an empty Grant for a contact of Spacecraft that the station does not have.
+	// InFlight then has all that it is known to have delivered without a report.
+	IsEnded    bool               `cbor:",omitempty"`
+	Spacecraft fleet.SpacecraftID `cbor:",omitempty"`
 	// UnsettledCount is the number of last updates whose revoked segments the hop may still deliver.
 	UnsettledCount uint64 `cbor:",omitempty"`
 	// IsOutOfSync says that an update is missing, so the leader must start a new epoch.

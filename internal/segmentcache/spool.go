@@ -95,6 +95,11 @@ func New() *Spool {
 // CountBytes returns the memory that the entries take.
 func (s *Spool) CountBytes() int { return s.heldBytes }
 
+// HasStream reports whether the spool was given a piece of a stream that is not Finished.
+func (s *Spool) HasStream(stream uint64) bool {
+	return s.queues[stream] != nil && s.queues[stream].end > 0
+}
+
 func (s *Spool) ensureQueue(stream uint64) *queue {
 	if s.queues[stream] == nil {
 		q := &queue{stream: stream}
@@ -388,6 +393,9 @@ func (s *Spool) TakeChanges(maxCount int) (statuses []StreamStatus) {
 	for len(s.changed) > 0 && len(statuses) < maxCount {
 		q := s.changed[0]
 		status := StreamStatus{Stream: q.stream, End: q.end, Departed: s.GetDeparted(q.stream), IsLost: q.isLost}
+		if len(q.pieces) > 0 {
+			status.OpeningTag = q.pieces[0].OpeningTag
+		}
 		q.isChanged, s.changed[0], s.changed, statuses = false, nil, s.changed[1:], append(statuses, status)
 	}
 	return statuses

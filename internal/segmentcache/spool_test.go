@@ -130,3 +130,21 @@ func TestOpeningFollowsASegmentThatWaitsForIt(t *testing.T) {
 		t.Errorf("the order is %v, expected %v", actual, expected)
 	}
 }
+
+func TestSkippedReportPrecedesTheNextPieceOfItsStream(t *testing.T) {
+	for name, skip := range map[string]func(*Spool){
+		"in flight": func(s *Spool) {
+			s.ApplyInFlight(&InFlight{IsProtected: true, Positions: []Progress{{Stream: 2, Position: 10_001}}})
+		},
+		"confirmed": func(s *Spool) { s.Confirm(2, 10_001) },
+	} {
+		s, report := New(), []byte("report")
+		s.AddEntry(Entry{Segment: []byte{1}, Pieces: []Piece{{Stream: 2, Start: 5001, End: 10_001, SavedBytes: 20_000, HasReport: true, Report: report}}}, &Grant{}, true)
+		s.AddEntry(Entry{Segment: []byte{2}, Pieces: []Piece{{Stream: 2, Start: 10_001, End: 20_002, SavedBytes: 20_000}}}, &Grant{}, true)
+		skip(s)
+		next := s.Peek()
+		if reports := s.TakeSkippedReports(next); next.Segment[0] != 2 || len(reports) != 1 || string(reports[0].Segment) != string(report) || len(s.TakeSkippedReports(next)) > 0 {
+			t.Errorf("%s: segment %d follows the reports %v, expected segment 2 and the skipped report once", name, next.Segment[0], reports)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/pacer"
@@ -55,7 +56,7 @@ type CoreConfig struct {
 	Entropy io.Reader
 	// SpoolLimitBytes defaults to DefaultSpoolLimitBytes.
 	SpoolLimitBytes int
-	// MaxAutonomy is how long the station transmits without a gateway. 0 means defaultMaxAutonomy.
+	// MaxAutonomy is how long the station follows its plan without a gateway. 0 means defaultMaxAutonomy.
 	MaxAutonomy time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -77,12 +78,15 @@ type Counters struct {
 type Core struct {
 	RelayCounters relay.Counters
 
-	config    CoreConfig
-	modem     *radio.StationModem
-	announcer *route.Announcer
-	timer     loop.Timer
-	passes    []*pass
-	caches    []*contactCache
+	config      CoreConfig
+	modem       *radio.StationModem
+	announcer   *route.Announcer
+	timer       loop.Timer
+	passes      []*pass
+	caches      []*contactCache
+	endedSpools []endedSpool
+	// cutOffAt is when the first update was sent that no gateway has answered, or airtime.Never.
+	cutOffAt time.Duration
 	// unansweredSince holds the time of the first update to each gateway since its last subscriptions.
 	unansweredSince map[string]time.Duration
 	counters        Counters
@@ -106,7 +110,7 @@ const defaultMaxAutonomy = 24 * time.Hour
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
 	config.MaxAutonomy = cmp.Or(config.MaxAutonomy, defaultMaxAutonomy)
-	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), unansweredSince: map[string]time.Duration{}}
+	core := &Core{config: config, cutOffAt: airtime.Never, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), unansweredSince: map[string]time.Duration{}}
 	core.modem = radio.NewStationModem(radio.StationConfig{
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
@@ -196,12 +200,12 @@ func findNextTransition(contact *fleet.Contact, now fleet.Time) fleet.Time {
 	return next
 }
 
-// selectPasses makes c.passes the contacts that are in progress or within route.PrepareTime.
+// selectPasses makes c.passes the contacts that are in progress or within route.PrepareTime. After MaxAutonomy without a gateway, the plan is too old for any.
 func (c *Core) selectPasses(now fleet.Time) {
 	var passes []*pass
 	for _, contact := range c.config.Control.ListStationContacts(c.config.Name, now, now.Add(route.PrepareTime)) {
 		spacecraft := c.config.Control.GetRegistry().GetSpacecraftByName(contact.Spacecraft)
-		if spacecraft == nil {
+		if spacecraft == nil || c.config.Loop.Now()-c.config.MaxAutonomy > c.cutOffAt {
 			continue
 		}
 		current := c.findPass(contact.ID)
@@ -274,6 +278,7 @@ func (c *Core) sendUpdates() {
 		if _, isUnanswered := c.unansweredSince[gateway]; !isUnanswered {
 			c.unansweredSince[gateway] = monotonicNow
 		}
+		c.cutOffAt = min(c.cutOffAt, monotonicNow)
 		update := backhaul.Update{Update: announcements, UnansweredFor: monotonicNow - c.unansweredSince[gateway]}
 		c.config.Network.Send(gateway, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(backhaul.KindUpdate, update))
 	}

@@ -2,6 +2,7 @@ package station
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
@@ -35,7 +36,7 @@ func (c *Core) handleMessage(gateway string, message []byte) (isValid bool) {
 func (c *Core) applySubscriptions(gateway string, subscriptions backhaul.Subscriptions) {
 	now := c.config.Loop.Now()
 	if delete(c.unansweredSince, gateway); !c.detectStall() {
-		c.reserves.heardAt = now
+		c.reserves.heardAt, c.cutOffAt = now, airtime.Never
 	}
 	for _, current := range c.passes {
 		if fence, isSubscribed := subscriptions.Fences[current.contact.ID]; isSubscribed {

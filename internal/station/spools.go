@@ -70,6 +70,7 @@ func (c *Core) discardEndedCaches() {
 		hasEnded := (contact == nil || contact.Spacecraft != cache.spacecraft) && !slices.ContainsFunc(c.passes, func(tracked *pass) bool { return tracked.cache == cache })
 		if hasEnded {
 			cache.statusTimer.Stop()
+			c.keepEndedSpool(cache)
 		}
 		return hasEnded
 	})
@@ -100,6 +101,10 @@ func (c *Core) CountSpoolBytes() (byteCount int) {
 
 func (c *Core) applySpoolUpdate(gateway string, update *segmentcache.Update) {
 	contact, now := c.findContact(update.Contact), c.config.Loop.Now()
+	if spacecraft := c.config.Control.GetRegistry().GetSpacecraft(update.Spacecraft); spacecraft != nil && (contact == nil || contact.Spacecraft != spacecraft.Name) {
+		c.reportEndedSpool(gateway, spacecraft.Name, update)
+		return
+	}
 	if contact == nil {
 		return
 	}

@@ -30,6 +30,8 @@ type connection struct {
 	credential  pki.Credential
 	class       Class
 	incarnation incarnation
+	// peerVersion is the highest version of the peer's hello.
+	peerVersion uint8
 	state       *peerState
 	generation  uint64
 	// isDisconnectReported belongs to the loop.

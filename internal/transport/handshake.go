@@ -114,7 +114,7 @@ func (c *connection) exchangeHello() (isUDPNegotiated bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if c.incarnation = received.incarnation; !c.isLocal() {
+	if c.incarnation, c.peerVersion = received.incarnation, received.maxVersion; !c.isLocal() {
 		c.simulatedRoundTrip = n.config.SimulatedRoundTrip + time.Duration(received.simulatedRoundTripMS)*time.Millisecond
 	}
 	if isUDPNegotiated = supportsUDP && received.udpBufferBytes > 0; isUDPNegotiated {

@@ -12,7 +12,8 @@ const (
 	// modemVersion is the format of every connection with a radio, which adapters of other makers implement.
 	modemVersion = 1
 	// Gateways and stations use the highest version that both have. It covers every protocol that they exchange. Releases 0.2 and 0.3 have version 2.
-	minGroundVersion, maxGroundVersion = 3, 3
+	// Version 4 has the protocols of version 3, and says that the node can apply the logged commands of release 0.5.
+	minGroundVersion, maxGroundVersion = 3, 4
 
 	// These fields follow the fixed part from version 2 on. A reader skips those that it does not know.
 	fieldEnd                = 0

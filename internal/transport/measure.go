@@ -36,7 +36,7 @@ func (n *TLS) GetPath(name string) Path {
 	if primary == nil {
 		return path
 	}
-	if primary.usesUDP {
+	if path.IsEarlierRelease = primary.peerVersion < maxGroundVersion; primary.usesUDP {
 		primary.udp.measurePath(&path)
 	} else {
 		measureTCPPath(&path, connections)

@@ -36,6 +36,8 @@ type Path struct {
 	Inbound Direction
 	// Relay names the gateway that forwards the messages while there is no direct connection.
 	Relay string
+	// IsEarlierRelease says that the peer had a lower protocol version than this node when it last connected.
+	IsEarlierRelease bool `cbor:"-"`
 }
 
 // Direction holds the fields of Path that only the sender can measure.

@@ -92,7 +92,9 @@ func (t *transaction) applyQueueOperation(operation custody.Operation) bool {
 	case *custody.WithdrawOpen:
 		t.withdrawOpen(o)
 	case *custody.SaveReports:
-		t.queue.passLog.ApplyTallies(o.Tallies)
+		if !o.IsPartial {
+			t.queue.passLog.ApplyTallies(o.Tallies)
+		}
 		for _, report := range o.Reports {
 			t.applyReport(&report, o.Peer)
 		}
@@ -100,6 +102,8 @@ func (t *transaction) applyQueueOperation(operation custody.Operation) bool {
 		t.saveBoot(o.Boot)
 	case *custody.SaveOneWayProgress:
 		t.queue.oneWayProgress, t.queue.oneWayProgressUntil = o.Positions, o.Until
+	case *custody.SaveSpools:
+		t.queue.spools = o.Spools
 	case *custody.SaveDatagram:
 		t.saveDatagram(o)
 	case *custody.TakeDatagrams:

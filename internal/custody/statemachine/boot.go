@@ -27,6 +27,9 @@ func (q *Queue) GetOneWayProgress() []custody.StreamPosition { return q.oneWayPr
 // GetOneWayProgressUntil returns custody.SaveOneWayProgress.Until.
 func (q *Queue) GetOneWayProgressUntil() fleet.Time { return q.oneWayProgressUntil }
 
+// GetSpools returns those of the latest custody.SaveSpools, read-only.
+func (q *Queue) GetSpools() []custody.Spool { return q.spools }
+
 // getStageableUntil returns the time before which a contact must end for the stream to be staged in it.
 func getStageableUntil(s *custody.Stream) fleet.Time {
 	if s.Spec.IsUnstaged {

@@ -66,7 +66,7 @@ func (t *transaction) resolveDependents(outcome dependencyOutcome) {
 			return
 		}
 		t.resolvedDependentCount++
-		outcome.NextSequence = stream.Sequence + 1
+		outcome.NextSequence = getUseSequence(stream) + 1
 		t.updateStream(stream, func() { t.resolveDependency(stream, outcome) })
 	}
 }

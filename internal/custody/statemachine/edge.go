@@ -54,6 +54,7 @@ func (t *transaction) createStream(number uint64, open *custody.Open) *custody.S
 		State: custody.StateQueued, OpenedAt: t.now, ActiveAt: t.now, RegistryVersion: open.RegistryVersion, IsRetained: open.IsRetained,
 	}
 	stream.IsTentative, stream.OpenCallID, stream.IsUnattended = open.IsTentative, open.CallID, open.IsUnattended
+	stream.IsOrderedByFirstUse = open.IsOrderedByFirstUse
 	t.insertStream(stream)
 	return stream
 }

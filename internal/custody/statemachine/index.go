@@ -29,8 +29,9 @@ type indexEntry struct {
 type indexKeys struct {
 	isPresent, isPending bool
 	deadline             fleet.Time
-	dependency           uint64
-	order                orderKey
+	// dependent has the dependency as its key.
+	dependent indexEntry
+	order     orderKey
 }
 
 func newStreamIndex() streamIndex {
@@ -44,14 +45,14 @@ func newStreamIndex() streamIndex {
 }
 
 func (m *Machine) buildIndexKeys(stream *custody.Stream) indexKeys {
-	return indexKeys{true, stream.Out.CountPendingBytes() > 0, m.GetNextDeadline(stream), stream.Dependency, m.buildOrderKey(stream)}
+	return indexKeys{true, stream.Out.CountPendingBytes() > 0, m.GetNextDeadline(stream), indexEntry{stream.Dependency, getUseSequence(stream), stream}, m.buildOrderKey(stream)}
 }
 
 func (i *streamIndex) moveStream(stream *custody.Stream, before, after indexKeys) {
 	setMember(i.all, stream, before.isPresent, after.isPresent)
 	setMember(i.pending, stream, before.isPending, after.isPending)
-	moveEntry(i.deadlines, stream, uint64(before.deadline), uint64(after.deadline))
-	moveEntry(i.dependents, stream, before.dependency, after.dependency)
+	moveEntry(i.deadlines, indexEntry{uint64(before.deadline), stream.Sequence, stream}, indexEntry{uint64(after.deadline), stream.Sequence, stream})
+	moveEntry(i.dependents, before.dependent, after.dependent)
 	if before.order != after.order {
 		setMember(i.connectOrder, before.order, before.order.number != 0, false)
 		setMember(i.connectOrder, after.order, false, after.order.number != 0)
@@ -60,12 +61,15 @@ func (i *streamIndex) moveStream(stream *custody.Stream, before, after indexKeys
 	}
 }
 
-func moveEntry(tree *btree.BTreeG[indexEntry], stream *custody.Stream, before, after uint64) {
+func moveEntry(tree *btree.BTreeG[indexEntry], before, after indexEntry) {
 	if before != after {
-		setMember(tree, indexEntry{before, stream.Sequence, stream}, before != 0, false)
-		setMember(tree, indexEntry{after, stream.Sequence, stream}, false, after != 0)
+		setMember(tree, before, before.key != 0, false)
+		setMember(tree, after, false, after.key != 0)
 	}
 }
+
+// getUseSequence orders the dependents of one stream.
+func getUseSequence(s *custody.Stream) uint64 { return s.Sequence + s.FirstUseOffset }
 
 func setMember[Item any](tree *btree.BTreeG[Item], item Item, wasMember, isMember bool) {
 	switch {

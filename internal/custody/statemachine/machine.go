@@ -144,6 +144,7 @@ func (t *transaction) updateStream(stream *custody.Stream, modify func()) {
 	if modify(); hadOutcome && wasUnused && !stream.IsUnused() { // setState withheld this event.
 		t.addEvent(stream.BuildEvent(custody.EventKind(stream.State)))
 	}
+	t.assignFirstPosition(stream)
 	t.reportLateArrival(stream, uplinkBefore)
 	t.queue.passLog.CountUplinkBytes(t.now, stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
 	t.queue.passLog.CountDownlinkBytes(t.now, stream.Spec.Customer, stream.In.Carrier, stream.In.Saved-downlinkBefore)

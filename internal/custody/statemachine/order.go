@@ -25,6 +25,8 @@ type orderKey struct {
 	class            orderClass
 	isFixed          bool
 	position, number uint64
+	// firstPosition is the position without moveLateStream. The stream with the lower one is older.
+	firstPosition uint64
 }
 
 func (k orderKey) isBefore(other orderKey) bool {
@@ -42,14 +44,28 @@ func (k orderKey) isBefore(other orderKey) bool {
 }
 
 // isMoved reports whether the position is not fixed, and is from moveLateStream.
-func (k orderKey) isMoved() bool { return !k.isFixed && k.position != k.number }
+func (k orderKey) isMoved() bool { return !k.isFixed && k.position != k.firstPosition }
 
 func (m *Machine) buildOrderKey(stream *custody.Stream) orderKey {
 	if m.isOnBoard || stream.ID.IsFromSpace() || !stream.NeedsLink() || !stream.Out.IsSending() || isConnected(stream) {
 		return orderKey{}
 	}
 	priority := getOrderPriority(stream)
-	return orderKey{orderClass{stream.Engineer, stream.Spec.PayloadAddress.Addr(), priority}, hasFixedPosition(stream), stream.GetOrderPosition(), stream.ID.Number}
+	return orderKey{orderClass{stream.Engineer, stream.Spec.PayloadAddress.Addr(), priority}, hasFixedPosition(stream), stream.GetOrderPosition(), stream.ID.Number, getFirstPosition(stream)}
+}
+
+func getFirstPosition(s *custody.Stream) uint64 { return s.ID.Number + s.FirstUseOffset<<1 }
+
+// assignFirstPosition puts a stream behind all those that were used before it, also if they were opened later.
+func (t *transaction) assignFirstPosition(stream *custody.Stream) {
+	if !stream.IsOrderedByFirstUse || stream.IsTentative {
+		return
+	}
+	if stream.IsOrderedByFirstUse = false; stream.Sequence != t.queue.lastSequence {
+		t.queue.lastSequence++
+		stream.FirstUseOffset = t.queue.lastSequence - stream.Sequence
+		stream.OrderPosition = getFirstPosition(stream)
+	}
 }
 
 func getOrderPriority(s *custody.Stream) fleet.Priority {
@@ -77,7 +93,7 @@ func (t *transaction) moveLateStream(stream *custody.Stream, before, after order
 	if after.number == 0 || after.isFixed || before.class == after.class {
 		return after
 	}
-	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) != 0
+	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{class: after.class, isFixed: true, position: after.position}) != 0
 	if !hasReleasedSuccessor && !t.queue.index.mustFollowMovedStream(before, after) {
 		return after
 	}
@@ -92,19 +108,19 @@ func (i *streamIndex) mustFollowMovedStream(before, after orderKey) bool {
 	return i.hasOlderSuccessor(after) && (before.number == 0 || !i.hasNewerSuccessor(after))
 }
 
-// hasNewerSuccessor reports whether a stream of the class of key, whose position is not fixed, has a higher number and a higher position.
+// hasNewerSuccessor reports whether a stream of the class of key, whose position is not fixed, is newer and has a higher position.
 func (i *streamIndex) hasNewerSuccessor(key orderKey) (isFound bool) {
 	i.connectOrder.AscendRange(key, orderKey{class: key.class, position: math.MaxUint64}, func(later orderKey) bool {
-		isFound = later.number > key.number
+		isFound = later.firstPosition > key.firstPosition
 		return !isFound
 	})
 	return isFound
 }
 
-// hasOlderSuccessor reports whether a stream of the class of key, whose position is not fixed, has a lower number and a higher position.
+// hasOlderSuccessor reports whether a stream of the class of key, whose position is not fixed, is older and has a higher position.
 func (i *streamIndex) hasOlderSuccessor(key orderKey) (isFound bool) {
 	i.movedOrder.DescendRange(orderKey{class: key.class, position: math.MaxUint64}, key, func(moved orderKey) bool {
-		isFound = moved.number < key.number
+		isFound = moved.firstPosition < key.firstPosition
 		return !isFound
 	})
 	return isFound
@@ -144,7 +160,7 @@ func (t *transaction) reportSuccessors(stream *custody.Stream, before, after ord
 
 // findFixedStreamBefore returns the last stream of class with a fixed position below position, or nil.
 func (q *Queue) findFixedStreamBefore(class orderClass, position uint64) *custody.Stream {
-	return q.streams[findNeighbor(q.index.connectOrder.DescendLessOrEqual, orderKey{class, true, position - 1, 0})]
+	return q.streams[findNeighbor(q.index.connectOrder.DescendLessOrEqual, orderKey{class: class, isFixed: true, position: position - 1})]
 }
 
 // findPredecessor is findFixedStreamBefore for the class and position of stream.

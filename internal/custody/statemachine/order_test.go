@@ -137,3 +137,30 @@ func TestPriorityChangeFollowsAMovedStreamOnlyIfNoNewerOneIsQueued(t *testing.T)
 		pair.requireOrder(expected...)
 	}
 }
+
+func TestAPIStreamsAreOrderedByTheirFirstUse(t *testing.T) {
+	for name, test := range map[string]struct{ hasDependency, hasReleasedSuccessor bool }{"plain": {}, "dependents": {true, false}, "overtaken dependents": {true, true}} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			earlier := pair.saveUpload(custody.OpeningBytes + 1)
+			open := custody.Open{Spec: pair.ground.getStream(earlier).Spec, Engineer: 1, IsTentative: true, IsOrderedByFirstUse: true}
+			if test.hasDependency {
+				open.Dependency = earlier
+			}
+			var opened []uint64
+			for range 3 {
+				opened = append(opened, pair.ground.apply(0, custody.Command{Operation: &open}, 0).Stream.ID.Number)
+			}
+			expected := []uint64{opened[2], opened[0], opened[1]}
+			pair.ground.apply(expected[0], custody.Command{Operation: &custody.Confirm{}}, 0)
+			for _, number := range []uint64{opened[0], opened[1], opened[2]} {
+				pair.ground.apply(number, custody.Command{Operation: &custody.Append{IsFIN: true}}, 1)
+			}
+			if test.hasReleasedSuccessor {
+				pair.ground.release(pair.saveUpload(1), 1)
+			}
+			pair.ground.release(earlier, custody.OpeningBytes+1)
+			pair.requireOrder(expected...)
+		})
+	}
+}

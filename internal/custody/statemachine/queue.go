@@ -24,7 +24,8 @@ type Queue struct {
 	datagrams     map[custody.Class][]custody.Datagram
 	datagramMarks []datagramMark
 	lastBoot      custody.KnownBoot
-	// oneWayProgress is replaced, and never modified.
+	// spools and oneWayProgress are replaced, and never modified.
+	spools              []custody.Spool
 	oneWayProgress      []custody.StreamPosition
 	oneWayProgressUntil fleet.Time
 	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.

@@ -53,6 +53,7 @@ type QueueSnapshot struct {
 	PendingOutcomes     []dependencyOutcome      `cbor:",omitempty"`
 	OneWayProgress      []custody.StreamPosition `cbor:",omitempty"`
 	OneWayProgressUntil fleet.Time               `cbor:",omitempty"`
+	Spools              []custody.Spool          `cbor:",omitempty"`
 }
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
@@ -70,7 +71,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		state.Queues = append(state.Queues, QueueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams,
 			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.Clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
-			queue.oneWayProgress, queue.oneWayProgressUntil,
+			queue.oneWayProgress, queue.oneWayProgressUntil, queue.spools,
 		})
 	}
 	return func() []byte {
@@ -137,7 +138,7 @@ func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machin
 		queue := machine.GetQueue(saved.Spacecraft)
 		queue.lastSequence, queue.datagramMarks, queue.passLog, queue.lastBoot = saved.LastSequence, saved.DatagramMarks, saved.PassLog, saved.LastBoot
 		queue.savedUptime, queue.oneWayProgress, queue.oneWayProgressUntil = saved.SavedUptime, saved.OneWayProgress, saved.OneWayProgressUntil
-		queue.pendingOutcomes, queue.stoppedBoot = saved.PendingOutcomes, saved.StoppedBoot
+		queue.pendingOutcomes, queue.stoppedBoot, queue.spools = saved.PendingOutcomes, saved.StoppedBoot, saved.Spools
 		for _, stream := range saved.Streams {
 			machine.insertStream(stream)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // View is a queue at one point of the log. It is created in constant time, and one
@@ -15,6 +16,7 @@ type View struct {
 	CarriedBytes uint64
 
 	all, pending *btree.BTreeG[*custody.Stream]
+	connectOrder *btree.BTreeG[orderKey]
 	datagrams    []custody.DatagramBacklog
 	capture      *streamCapture
 	readCount    int
@@ -22,7 +24,7 @@ type View struct {
 
 // OpenView returns a view of queue. Until its Close, the Machine copies each stream that it modifies.
 func (m *Machine) OpenView(queue *Queue) *View {
-	return &View{queue.carriedBytes, queue.index.all.Clone(), queue.index.pending.Clone(), queue.ListDatagramBacklog(), m.startCapture(), 0}
+	return &View{queue.carriedBytes, queue.index.all.Clone(), queue.index.pending.Clone(), queue.index.connectOrder.Clone(), queue.ListDatagramBacklog(), m.startCapture(), 0}
 }
 
 // Close may be called on any goroutine.
@@ -44,6 +46,31 @@ func (v *View) iterateCopies(tree *btree.BTreeG[*custody.Stream]) iter.Seq[*cust
 // ListPositions is as for Queue.
 func (v *View) ListPositions() []custody.Position {
 	return listPositions(v.iterateCopies(v.pending), v.datagrams)
+}
+
+// MayHaveBlockedStreams is false if View.ListBlockedStreams would return none.
+func (q *Queue) MayHaveBlockedStreams() bool {
+	return q.index.dependents.Len() > 0 || q.index.connectOrder.Len() > 1
+}
+
+// BlockedStream is on board, and waits there for its predecessor or its dependency.
+type BlockedStream struct {
+	Number, Dependency uint64
+	EstimatedPassEnd   fleet.Time
+}
+
+// ListBlockedStreams returns them oldest first, on the ground.
+func (v *View) ListBlockedStreams() (blocked []BlockedStream) {
+	hasPredecessor, previous := map[uint64]bool{}, orderKey{}
+	for key := range iterateTree(v.connectOrder) {
+		hasPredecessor[key.number], previous = previous.number != 0 && key.class == previous.class, key
+	}
+	for stream := range v.IterateStreams() {
+		if (stream.Dependency != 0 || hasPredecessor[stream.ID.Number]) && stream.GetOnboardWaitStart() != 0 {
+			blocked = append(blocked, BlockedStream{stream.ID.Number, stream.Dependency, stream.EstimatedPassEnd})
+		}
+	}
+	return blocked
 }
 
 // CountReads returns how many streams the view has yielded.

@@ -26,7 +26,8 @@ func awaitRecalls(r *call.Request, cancelled ...custody.StreamInfo) []api.Stream
 	for index, info := range cancelled {
 		if len(info.Spools) > 0 {
 			group.Go(func() error {
-				markRecalls(r, &streams[index], pollSpools(r, ctx, info))
+				remaining := pollSpools(r, ctx, info)
+				markRecalls(&streams[index], info.Spools, remaining, r.Clock.Now())
 				return nil
 			})
 		}
@@ -45,12 +46,14 @@ func pollSpools(r *call.Request, ctx context.Context, info custody.StreamInfo) [
 	return info.Spools
 }
 
-func markRecalls(r *call.Request, stream *api.Stream, remaining []custody.SpoolInfo) {
-	for index := range stream.Spools {
+// markRecalls takes the spools that stream was converted from.
+func markRecalls(stream *api.Stream, listed, remaining []custody.SpoolInfo, now fleet.Time) {
+	for index, info := range listed {
 		spool := &stream.Spools[index]
 		// A spool is also unlisted once its contact has ended, which confirms nothing.
-		contact := r.Plan.GetContact(stream.Spacecraft, fleet.ContactID(spool.ContactID))
-		if contact == nil || contact.End <= r.Clock.Now() || slices.ContainsFunc(remaining, func(other custody.SpoolInfo) bool { return other.Contact == contact.ID }) {
+		if info.End <= now || slices.ContainsFunc(remaining, func(other custody.SpoolInfo) bool {
+			return other.Contact == info.Contact && other.Station == info.Station
+		}) {
 			spool.Recall = api.RecallPending
 		} else {
 			spool.Recall, spool.StagedBytes = api.RecallConfirmed, 0

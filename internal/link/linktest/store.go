@@ -96,6 +96,7 @@ type Store struct {
 	scheduler      *loop.Scheduler
 	lastBoot       custody.KnownBoot
 	oneWayProgress []custody.StreamPosition
+	spools         []custody.Spool
 	numbers        []uint64
 	datagrams      [][]byte
 	datagramCount  uint64
@@ -197,6 +198,14 @@ func (s *Store) SaveOneWayProgress(positions []custody.StreamPosition) {
 
 // GetOneWayProgress implements link.Store.
 func (s *Store) GetOneWayProgress() []custody.StreamPosition { return s.oneWayProgress }
+
+// SaveSpools implements link.Store.
+func (s *Store) SaveSpools(spools []custody.Spool) {
+	s.scheduleChange(s.CommitDelay, func() { s.spools = spools })
+}
+
+// GetSpools implements link.Store.
+func (s *Store) GetSpools() []custody.Spool { return s.spools }
 
 // HasStreamEnded implements link.Store.
 func (s *Store) HasStreamEnded(number uint64) bool { return s.EndedStreams[number] }

@@ -9,7 +9,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
-// This file records how far a one-way hop has transmitted each stream and its parity.
+// This file records how far a one-way hop has transmitted each stream and its parity, and what the spacecraft has confirmed to a station without a gateway.
+
+// maxDeliveredCount keeps the result of ListDelivered below the size limit of a station's messages.
+const maxDeliveredCount = 8 * maxStatusStreams
 
 // protectedTable is the station's part of the leader's segmentcache.InFlight.
 type protectedTable struct {
@@ -72,6 +75,12 @@ func (t *protectedTable) markAllChanged() {
 	}
 }
 
+// ListDelivered returns segmentcache.Status.InFlight for the end of the contact.
+func (r *Relay) ListDelivered() *segmentcache.InFlight {
+	streams := slices.Sorted(maps.Keys(r.protected.positions))
+	return r.protected.buildTable(streams[:min(len(streams), maxDeliveredCount)])
+}
+
 // takeChanges returns segmentcache.Status.InFlight.
 func (t *protectedTable) takeChanges() *segmentcache.InFlight {
 	streams := slices.Sorted(maps.Keys(t.changed))
@@ -85,8 +94,7 @@ func (t *protectedTable) takeChanges() *segmentcache.InFlight {
 }
 
 // interruptOneWayHop follows a loss of lock. The next hop continues before the recent pieces, and repeats the earlier ones when it is idle.
-func (r *Relay) interruptOneWayHop(now time.Duration) {
-	r.advanceProtected(now)
+func (r *Relay) interruptOneWayHop() {
 	for _, piece := range slices.Backward(r.protected.pieces) {
 		if !r.conditions.IsEnding { // A planned LOS is not preceded by a fade.
 			r.protected.setPosition(piece.stream, piece.start)

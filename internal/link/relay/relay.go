@@ -113,10 +113,11 @@ func (r *Relay) IsInteractive(now time.Duration) bool { return now < r.interacti
 // SetConditions must precede the other methods after any change.
 func (r *Relay) SetConditions(now time.Duration, conditions Conditions) {
 	r.conditions = conditions
+	r.advanceProtected(now)
 	switch {
 	case r.dialer == nil:
 	case conditions.Rates.Send == 0 && r.dialer.IsOneWay():
-		r.interruptOneWayHop(now)
+		r.interruptOneWayHop()
 		r.closeHop()
 	case conditions.Rates.Send == 0 || r.dialer.IsOneWay() != (conditions.Rates.Receive == 0):
 		r.closeHop()
@@ -282,6 +283,9 @@ func (r *Relay) applyFeedback(body []byte) {
 		if progress.IsRefused {
 			r.spool.MarkLost(progress.Stream)
 			continue
+		}
+		if !r.conditions.HasGateway && r.spool.HasStream(progress.Stream) {
+			r.protected.setPosition(progress.Stream, progress.Position)
 		}
 		r.spool.Confirm(progress.Stream, progress.Position)
 		r.spool.SetPaused(progress.Stream, progress.IsPaused)

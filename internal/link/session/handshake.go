@@ -65,6 +65,8 @@ type Boot struct {
 	SoftwareVersion string
 	// IsRescue is as in custody.KnownBoot.
 	IsRescue bool
+	// ResumedKeyID, unless 0, is the DataKey.ID of an earlier process's key that this one uses.
+	ResumedKeyID uint32
 }
 
 // The flags of a response.
@@ -148,13 +150,16 @@ func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 		rest, uplink, downlink, err = readMessage(i.state, frame[1:len(frame)-oldTrailerBytes], &header)
 	}
 	reader := wire.NewUnversionedReader(rest)
-	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes()), false}, false}
+	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes()), false, 0}, false}
 	if reader.CountUnreadBytes() > 0 {
 		answer.HighestLostNumber = wire.ReadUnsigned[uint64](&reader)
 	}
 	if reader.CountUnreadBytes() > 0 {
 		flags := wire.ReadUnsigned[uint64](&reader)
 		answer.IsTrial, answer.IsRescue = flags&flagTrial != 0, flags&flagRescue != 0
+	}
+	if reader.CountUnreadBytes() > 0 {
+		answer.ResumedKeyID = wire.ReadUnsigned[uint32](&reader)
 	}
 	if err != nil || i.initiation.Fence.IsBelow(answer.Fence) || !i.versions.ContainsVersion(answer.Version) {
 		return nil, answer, err
@@ -222,6 +227,8 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 		rest = wire.AppendVarints(rest, boot.HighestLostNumber, flagTrial)
 	} else if boot.IsRescue {
 		rest = wire.AppendVarints(rest, boot.HighestLostNumber, flagRescue)
+	} else if boot.ResumedKeyID != 0 {
+		rest = wire.AppendVarints(rest, boot.HighestLostNumber, 0, uint64(boot.ResumedKeyID))
 	} else if boot.HighestLostNumber != 0 {
 		rest = wire.AppendVarints(rest, boot.HighestLostNumber)
 	}

@@ -44,7 +44,7 @@ func (f *fixture) startHandshake(term uint64, at fleet.Time) *Initiator {
 }
 
 func (f *fixture) buildResponse(frame []byte) ([]byte, error) {
-	return f.responder.Respond(&f.spaceKeys, frame, f.space, func() Boot { return Boot{testBootID, time.Minute, true, 2, fleet.Key{1}, "v1", false} })
+	return f.responder.Respond(&f.spaceKeys, frame, f.space, func() Boot { return Boot{testBootID, time.Minute, true, 2, fleet.Key{1}, "v1", false, 0} })
 }
 
 func (f *fixture) completeHandshake(initiator *Initiator) (*Session, Answer) {

@@ -89,8 +89,8 @@ func (g *Ground) ReceiveInventory(holder string, inventory *segment.Inventory) {
 }
 
 // ReceiveSpoolStatus is the callback of Backhaul.OnSpoolStatus.
-func (g *Ground) ReceiveSpoolStatus(id fleet.SpacecraftID, status *segmentcache.Status) {
-	g.updateLink(id, func(served *groundLink) { served.ReceiveStatus(g.config.Loop.Now(), status) })
+func (g *Ground) ReceiveSpoolStatus(id fleet.SpacecraftID, station string, status *segmentcache.Status) {
+	g.updateLink(id, func(served *groundLink) { served.ReceiveStatus(g.config.Loop.Now(), station, status) })
 }
 
 // ObservePlan must follow each change of the plan.
@@ -226,6 +226,9 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 			contact.PassBytes = max(contact.Rates.Send.CountBytes(planned.End.Sub(planned.Start)), min(contact.PassBytes, 1))
 			contact.VolumeBytes = max(contact.VolumeBytes, contact.Rates.Send.CountBytes(planned.End.Sub(now)))
 		}
+		if contact.IsLocked {
+			contact.UplinkChangeAt = findUplinkChange(now, planned, contact.Rates)
+		}
 		contacts, idleTime = append(contacts, contact), min(idleTime, planned.End.Sub(now))
 	}
 	slices.SortStableFunc(contacts, func(a, b link.Contact) int { return cmp.Compare(findRoute(a.ID), findRoute(b.ID)) })
@@ -238,6 +241,16 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 		}
 	}
 	return contacts, idleTime
+}
+
+// findUplinkChange returns link.Contact.UplinkChangeAt for a contact whose route has the rates observed.
+func findUplinkChange(now fleet.Time, planned *fleet.Contact, observed airtime.Rates) fleet.Time {
+	for _, rate := range planned.Rates[min(len(planned.Rates), 1):] {
+		if rate.Start.Add(route.HoldTime) > now && (airtime.Rate(rate.UplinkBPS) < observed.Send || rate.DownlinkBPS == 0 && observed.Receive > 0) {
+			return rate.Start
+		}
+	}
+	return 0
 }
 
 // maxWaitingContacts limits the spools that are filled ahead. Each further one would get the same bytes again.

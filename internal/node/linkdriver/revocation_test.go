@@ -1,8 +1,10 @@
 package linkdriver
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
@@ -40,5 +42,39 @@ func TestPostponedContactKeepsNoSpool(t *testing.T) {
 		f.cutBackhaul("gs-1")
 		f.runUntil(150)
 		f.assertRange("cancelled bytes on board", f.countDurableBytes(command), 0, 0)
+	}
+}
+
+func TestRecallStaysOpenWhileACutOffStationFollowsAnEarlierPlan(t *testing.T) {
+	for name, update := range map[string]func(*fleet.Contact){
+		"other station": func(contact *fleet.Contact) { contact.Station = "gs-2" },
+		"other ID":      func(contact *fleet.Contact) { contact.ID = "other" },
+		"shortened":     func(contact *fleet.Contact) { contact.Start, contact.End = toTime(11), toTime(12) },
+	} {
+		for _, leader := range []string{"gateway-1", "gateway-2"} {
+			f := newFixture(t, 1, earlierPass, buildPass("gs-1", 100, 400))
+			f.runUntil(3)
+			command := f.openStream(f.groundStore, 1, 0, 200)
+			f.runUntil(6)
+			f.cutBackhaul("gs-1")
+			f.runUntil(10)
+			f.updateContact("contact-2", update)
+			if f.runUntil(14); leader == "gateway-2" {
+				f.changeLeader()
+			}
+			f.cancelStream(command)
+			isListed := func() bool {
+				return slices.ContainsFunc(f.gateways[leader].ListSpools(fleet.StreamID{Spacecraft: 1, Number: command}), func(spool custody.SpoolInfo) bool {
+					return spool.Station == "gs-1" && spool.Contact == "contact-2" && spool.IsRecalling && spool.IsCutOff
+				})
+			}
+			if f.runUntil(20); !isListed() {
+				t.Errorf("%s, %s: the cut-off station is not listed", name, leader)
+			}
+			delete(f.backhauls, "gs-1")
+			if f.runUntil(25); len(f.gateways[leader].ListSpools(fleet.StreamID{Spacecraft: 1, Number: command})) > 0 {
+				t.Errorf("%s, %s: the recall is open 5 s after the backhaul has returned", name, leader)
+			}
+		}
 	}
 }

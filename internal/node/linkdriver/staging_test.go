@@ -144,12 +144,12 @@ func TestCancellationRevokesStagedSegments(t *testing.T) {
 			t.Errorf("spools of stream %d are %+v, expected %+v", number, actual, expected)
 		}
 	}
-	assertSpools(revoked, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", Bytes: 200})
+	assertSpools(revoked, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", End: toTime(20), Bytes: 200})
 	f.cancelStream(revoked)
 	assertSpools(revoked)
 	f.cutBackhaul("gs-1")
 	f.cancelStream(late)
-	assertSpools(late, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", IsRecalling: true, IsCutOff: true})
+	assertSpools(late, custody.SpoolInfo{Contact: "contact-2", Station: "gs-1", End: toTime(20), IsRecalling: true, IsCutOff: true})
 	f.runUntil(15)
 	f.assertRange("revoked bytes on board", f.countDurableBytes(revoked), 0, 0)
 	f.assertRange("other bytes on board", f.countDurableBytes(late)+f.countDurableBytes(kept), 400, 400)

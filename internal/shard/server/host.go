@@ -108,6 +108,7 @@ type Host struct {
 	flusher      *commandlog.Flusher
 	index        *merge.Index
 	streamLimit  *streamLimiter
+	formats      formatCheck
 	historyScans *historyindex.ScanQueue
 }
 

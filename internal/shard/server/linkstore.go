@@ -78,11 +78,22 @@ func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.Queue.GetLastBoot() }
 
 func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
-	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
-	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveOneWayProgress{Positions: positions, Until: s.GetTime()}}, nil, nil)
+	command := &custody.SaveOneWayProgress{Positions: append([]custody.StreamPosition{}, positions...)} // A nil slice would be decoded as no command.
+	if s.host.mayLogNewFormats() {
+		command.Until = s.GetTime()
+	}
+	s.ProposeCommand(0, custody.Command{Operation: command}, nil, nil)
 }
 
 func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.Queue.GetOneWayProgress() }
+
+func (s *linkStore) SaveSpools(spools []custody.Spool) {
+	if s.host.mayLogNewFormats() {
+		s.ProposeCommand(0, custody.Command{Operation: &custody.SaveSpools{Spools: spools}}, nil, nil)
+	}
+}
+
+func (s *linkStore) GetSpools() []custody.Spool { return s.Queue.GetSpools() }
 
 func (s *linkStore) CountUnheardBytes() uint64 { return s.Queue.CountUnheardBytes() }
 
@@ -158,7 +169,8 @@ func (s *linkStore) HasStreamEnded(number uint64) bool {
 
 func (s *linkStore) SaveReports(reports []custody.Report) {
 	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies}
-	s.tallies = nil
+	isWhole := func(report custody.Report) bool { return !report.IsPartial }
+	s.tallies, command.IsPartial = nil, len(s.tallies) == 0 && len(reports) > 0 && !slices.ContainsFunc(reports, isWhole) && s.host.mayLogNewFormats()
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)
 		s.ObserveReport(&command.Reports[index])

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"flag"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -19,30 +20,30 @@ import (
 )
 
 // This file checks each sequence of passes against its planned volume and the delivery estimates.
-// A letter is a pass: T is two-way, and U uplink-only. In lower case, its station has no backhaul.
+// A letter is a pass: T is two-way, and U uplink-only. In lower case, its station has no backhaul. X is a two-way pass whose station is off.
 
 const (
 	sequenceUplinkBPS                = 200_000
 	sequencePeriod, sequencePassTime = 50 * time.Second, 30 * time.Second
-	sequenceLength                   = 3
-	// A pass must deliver minVolumeShare of its planned volume. After a two-way one without a backhaul, it repeats that one's margin for repairs.
-	minVolumeShare, minShareAfterCutOff = 0.95, 0.8
+	// A pass must deliver minVolumeShare of its planned volume.
+	minVolumeShare = 0.95
 	// maxEstimateError is the share of a pass's time by which a stream may arrive later than estimated before that pass.
 	maxEstimateError = 0.2
 )
 
 // sequenceBacklog exceeds the volume of a sequence.
 type sequenceBacklog struct {
+	name        string
 	streamCount int
 	streamBytes uint64
 	priority    fleet.Priority
 }
 
-var sequenceBacklogs = map[string]sequenceBacklog{
-	"commands":        {800, 3000, fleet.PriorityNormal},
-	"small files":     {200, 12_000, fleet.PriorityNormal},
-	"large files":     {8, 300_000, fleet.PriorityNormal},
-	"expedited files": {8, 300_000, fleet.PriorityExpedited},
+var sequenceBacklogs = []sequenceBacklog{
+	{"commands", 800, 3000, fleet.PriorityNormal},
+	{"small files", 200, 12_000, fleet.PriorityNormal},
+	{"large files", 8, 300_000, fleet.PriorityNormal},
+	{"expedited files", 8, 300_000, fleet.PriorityExpedited},
 }
 
 func getSequencePassStart(index int) time.Duration { return time.Duration(index+1) * sequencePeriod }
@@ -121,22 +122,24 @@ func checkSequence(t *testing.T, s *simulation, sequence string) {
 	contactPlan := requireValue(plan.New(1, 0, s.contacts))
 	for index, kind := range sequence {
 		start, earlierBytes, restore := getSequencePassStart(index), s.countBytesOnBoard(), func() {}
-		s.advanceTo(start - 4*time.Second)
+		end, station := start+sequencePassTime, s.stations[index%2]
+		if s.advanceTo(start - 4*time.Second); kind == 'X' {
+			s.killNode(station, true)
+			s.advanceTo(end + time.Second)
+			s.startNode(station)
+			continue
+		}
 		waiting := slices.DeleteFunc(slices.Clone(s.workload.transfers), (*transfer).hasArrived)
 		infos := s.describeTransfers(waiting...)
 		if s.advanceTo(start - 2*time.Second); unicode.IsLower(kind) {
-			restore = s.cutBackhaul(s.stations[index%2])
+			restore = s.cutBackhaul(station)
 		}
-		end := start + sequencePassTime
 		s.advanceTo(end + time.Second)
 		restore()
 		volumeBytes, _ := contactPlan.GetUplinkVolume(s.spacecraft[0].Name, startTime.Add(start), startTime.Add(end))
-		share, minShare := float64(s.countBytesOnBoard()-earlierBytes)/float64(volumeBytes), minVolumeShare
-		if index > 0 && sequence[index-1] == 't' && unicode.ToUpper(kind) == 'U' {
-			minShare = minShareAfterCutOff
-		}
-		if t.Logf("pass %d delivered %.3f of its volume", index, share); share < minShare {
-			t.Errorf("pass %d delivered %.3f of its planned volume, expected at least %g", index, share, minShare)
+		share := float64(s.countBytesOnBoard()-earlierBytes) / float64(volumeBytes)
+		if t.Logf("pass %d delivered %.3f of its volume", index, share); share < minVolumeShare {
+			t.Errorf("pass %d delivered %.3f of its planned volume, expected at least %g", index, share, minVolumeShare)
 		}
 		margin := time.Duration(maxEstimateError * float64(sequencePassTime))
 		for streamIndex, upload := range waiting {
@@ -158,21 +161,45 @@ func listPassSequences(length int) (sequences []string) {
 		return []string{""}
 	}
 	for _, prefix := range listPassSequences(length - 1) {
-		sequences = append(sequences, prefix+"T", prefix+"t", prefix+"U", prefix+"u")
+		sequences = append(sequences, prefix+"T", prefix+"t", prefix+"U", prefix+"u", prefix+"X")
 	}
 	return sequences
 }
 
+var sequenceLength = flag.Int("sequence-length", 0, "check every sequence of this many passes with every backlog and staging lead")
+
 func TestEachPassOfASequenceCarriesItsVolumeAsEstimated(t *testing.T) {
 	t.Parallel()
-	for _, sequence := range listPassSequences(sequenceLength) {
-		for name, backlog := range sequenceBacklogs {
-			for _, stagingLead := range []time.Duration{15 * time.Second, linkdriver.DefaultStagingLead} {
-				t.Run(fmt.Sprintf("%s/%s/%s", sequence, name, stagingLead), func(t *testing.T) {
+	sequences := append(listPassSequences(2), "ttU", "UtU")
+	if *sequenceLength > 0 {
+		sequences = listPassSequences(*sequenceLength)
+	}
+	for sequenceIndex, sequence := range sequences {
+		for backlogIndex, backlog := range sequenceBacklogs {
+			for leadIndex, stagingLead := range []time.Duration{15 * time.Second, linkdriver.DefaultStagingLead} {
+				// By default a sequence has one variant, and UU has each backlog.
+				if *sequenceLength == 0 && (leadIndex != sequenceIndex/len(sequenceBacklogs)%2 || backlogIndex != sequenceIndex%len(sequenceBacklogs) && sequence != "UU") {
+					continue
+				}
+				t.Run(fmt.Sprintf("%s/%s/%s", sequence, backlog.name, stagingLead), func(t *testing.T) {
 					t.Parallel()
 					checkSequence(t, startSequenceRun(*firstSeed, sequence, backlog, stagingLead), sequence)
 				})
 			}
 		}
+	}
+}
+
+func TestUplinkOnlyPassContinuesAfterAStationThatStaysCutOff(t *testing.T) {
+	t.Parallel()
+	s := startSequenceRun(*firstSeed, "tU", sequenceBacklogs[2], linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) - 2*time.Second)
+	s.cutBackhaul(s.stations[0])
+	s.advanceTo(getSequencePassStart(1))
+	earlierBytes := s.countBytesOnBoard()
+	s.advanceTo(getSequencePassStart(1) + sequencePassTime + time.Second)
+	// Of its 0.8, it repeats the margin for the first pass's repairs.
+	if share := float64(s.countBytesOnBoard()-earlierBytes) / (sequenceUplinkBPS / 8 * sequencePassTime.Seconds()); share < 0.68 {
+		t.Errorf("the second pass delivered %.3f of its rate, expected at least 0.68", share)
 	}
 }

@@ -52,7 +52,7 @@ func New(context *leader.Context, estimateDelivery func(*custody.Stream) fleet.T
 	return e
 }
 
-// ScheduleUpdate starts the updates, which repeat while a stream is pending.
+// ScheduleUpdate starts the updates, which repeat while a stream is pending, or may wait on board for another.
 func (e *Estimator) ScheduleUpdate() { loop.ArmTimer(e.timer, time.Second) }
 
 // getPosition returns the bytes that the link must carry until the stream is delivered.
@@ -113,8 +113,9 @@ func (e *Estimator) ObserveResult(command *custody.Command, result *custody.Resu
 func (e *Estimator) updateEstimates() {
 	if e.Queue.CountPendingStreams() == 0 {
 		e.positions, e.progress, e.uncertain = nil, estimate.OneWayProgress{}, uncertainBytes{}
-		clear(e.reported)
-		return
+		if clear(e.reported); !e.Queue.MayHaveBlockedStreams() {
+			return
+		}
 	}
 	if e.timer.Reset(estimate.EstimateInterval); e.isUpdating {
 		return
@@ -127,13 +128,22 @@ func (e *Estimator) updateEstimates() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
 		progress := progress.ReplayPasses(view, positions, forecast.Now)
-		for _, position := range positions {
+		addEstimate := func(number uint64, position custody.Position, isOnBoard bool) {
 			isOverdue := position.EstimatedPassEnd != 0 && position.EstimatedPassEnd <= forecast.Now
 			if arrival, passEnd := progress.EstimatePosition(forecast, position); passEnd != position.EstimatedPassEnd && (isOverdue || !progress.AwaitsReport) {
-				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
+				changed = append(changed, custody.Estimate{Number: number, Arrival: arrival, PassEnd: passEnd, IsOnBoard: isOnBoard})
 			}
 		}
+		for _, position := range positions {
+			addEstimate(position.Number, position, false)
+		}
 		byNumber, uncertain := estimate.IndexPositions(positions), sumUncertainBytes(view, contactPlan, clientForecast, unheardBytes, progress)
+		blockedPositions := map[uint64]custody.Position{}
+		for _, blocked := range view.ListBlockedStreams() {
+			position := custody.Position{EstimatedPassEnd: blocked.EstimatedPassEnd}.FollowDependency(cmp.Or(byNumber[blocked.Dependency], blockedPositions[blocked.Dependency]))
+			blockedPositions[blocked.Number] = position
+			addEstimate(blocked.Number, position, true)
+		}
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent, e.progress = byNumber, view.CarriedBytes, false, progress
 			e.uncertain, e.uncertainCarriedBytes = uncertain, view.CarriedBytes

@@ -38,7 +38,7 @@ func (f *forecaster) buildForecast(usable *plan.Plan, silent []fleet.ContactID) 
 	unreportedBytes := f.Queue.CountUnheardBytesOf(func(contact *fleet.Contact) bool { return contact.End > f.Queue.GetOneWayProgressUntil() })
 	result := estimate.Forecast{Plan: usable, Spacecraft: name, Now: now, AutonomousBytes: unreportedBytes, UnreportedBytes: unreportedBytes, AutonomousStart: now}
 	for _, spool := range f.ListSpools(fleet.StreamID{Spacecraft: f.Spacecraft.ID}) {
-		if !spool.IsCutOff || spool.Bytes == 0 || !slices.Contains(silent, spool.Contact) {
+		if !spool.IsCutOff || spool.Bytes == 0 || !slices.Contains(silent, spool.Contact) || f.source.GetContact(name, spool.Contact).Station != spool.Station {
 			continue
 		}
 		contact := f.source.GetContact(name, spool.Contact)

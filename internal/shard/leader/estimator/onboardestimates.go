@@ -46,8 +46,12 @@ func (e *Onboard) updateEstimates() {
 	e.isUpdating = true
 	e.Maintenance.AddJob(func(view *statemachine.View) func() {
 		var changed []custody.Estimate
+		isBlocked := map[uint64]bool{} // Estimator has those.
+		for _, blocked := range view.ListBlockedStreams() {
+			isBlocked[blocked.Number] = true
+		}
 		for stream := range view.IterateStreams() {
-			if savedAt := stream.GetOnboardWaitStart(); savedAt != 0 && now.Sub(savedAt) > custody.MaxLiveDelay && stream.EstimatedPassEnd != passEnd {
+			if savedAt := stream.GetOnboardWaitStart(); savedAt != 0 && !isBlocked[stream.ID.Number] && now.Sub(savedAt) > custody.MaxLiveDelay && stream.EstimatedPassEnd != passEnd {
 				changed = append(changed, custody.Estimate{Number: stream.ID.Number, Arrival: arrival, PassEnd: passEnd, IsOnBoard: true})
 			}
 		}

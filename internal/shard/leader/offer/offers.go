@@ -173,7 +173,7 @@ func (o *Offerer) listBlockers(number uint64, now fleet.Time) (chain []uint64) {
 			return nil
 		}
 		chain = append(chain, number)
-		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || stream.IsEstablished && !o.hasUnsentOfferBefore(stream))
+		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || wasDialled(stream) && !o.hasUnsentOfferBefore(stream))
 		if (entry != nil || !isChainKnown) && (stream == nil || !awaitsDependency(stream)) {
 			return chain
 		}
@@ -216,6 +216,11 @@ func (o *Offerer) hasUnsentOfferBefore(stream *custody.Stream) bool {
 		}
 	}
 	return false
+}
+
+// wasDialled reports whether any process has connected stream or failed to, which it did only after the offers of all predecessors.
+func wasDialled(stream *custody.Stream) bool {
+	return stream.IsEstablished || slices.Contains([]custody.Stop{custody.StopRefused, custody.StopReset, custody.StopUnreachable}, stream.In.Stop)
 }
 
 // isUnusedConnection reports whether stream is established, but has carried no byte, and so remains in the ground's order.

@@ -85,7 +85,7 @@ func (p *Observer) observeSpools(passes []passlog.PassObservation) {
 		pass := &passes[index]
 		pass.IsCutOff = !pass.IsStationReachable
 		for _, spool := range spools {
-			if spool.Contact == pass.Contact.ID {
+			if spool.Contact == pass.Contact.ID && spool.Station == pass.Contact.Station {
 				pass.StagedBytes, pass.IsCutOff = spool.Bytes, spool.IsCutOff && !pass.IsLocked
 			}
 		}
