@@ -44,6 +44,13 @@ var removedFields = map[string]string{
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
+	"KnownBoot.DataSecret":              "zero derives the key from Secret, as before",
+	"QueueSnapshot.Spools":              "the first leader records its own",
+	"QueueSnapshot.OneWayProgressUntil": "zero leaves the estimates to the pass records, as before",
+	"Stream.IsOrderedByFirstUse":        "false keeps the order of opening",
+	"Stream.FirstUseOffset":             "zero keeps the order of opening",
+	"SpoolInfo.End":                     "no stored record has a spool",
+
 	"StreamInfo.ReadPaths":        "no account was restricted",
 	"Stream.ReadPaths":            "no account was restricted",
 	"Inbound.Carrier":             "zero means the queue's downlink source, as before",
