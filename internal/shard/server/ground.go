@@ -137,7 +137,7 @@ func (*groundSide) IsIncoming(id fleet.StreamID) bool { return id.IsFromSpace() 
 
 func (*groundSide) MayAccept(*custody.Stream) bool { return true }
 
-func (*groundSide) MustDelayOffer(*custody.Stream) bool { return false }
+func (*groundSide) MustDelayOffer(*custody.Stream, bool) bool { return false }
 
 // SendOffer includes an attached stream, because that edge may not know that it has lost the device.
 func (g *groundSide) SendOffer(stream *custody.Stream, _ bool) bool {

@@ -130,13 +130,13 @@ func (o *onboardSide) MayAccept(stream *custody.Stream) bool {
 }
 
 // MustDelayOffer covers the time from a reboot until the next pass, when a spacecraft cannot tell whether a deadline has passed.
-// It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out.
-func (o *onboardSide) MustDelayOffer(stream *custody.Stream) bool {
+// It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out, unless that holds up a command.
+func (o *onboardSide) MustDelayOffer(stream *custody.Stream, isAwaited bool) bool {
 	in := &stream.In
 	needsReader := in.Saved == 0 && o.receiver.Pressure.IsPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
 	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
-	lacksSpace := in.IsReceiving() && !isCommand && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
+	lacksSpace := in.IsReceiving() && !isCommand && !isAwaited && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
 	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0
 }
 

@@ -17,7 +17,7 @@ func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
 		isDelayExpected          bool
 	}{{150, 200, true}, {200, 200, false}, {1500, 1 << 20, true}, {custody.OpeningBytes, 1 << 20, false}} {
 		stream := custody.Stream{In: custody.Inbound{Buffer: custody.Buffer{Saved: test.onBoardBytes}, PeerSaved: test.savedBytes}}
-		if isDelayed := side.MustDelayOffer(&stream); isDelayed != test.isDelayExpected {
+		if isDelayed := side.MustDelayOffer(&stream, false); isDelayed != test.isDelayExpected {
 			t.Errorf("%+v gave MustDelayOffer %t", test, isDelayed)
 		}
 	}

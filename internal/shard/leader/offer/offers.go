@@ -24,7 +24,8 @@ type Side interface {
 	IsIncoming(id fleet.StreamID) bool
 	// MayAccept reports whether an incoming stream may ever be connected, and MustDelayOffer whether it may not be yet.
 	MayAccept(stream *custody.Stream) bool
-	MustDelayOffer(stream *custody.Stream) bool
+	// isAwaited says that a later stream waits for its turn.
+	MustDelayOffer(stream *custody.Stream, isAwaited bool) bool
 	// SendOffer asks the edge to connect stream, and reports whether its successors may then follow for the rest of the leadership.
 	SendOffer(stream *custody.Stream, isAttached bool) (isOrderSettled bool)
 	// ObserveWaiting follows a change of a stream that waits for its connection, or has just ceased to. stream is nil if it was deleted.
@@ -237,8 +238,9 @@ func (o *Offerer) sendOffer(number uint64, isRepeat bool) {
 	if siblings := o.siblings[entry.siblingKey]; stream.Dependency != 0 || len(siblings) > 0 && siblings[0].number != number {
 		return
 	}
-	isDelayed := o.side.MustDelayOffer(stream)
-	entry.awaitsTrickle = !isDelayed && !entry.wasSent && len(o.successors[number]) == 0 && o.lacksTrickle(stream)
+	isAwaited := len(o.successors[number]) > 0 || len(o.siblings[entry.siblingKey]) > 1
+	isDelayed := o.side.MustDelayOffer(stream, isAwaited)
+	entry.awaitsTrickle = !isDelayed && !entry.wasSent && !isAwaited && o.lacksTrickle(stream)
 	if isDelayed = isDelayed || entry.awaitsTrickle; entry.wasSent || isDelayed {
 		o.repeats.Add(number)
 	}
