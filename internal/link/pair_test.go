@@ -95,6 +95,11 @@ func newConnectedPair(t testing.TB) *pair {
 }
 
 func (p *pair) applyUpdate(_ string, update *segmentcache.Update) bool {
+	if update.Grant != nil && update.Grant.IsEmpty() { // Its contact has ended, and p.station serves only the current one.
+		status := &segmentcache.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch, UpdateCount: 1, IsEnded: true}
+		p.scheduler.Schedule(0, func() { p.groundLink.ReceiveStatus(p.getTime(), stationName, status) })
+		return true
+	}
 	if p.observeUpdate != nil {
 		p.observeUpdate(update)
 	}

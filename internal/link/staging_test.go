@@ -39,7 +39,6 @@ func (p *pair) recordOpening() (replay segmentcache.Update) {
 
 func (p *pair) replayUpdate(replay segmentcache.Update) {
 	p.contacts = nil
-	p.scheduler.RunFor(200 * time.Millisecond) // The leader's empty grant must not reach the replaying station.
 	p.restartStation()
 	transmittedBytes := p.stationCounters.Spool.TransmittedBytes
 	p.applyUpdate("", &replay)
