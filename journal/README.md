@@ -76,6 +76,8 @@ These decisions shape everything else.
 | [Failover stalls](failover-stalls.md) | Remove each timer from the path of a failover | Longest halt under dense faults: 2.19 to 1.05 s |
 | [Overload](overload.md) | A window of uncommitted work that follows the commit delay, shared max-min; refuse after 1 s | Longest wait for an answer at 4 times capacity: 21 s to 2.0 s, or 3.1 s with a gateway down |
 | [Overload stalls](overload-stalls.md) | Loops yield, background work waits, and the commit delay comes from Little's law | With a gateway down: goodput from 0.69 to 0.91 of the peak, and a light command from 2.1 to 0.7 s |
+| [Queries over all shards](queries.md) | Ask each shard for its share of a listing, and for more only if needed | A backlog of events in 28 shards, against one: 12 to 1.9 times the CPU time |
+| [Retries and queries](retries-and-queries.md) | Calls wait until the send queue is short, and nothing queued is repeated | Dropped messages with 900 uploads: 130,000 to 1 |
 | [Edge loop](edge-loop.md) | The edge is a state machine on event loops, which divide the devices | The simulator replays it exactly; one loop was full at ten fleets |
 | [Edge overload](edge-overload.md) | Answer the newest handshake, keep sessions through a delay, and give a connection no goroutine | P3 violations in one overload: 3,174 to 0 |
 | [Ends of local tools](local-tool-ends.md) | A signal ends only the input of `proxy`, and an SSH client ends its own session | A logout survives an outage of 3 s, where 1 s lost it |

@@ -5,4 +5,4 @@
 - **Cause:** Every commit had a batch of up to 2,048 datagrams, and a dial needs several commits in a row. Each refused datagram also cost a copy and an ICMP error, because only the limiter's refusals started the bulk refusal, and a spacecraft has no limiter.
 - **Fix:** A leader proposes 32 datagrams of a batch in each turn, so that other commands commit between them. Refusals with `slow_commit` start the bulk refusal too; by itself, that changed nothing (60 of 80 expired). A smaller batch was rejected, because it would limit the rate on a slow disk.
 - **Test:** `TestBatchOfDatagramsLetsAnotherCommandIntoTheLog`.
-- **Cost:** None known. All 80 commands arrive, but up to 9 s late: reading the flood still takes a third of the process's CPU time, and the payloads share the queue of the TUN device.
+- **Cost:** None known. With a quarter of a core, all 80 commands arrived, up to 1.3 s late in one run, and 8.6 s in one with a profiler. Beside six busy loops on a shared CPU, they were 2 s late in one run, and 46 expired in another; release 0.4 had 50 expire. Reading the flood still takes a third of the process's CPU time, and the payloads share the queue of the TUN device.
