@@ -26,3 +26,6 @@ Whether a gateway is a sole voter comes from the voters in the logs. A placement
 A learner's log is evidence of a rollback, not a remedy. It lacks an unknown number of commits, so the voter no longer continues from it without an override.
 
 The witness is asynchronous, like the stations' marks: it misses the last quarter of a second, and commits made while the control group has no leader.
+
+The same record tells a new shard from one that has [lost all its disks](bugs/0.4-tools-1.md): the leader of any other shard enters its first position.
+The record of joins could not: it is absent both after all replicas have joined and for the shards of earlier releases.

@@ -72,7 +72,7 @@ type Command struct {
 	TrafficMark fleet.Time `cbor:",omitempty"`
 	// TrafficRun accompanies TrafficMark, as TrafficMark.Run.
 	TrafficRun uint64 `cbor:",omitempty"`
-	// SoleCommits has the latest commits of the shards whose only voter is the proposer. It excludes every change but TrafficMark.
+	// SoleCommits has the changes of the shards that the proposer leads. It excludes every change but TrafficMark.
 	SoleCommits SoleCommits `cbor:",omitempty"`
 	// LaterStations also excludes the other changes. They have proved that this log is an old copy.
 	LaterStations []string `cbor:",omitempty"`

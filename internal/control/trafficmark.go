@@ -23,7 +23,7 @@ type LogPosition struct {
 	Term, Index uint64
 }
 
-// SoleCommits has, by shard, the last entry that is known to have been committed by a sole voter.
+// SoleCommits has, by shard, the last entry that is known to have been committed by a sole voter. For any other shard that has had a leader, it has the first.
 type SoleCommits map[fleet.GroupID]LogPosition
 
 // markHistory decides whether a log has a mark. Its slices and its map are immutable.

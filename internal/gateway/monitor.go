@@ -127,7 +127,7 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 
 func (c *Core) describeGroups(status *api.Status) {
 	localStates := map[fleet.GroupID]replication.ReplicaState{}
-	var leaderless, onlyLogs, rolledBack []fleet.GroupID
+	var leaderless, onlyLogs, rolledBack, lost []fleet.GroupID
 	var awaited []string
 	var hasEmptyReplica bool
 	for _, replica := range c.Replication.GetStatus() {
@@ -135,6 +135,8 @@ func (c *Core) describeGroups(status *api.Status) {
 		hasEmptyReplica = hasEmptyReplica || replica.IsEmpty && len(replica.Awaited) > 0
 		if replica.IsRolledBack {
 			rolledBack = append(rolledBack, replica.Group)
+		} else if replica.IsLost {
+			lost = append(lost, replica.Group)
 		} else if replica.HasOnlyLog {
 			onlyLogs = append(onlyLogs, replica.Group)
 		}
@@ -151,6 +153,10 @@ func (c *Core) describeGroups(status *api.Status) {
 	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
 	incompatible := c.describeIncompatiblePeers(status)
 	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying, hasEmptyReplica)
+	if len(lost) > 0 {
+		remedy := "start a gateway on a disk that has their log, or continue without their saved data with `passvpn cluster override-recovery " + c.config.Name + "`"
+		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "groups %v have run before, and none of their gateways has their log", lost)
+	}
 	if len(rolledBack) > 0 {
 		remedy := "start it on its current disk, or continue without those commits with `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "gateway_rolled_back", remedy, "the disk of %s lacks commits that it made as the only voter of groups %v", c.config.Name, rolledBack)

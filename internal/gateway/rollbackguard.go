@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,9 +53,13 @@ func (g *rollbackGuard) buildAuthorizer(registry *fleet.Registry, isCurrent bool
 	}
 }
 
+// listSoleCommits omits the shards with several voters during a rolling upgrade, because a gateway of release 0.4 exits at that record.
 func (c *Core) listSoleCommits() control.SoleCommits {
-	commits := control.SoleCommits{}
-	for id, commit := range c.Replication.ListSoleCommits() {
+	commits, positions := control.SoleCommits{}, c.Replication.ListSoleCommits()
+	if !slices.ContainsFunc(c.Control.GetRegistry().Gateways, func(peer fleet.Gateway) bool { return c.config.Network.GetPath(peer.Name).IsEarlierRelease }) {
+		maps.Copy(positions, c.Replication.ListCreatedShards())
+	}
+	for id, commit := range positions {
 		commits[id] = control.LogPosition{Term: commit.Term, Index: commit.Index}
 	}
 	return commits

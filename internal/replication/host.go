@@ -57,7 +57,7 @@ type Config struct {
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool
-	// GetWitnessedCommit, if not nil, returns the last of a shard's ListSoleCommits before this process, or the zero value.
+	// GetWitnessedCommit, if not nil, returns the last of a shard's ListSoleCommits and ListCreatedShards before this process, or the zero value.
 	// Call SetPlacements when isKnown becomes true.
 	GetWitnessedCommit func(fleet.GroupID) (commit raftlog.Position, isKnown bool)
 	// JoinGroups, if not nil, durably records that this node may vote in the groups. It passes done, on Loop, the replicas
@@ -285,6 +285,8 @@ type GroupStatus struct {
 	HasOnlyLog bool
 	// IsRolledBack says that a recovering replica lacks commits that it made as the only voter, and waits for an override.
 	IsRolledBack bool
+	// IsLost says that the group has had a leader, and that every voter has answered without its log.
+	IsLost bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
 	// IsRebuilding says that the replica is empty, or lacks entries or bodies and waits for no silent voter. A leader can lack bodies too.
@@ -313,6 +315,8 @@ func (h *Host) GetStatus() []GroupStatus {
 			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
 			if len(status.Awaited) == 0 && !g.recovery.isStarting {
 				_, status.IsRolledBack = g.checkSoleCopy()
+				_, isLost := g.checkCreation()
+				status.IsLost = isLost && status.IsEmpty && !status.IsRolledBack
 			}
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))
@@ -321,7 +325,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		case !g.mayCampaign() || !g.isComplete():
 			status.State = StateRebuilding
 		}
-		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack ||
+		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack && !status.IsLost ||
 			status.State == StateLeader && !g.isComplete()
 		statuses = append(statuses, status)
 	}

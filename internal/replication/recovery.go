@@ -333,6 +333,9 @@ func (g *group) tryFinishRecovery() {
 	if mayCreate := g.host.config.MayCreateGroup; isNewGroup && mayCreate != nil && !mayCreate(g.id) {
 		return
 	}
+	if mayCreate, _ := g.checkCreation(); (isNewGroup || isUncreated) && !mayCreate {
+		return
+	}
 	if state.isStarting = true; isUncreated {
 		g.writeImage(buildInitialImage(state.initialVoters))
 	} else if isNewGroup {

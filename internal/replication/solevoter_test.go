@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -53,5 +54,29 @@ func TestSoleVoterDoesNotContinueFromItsLearnersLog(t *testing.T) {
 	c.startNodes(voter)
 	if c.RunFor(10 * time.Second); !voter.getStatus(0).IsRolledBack {
 		c.failTest("the status is %+v, expected IsRolledBack", voter.getStatus(0))
+	}
+}
+
+func TestShardWhoseDisksAreAllEmptyWaitsForAnOverride(t *testing.T) {
+	c := newCluster(t, 1, 3, 3, 2)
+	c.witnessedCommits = map[fleet.GroupID]raftlog.Position{}
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	for _, node := range c.nodes {
+		maps.Copy(c.witnessedCommits, node.host.ListCreatedShards())
+		c.crashNodes(node)
+		node.disk = vfs.NewMemory()
+	}
+	clear(c.fences)
+	c.startNodes(c.nodes...)
+	c.RunFor(10 * time.Second)
+	for _, node := range c.nodes {
+		if status := node.getStatus(1); !status.IsLost || status.State != StateRecovering {
+			c.failTest("the status of %s is %+v, expected a recovering replica with IsLost", node.name, status)
+		}
+	}
+	c.nodes[2].host.OverrideRecovery(5)
+	if c.requireConvergence(); c.fences[1].Epoch != 5 {
+		c.failTest("the fence is %v after the override, expected epoch 5", c.fences[1])
 	}
 }

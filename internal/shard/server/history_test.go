@@ -204,6 +204,17 @@ func TestRestoredKeyIsNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestOverriddenShardServesWithoutTheKeysOfARestore(t *testing.T) {
+	g := startGroundLeader(t, func(config *Config) {
+		config.GetRestoredKeys = func(fleet.GroupID) (RestoredKeys, bool) { return RestoredKeys{ExpectedCount: 1}, true }
+	})
+	g.group.machine.StopLeading()
+	g.group.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 1})
+	if g.RunFor(time.Second); !g.replicas[1].IsServing() {
+		t.Error("the overridden shard waits for the backup's keys")
+	}
+}
+
 func TestOnlyALostHistoryBatchIsSkipped(t *testing.T) {
 	g := startGroundLeader(t)
 	var lastID fleet.StreamID

@@ -55,7 +55,8 @@ func (r *replica) restoreKeys() bool {
 	}
 	keys, isKnown := r.host.config.GetRestoredKeys(r.id)
 	offset := r.machine.CountRestoredKeys()
-	if !isKnown || max(offset, keys.Count) < keys.ExpectedCount {
+	// An override has declared the shard's keys lost, and may come long after the gateways have dropped the restore's bootstrap file.
+	if !isKnown || max(offset, keys.Count) < keys.ExpectedCount && r.machine.GetOverrideEpoch() == 0 {
 		r.startTimer.Reset(clockPollInterval)
 		return false
 	}
