@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -50,10 +49,10 @@ func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, 
 		}
 		return protocol.Receipt{}, err
 	} else if err == nil {
-		result := a.executeProgram(ctx, []string{"sh", "-c", request.Check.Command}, request.Check.Timeout)
+		var stdout, stderr outputTail
+		result := a.executeWithOutput(ctx, []string{"sh", "-c", request.Check.Command}, request.Check.Timeout, &stdout, &stderr)
 		if !result.IsSuccess() {
-			output := slices.Concat(result.Stderr.Data, result.Stdout.Data)
-			return a.rollBackPush(previous, "the check failed: "+result.DescribeEnding(), output[:min(len(output), protocol.MaxCommandBytes)]), nil
+			return a.rollBackPush(previous, "the check failed: "+result.DescribeEnding(), formatCheckOutput(stdout, stderr)), nil
 		}
 		if err = a.saveVersion(request, success); err == nil {
 			err = a.dropSnapshot()

@@ -120,3 +120,38 @@ func TestLinuxBackgroundProcessSurvivesItsProgram(t *testing.T) {
 		t.Fatalf("result is %+v, expected the background process's line", result)
 	}
 }
+
+// The agent is a child process, which exits before the background process writes.
+func TestLinuxBackgroundProcessCanWriteAfterTheAgentHasExited(t *testing.T) {
+	t.Parallel()
+	const variable = "PASSVPN_TEST_SERVICE_DIRECTORY"
+	if directory := os.Getenv(variable); directory != "" {
+		service := `exec 3<>start 4>report; (trap '' PIPE; read line <&3; head -c 1000000 /dev/zero && echo log >&2; echo "status $?" >&4) &`
+		newExecutingAgent(directory).executeProgram(t.Context(), []string{"sh", "-c", service}, 0)
+		return
+	}
+	directory := t.TempDir()
+	for _, name := range []string{"start", "report"} {
+		requireSuccess(t, syscall.Mkfifo(filepath.Join(directory, name), 0o600))
+	}
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), variable+"="+directory)
+	requireSuccess(t, child.Start())
+	report, err := os.Open(filepath.Join(directory, "report"))
+	requireSuccess(t, err)
+	defer report.Close()
+	requireSuccess(t, child.Wait())
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "start"), []byte("\n"), 0o600))
+	if actual, err := io.ReadAll(report); string(actual) != "status 0\n" {
+		t.Errorf("the background process reports %q, %v, expected that its writes succeed", actual, err)
+	}
+}
+
+func TestLinuxFailedCheckReportsTheEndOfItsOutput(t *testing.T) {
+	t.Parallel()
+	check := protocol.Check{Command: "seq 100000; echo FAILED; seq 100000 >&2; echo error >&2; false"}
+	output := string(testPush{protocol.OperationPush, []byte("1")}.send(t, newCheckingAgent(t, t.TempDir()), 1, check).CommandReply)
+	if !strings.HasSuffix(output, "FAILED\n") || !strings.Contains(output, "error\n") || strings.Count(output, "were discarded") != 2 || len(output) > protocol.MaxCommandBytes {
+		t.Errorf("the output has %d bytes and starts with %.100q, expected the end of stdout and stderr, each with a notice", len(output), output)
+	}
+}

@@ -2,9 +2,10 @@ package agent
 
 import (
 	"errors"
+	"io"
 	"os/exec"
 )
 
-func runInProcessGroup(*exec.Cmd) error {
+func runWithOutput(*exec.Cmd, io.Writer, io.Writer) error {
 	return errors.New("an agent on Windows executes no commands")
 }

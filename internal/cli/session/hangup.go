@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"os"
 	"os/signal"
 	"syscall"
 )
@@ -17,7 +18,7 @@ func cancelOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 		hangUp, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 	}
 	// After any stop signal, the readers of stdout and stderr have probably gone too, and a notice must not end the process before its cleanup.
-	stopWaiting := context.AfterFunc(hangUp, func() { signal.Ignore(syscall.SIGPIPE) })
+	stopWaiting := context.AfterFunc(hangUp, IgnoreClosedLog)
 	return hangUp, func() {
 		stopWaiting()
 		stop()
@@ -25,4 +26,5 @@ func cancelOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 // IgnoreClosedLog keeps a service running after the reader of its stderr has gone. Otherwise the next log line ends it by SIGPIPE.
-func IgnoreClosedLog() { signal.Ignore(syscall.SIGPIPE) }
+// It installs a handler, because child processes would inherit an ignored signal.
+func IgnoreClosedLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
