@@ -95,6 +95,8 @@ type agent struct {
 	installMutex sync.Mutex
 	// pendingCommands has the pushes whose command is being redialled. installMutex guards it.
 	pendingCommands map[protocol.Request]bool
+	// injectDiskFault is nil, except in tests. It precedes each step of runDiskStep.
+	injectDiskFault func() error
 
 	runs     runState
 	creation stateCreation

@@ -7,13 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// This file installs a push that has a check. The push counts as installed only once the check has passed, and until then a restart rolls it back.
+// This file runs the check of a push. The push counts as installed only once the check has passed, and until then a restart rolls it back.
 
 // getRollbackName has the receipt of a rollback, because the record of the path returns to the previous version.
 func getRollbackName(request protocol.Request) string {
@@ -32,36 +31,13 @@ func (a *agent) findRollbackReceipt(request protocol.Request) (receipt protocol.
 	return receipt
 }
 
-// installWithCheck needs installMutex. It saves and returns success if the check passes. The check starts only before request.Deadline.
-// After an error, the path is unchanged.
-func (a *agent) installWithCheck(ctx context.Context, request protocol.Request, verifiedName string, success protocol.Receipt) (protocol.Receipt, error) {
-	deadline, err := a.waitForLocalDeadline(ctx, request)
-	if err != nil {
-		return protocol.Receipt{}, err
+// runCheck returns "" if the check passes.
+func (a *agent) runCheck(ctx context.Context, check protocol.Check) (failure string, output []byte) {
+	var stdout, stderr outputTail
+	if result := a.executeWithOutput(ctx, []string{"sh", "-c", check.Command}, check.Timeout, &stdout, &stderr); !result.IsSuccess() {
+		return "the check failed: " + result.DescribeEnding(), formatCheckOutput(stdout, stderr)
 	}
-	previous, err := a.takeSnapshot(request, verifiedName)
-	if err != nil {
-		return protocol.Receipt{}, fmt.Errorf("keep the previous version: %w", err)
-	}
-	if err = a.replacePath(request, verifiedName); err == nil && !time.Now().Before(deadline) {
-		if err = errors.Join(a.restoreSnapshot(previous), a.dropSnapshot()); err == nil {
-			err = errDeadlinePassed
-		}
-		return protocol.Receipt{}, err
-	} else if err == nil {
-		var stdout, stderr outputTail
-		result := a.executeWithOutput(ctx, []string{"sh", "-c", request.Check.Command}, request.Check.Timeout, &stdout, &stderr)
-		if !result.IsSuccess() {
-			return a.rollBackPush(previous, "the check failed: "+result.DescribeEnding(), formatCheckOutput(stdout, stderr)), nil
-		}
-		if err = a.saveVersion(request, success); err == nil {
-			err = a.dropSnapshot()
-		}
-	}
-	if err != nil {
-		return protocol.Receipt{}, errors.Join(err, a.restoreSnapshot(previous), a.dropSnapshot())
-	}
-	return success, nil
+	return "", nil
 }
 
 var errEarlierAttempt = errors.New("the new files may still be in place, from an earlier attempt whose receipt was lost")
@@ -103,10 +79,17 @@ func (a *agent) rollBackInterruptedPush() {
 	if err == nil {
 		err = wire.DecodeFile(encoded, &previous)
 	}
-	if err == nil && a.findRollbackReceipt(previous.Request).Status != protocol.StatusRolledBack {
-		a.rollBackPush(&previous, "the agent restarted before the check had passed", nil)
-	} else if err == nil || errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && a.findRollbackReceipt(previous.Request).Status == protocol.StatusRolledBack:
 		err = a.dropSnapshot()
+	case err != nil:
+	case a.isSnapshotACopy():
+		a.Logger.Warn("the state directory is a copy from during an installation, which is not rolled back", "path", previous.Request.Path)
+		err = a.dropSnapshot()
+	case previous.Request.Check.Command == "": // Without a receipt, the gateways repeat the push.
+		err = errors.Join(a.restoreSnapshot(&previous), a.dropSnapshot())
+	default:
+		a.rollBackPush(&previous, "the agent restarted before the check had passed", nil)
 	}
 	if err != nil {
 		a.Logger.Error("cannot roll back an interrupted push", "file", snapshotName, "error", err)

@@ -118,6 +118,9 @@ func TestLinuxRollbackRestoresTheTreeAlsoAfterACrash(t *testing.T) {
 				t.Fatalf("the receipt is %+v, expected a rollback with the exit code and output", receipt)
 			}
 			installed, restarted := describeTree(t, crashed), newCheckingAgent(t, crashed)
+			if name := restarted.getBirthMarkerName(); name != "" { // The copy stands for the original after a crash.
+				requireSuccess(t, restarted.root.WriteFile(name, nil, 0o600))
+			}
 			var interrupted snapshot
 			encoded, err := restarted.root.ReadFile(snapshotName)
 			requireSuccess(t, errors.Join(err, wire.DecodeFile(encoded, &interrupted)))

@@ -18,43 +18,8 @@ import (
 
 var errConfined = errors.New("a restricted account may not follow this symbolic link")
 
-// checkAncestors fails if a directory above name is a symbolic link, unless the push removes it first because pushedLinks has it.
-func (a *agent) checkAncestors(name string, pushedLinks map[string]int64) error {
-	for index, character := range name {
-		if character != '/' {
-			continue
-		}
-		if _, err := a.root.Readlink(name[:index]); err == nil && pushedLinks[name[:index]] != 0 {
-			return nil
-		} else if err == nil {
-			return &fs.PathError{Op: "open", Path: name[:index], Err: errConfined}
-		}
-	}
-	return nil
-}
-
-// checkConfinedPush precedes any change by a push whose content is at verifiedName. It needs installMutex.
-func (a *agent) checkConfinedPush(request protocol.Request, verifiedName string) error {
-	if !request.IsConfined {
-		return nil
-	}
-	if request.Operation != protocol.OperationPush {
-		if err := a.checkAncestors(request.Path+"/", nil); err != nil {
-			return err
-		}
-	}
-	names, pushedLinks, err := a.listChangedNames(request, verifiedName)
-	for _, name := range names {
-		err = cmp.Or(err, a.checkAncestors(name, pushedLinks))
-	}
-	if err != nil || request.Operation != protocol.OperationPushDirectory {
-		return err
-	}
-	return a.checkBatchLinks(request, verifiedName, names)
-}
-
-// checkBatchLinks keeps the batch's own links inside request.Path, and names out of them.
-func (a *agent) checkBatchLinks(request protocol.Request, batchName string, names []string) error {
+// checkBatchLinks keeps the batch's own links inside request.Path, and its entries out of them.
+func (a *agent) checkBatchLinks(request protocol.Request, batchName string, entries []protocol.File) error {
 	var links sync.Map
 	if err := a.visitBatch(request, batchName, func(file protocol.File, content io.Reader) error {
 		if file.Mode&fs.ModeSymlink == 0 {
@@ -69,8 +34,8 @@ func (a *agent) checkBatchLinks(request protocol.Request, batchName string, name
 	}); err != nil {
 		return err
 	}
-	for _, name := range names {
-		for parent := path.Dir(name); parent != protocol.RootPath; parent = path.Dir(parent) {
+	for _, entry := range entries {
+		for parent := path.Dir(entry.Path); parent != protocol.RootPath; parent = path.Dir(parent) {
 			if _, isLink := links.Load(parent); isLink {
 				return &fs.PathError{Op: "open", Path: parent, Err: errConfined}
 			}

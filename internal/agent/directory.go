@@ -1,102 +1,17 @@
 package agent
 
 import (
-	"bufio"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
-
-// visitBatch passes visit, concurrently, each file of a verified batch with its path in the agent's directory.
-func (a *agent) visitBatch(request protocol.Request, batchName string, visit func(protocol.File, io.Reader) error) error {
-	batch, err := protocol.OpenForReading(a.root, batchName)
-	if err != nil {
-		return err
-	}
-	defer batch.Close()
-	return protocol.ReadBatch(bufio.NewReaderSize(io.NewSectionReader(batch, 0, request.Bytes), protocol.MaxSmallFileBytes), func(entry protocol.Receipt, content io.Reader) error {
-		entry.Path = path.Join(request.Path, entry.Path)
-		return visit(entry.File, content)
-	})
-}
-
-// unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
-// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content, or the push has a command.
-func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
-	directories, versions := a.newDirectoryVersions(), map[string]int64{}
-	var mutex sync.Mutex
-	var supersededErr error
-	if err := a.visitBatch(request, batchName, func(file protocol.File, _ io.Reader) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		receipt := a.findReceipt(protocol.Request{File: file, Operation: protocol.OperationPush, Version: request.Version}, directories)
-		if receipt.Status == protocol.StatusFailed {
-			return &fs.PathError{Op: "read the version of", Path: file.Path, Err: errors.New(receipt.Message)}
-		}
-		if receipt.Status != protocol.StatusSuperseded {
-			versions[file.Path] = request.Version
-		} else if request.Command.Port != 0 || !a.hasFile(file) {
-			supersededErr = errSuperseded
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	record, err := directories.loadRecord(request.Path)
-	if err := cmp.Or(err, a.root.MkdirAll(request.Path, 0o755)); err != nil || len(versions) == 0 {
-		return cmp.Or(supersededErr, err)
-	}
-	// previousVersions has the files that are not installed yet.
-	previousVersions := map[string]int64{}
-	for name := range versions {
-		previousVersions[name] = record[name]
-		if err := a.removePushedLinks(name, record); err != nil {
-			return err
-		}
-	}
-	if err := directories.saveVersions(request.Path, versions); err != nil {
-		return err
-	}
-	if err := a.visitBatch(request, batchName, func(file protocol.File, content io.Reader) error {
-		if versions[file.Path] == 0 {
-			return nil
-		}
-		if !a.hasFile(file) {
-			if err := a.installEntry(file, content); err != nil {
-				return err
-			}
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		delete(previousVersions, file.Path)
-		return nil
-	}); err != nil {
-		return errors.Join(err, directories.saveVersions(request.Path, previousVersions))
-	}
-	return supersededErr
-}
-
-// hasFile reports whether the path has the file's content, and is executable, or a symbolic link, if the file is.
-func (a *agent) hasFile(expected protocol.File) bool {
-	if target, err := a.root.Readlink(expected.Path); err == nil || expected.Mode&fs.ModeSymlink != 0 {
-		return err == nil && expected.Mode&fs.ModeSymlink != 0 && sha256.Sum256([]byte(target)) == expected.Digest
-	}
-	file, actual, err := a.openDownload(protocol.Request{File: protocol.File{Path: expected.Path}})
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return actual.Digest == expected.Digest && (actual.Mode^expected.Mode)&0o100 == 0 && file.Sync() == nil
-}
 
 // deletePath removes request.Path once, and keeps the files that later jobs have pushed.
 func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
@@ -105,17 +20,31 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	if receipt := a.compareVersion(request); receipt.Status != 0 {
 		return receipt, nil
 	}
-	// An earlier push that is still on its way must not create the path again.
-	restoreVersion, err := a.raiseVersion(request)
+	directories := a.newDirectoryVersions()
+	directories.resolver.isConfined = request.IsConfined
+	rawName := cmp.Or(a.findRawName(protocol.RootPath, request.Path), request.Path)
+	resolved, err := directories.resolver.resolveFile(rawName)
 	if err != nil {
 		return protocol.Receipt{}, err
 	}
-	receipt := protocol.Receipt{Status: protocol.StatusOK}
-	rawName := cmp.Or(a.findRawName(protocol.RootPath, request.Path), request.Path)
-	info, err := a.root.Lstat(rawName)
-	if request.IsConfined {
-		err = cmp.Or(a.checkAncestors(rawName, nil), err)
+	resolvedRequest := request
+	resolvedRequest.Path = protocol.EncodePath(resolved.name)
+	if isMoved, err := directories.isRoutePushedLater(resolved, request.Version); err != nil {
+		return protocol.Receipt{}, err
+	} else if isMoved || a.compareVersion(resolvedRequest).Status == protocol.StatusSuperseded {
+		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
 	}
+	if err := a.dropSnapshot(); err != nil { // One that a failing disk has left would undo the deletion at the next start.
+		return protocol.Receipt{}, err
+	}
+	// An earlier push that is still on its way must not create the path again.
+	restoreVersion, err := a.raiseVersion(request, resolvedRequest.Path)
+	if err != nil {
+		restoreVersion()
+		return protocol.Receipt{}, err
+	}
+	receipt := protocol.Receipt{Status: protocol.StatusOK}
+	info, err := a.root.Lstat(rawName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		receipt.Message, err = "the path did not exist", nil
@@ -123,8 +52,13 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	case info.IsDir() && !request.IsRecursive:
 		err = fmt.Errorf("%s is a directory, which needs a recursive deletion", request.Path)
 	default:
-		directories := a.newDirectoryVersions()
-		isKept := func(name string) (bool, error) { return a.isPushedLater(name, request.Version, directories) }
+		isKept := func(name string) (bool, error) {
+			isKept, err := a.isPushedLater(name, request.Version, directories)
+			if err == nil && !isKept && resolved.name != rawName {
+				return a.isPushedLater(resolved.name+strings.TrimPrefix(name, rawName), request.Version, directories)
+			}
+			return isKept, err
+		}
 		if err = a.removeTree(rawName, info.IsDir(), isKept); err == nil {
 			err = protocol.SyncDirectory(a.root, path.Dir(rawName))
 		}
@@ -179,8 +113,12 @@ func (a *agent) removeTree(name string, isDirectory bool, isKept func(name strin
 	if err != nil {
 		return err
 	}
-	if err := a.root.Remove(name); !errors.Is(err, fs.ErrExist) {
+	if mustKeep, err := isKept(getDirectoryKey(name)); err != nil {
 		return err
+	} else if !mustKeep {
+		if err := a.root.Remove(name); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
 	return protocol.SyncDirectory(a.root, name) // It has later files.
 }

@@ -13,13 +13,17 @@ import (
 // directoryVersions has one record for each path to which a directory was pushed, with the version of every file of those pushes.
 // A record for each file would take an fsync each. It caches the records, so it lasts only while installMutex is held.
 type directoryVersions struct {
-	agent   *agent
-	records map[string]map[string]int64
+	agent    *agent
+	records  map[string]map[string]int64
+	resolver *pathResolver
 }
 
 func (a *agent) newDirectoryVersions() directoryVersions {
-	return directoryVersions{a, map[string]map[string]int64{}}
+	return directoryVersions{a, map[string]map[string]int64{}, newPathResolver(a.root)}
 }
+
+// getDirectoryKey is the name in a record of a directory that is an entry of a push. It orders only that directory's deletion.
+func getDirectoryKey(name string) string { return name + "/." }
 
 func getDirectoryRecordName(directory string) string {
 	return path.Join(versionDirectory, protocol.HashNames(directory, "files"))
@@ -46,6 +50,16 @@ func (v directoryVersions) isPushedLater(name string, version int64) (bool, erro
 		directory = path.Dir(directory)
 		if record, err := v.loadRecord(directory); err != nil || record[name] > version {
 			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// isRoutePushedLater reports whether a directory with a higher version has had a link or file that resolved uses as a directory.
+func (v directoryVersions) isRoutePushedLater(resolved resolvedPath, version int64) (bool, error) {
+	for _, name := range resolved.nonDirectories {
+		if isPushedLater, err := v.isPushedLater(name, version); isPushedLater || err != nil {
+			return isPushedLater, err
 		}
 	}
 	return false, nil

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,8 +61,25 @@ func (a *agent) findReceipt(request protocol.Request, directories directoryVersi
 	return receipt
 }
 
-// isOvertaken reports whether a later job with another record has changed the request's path.
+// isOvertaken reports whether a later job with another record has changed the request's path under either of its names, or a link on the way.
 func (a *agent) isOvertaken(request protocol.Request, directories directoryVersions) (bool, error) {
+	if isOvertaken, err := a.isNameOvertaken(request, directories); isOvertaken || err != nil {
+		return isOvertaken, err
+	}
+	resolved, err := directories.resolver.resolveRequest(request)
+	if err != nil {
+		return false, err
+	}
+	if isMoved, err := directories.isRoutePushedLater(resolved, request.Version); isMoved || err != nil || resolved.name == request.Path {
+		return isMoved, err
+	}
+	request.Path = resolved.name
+	isOvertaken, err := a.isNameOvertaken(request, directories)
+	return isOvertaken || a.compareVersion(request).Status == protocol.StatusSuperseded, err
+}
+
+// isNameOvertaken is isOvertaken for request.Path as it is written.
+func (a *agent) isNameOvertaken(request protocol.Request, directories directoryVersions) (bool, error) {
 	isPushedLater, err := directories.isPushedLater(request.Path, request.Version)
 	return isPushedLater || a.isDeletedLater(request) || a.isAncestorReplacedLater(request), err
 }
@@ -113,25 +132,38 @@ func (a *agent) saveVersion(request protocol.Request, receipt protocol.Receipt) 
 	return a.writeRecord(getVersionName(request), wire.EncodeFile(installedVersion{request.Version, request.GetJobDigest(), receipt}))
 }
 
-// raiseVersion precedes a change of the request's path, so that a crash after that change cannot admit an earlier job.
-// If the change fails, the caller must call restore, because a job without an effect supersedes nothing.
-func (a *agent) raiseVersion(request protocol.Request) (restore func(), err error) {
+// listVersionNames returns the record of the request's path, and that of resolvedPath if a symbolic link makes it another.
+func listVersionNames(request protocol.Request, resolvedPath string) []string {
 	name := getVersionName(request)
-	previous, err := a.root.ReadFile(name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	if err := a.keepCommandRecord(name, previous); err != nil {
-		return nil, err
-	}
-	if previous == nil {
-		previous = wire.EncodeFile(installedVersion{})
-	}
-	return func() {
-		if err := a.writeRecord(name, previous); err != nil {
-			a.Logger.Warn("cannot restore the version of a path after a failed job", "path", request.Path, "error", err)
+	request.Path = resolvedPath
+	return slices.Compact([]string{name, getVersionName(request)})
+}
+
+// raiseVersion precedes a change of the request's path, so that a crash after that change cannot admit an earlier job.
+// If the change fails, the caller must call restore or restore a snapshot, because a job without an effect supersedes nothing.
+func (a *agent) raiseVersion(request protocol.Request, resolvedPath string) (restore func(), err error) {
+	previousRecords := map[string][]byte{}
+	restore = func() {
+		for name, previous := range previousRecords {
+			if err := a.writeRecord(name, previous); err != nil {
+				a.Logger.Warn("cannot restore the version of a path after a failed job", "path", request.Path, "error", err)
+			}
 		}
-	}, a.saveVersion(request, protocol.Receipt{})
+	}
+	for _, name := range listVersionNames(request, resolvedPath) {
+		previous, err := a.root.ReadFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			previous, err = wire.EncodeFile(installedVersion{}), nil
+		}
+		if err := cmp.Or(err, a.keepCommandRecord(name, previous)); err != nil {
+			return restore, err
+		}
+		previousRecords[name] = previous
+		if err := a.writeRecord(name, wire.EncodeFile(installedVersion{Version: request.Version, Digest: request.GetJobDigest()})); err != nil {
+			return restore, err
+		}
+	}
+	return restore, nil
 }
 
 // verifiedNamePattern matches the base names of newVerifiedName.
@@ -151,7 +183,7 @@ func (a *agent) linkVerifiedArchive(request protocol.Request, bodyName string) (
 	if a.root.Link(path.Join(baseDirectory, request.Digest.String()), verifiedName) != nil {
 		return ""
 	}
-	if !a.hasFile(protocol.File{Path: verifiedName, Digest: request.Digest, Mode: request.Mode}) {
+	if !a.hasDurableContent(verifiedName, request.Digest) {
 		_ = a.root.Remove(verifiedName)
 		return ""
 	}
@@ -175,57 +207,13 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
 	}
-	if err := a.checkConfinedPush(request, verifiedName); err != nil {
-		return receipt, err
-	}
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
 		receipt.Status = protocol.StatusCommandPending
 	}
-	if request.Check.Command != "" {
-		receipt, err = a.installWithCheck(ctx, request, verifiedName, receipt)
-	} else if err = a.replacePath(request, verifiedName); err == nil {
-		err = a.saveVersion(request, receipt)
-	}
-	if errors.Is(err, errSuperseded) {
-		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
-	} else if err != nil || receipt.Status != protocol.StatusCommandPending {
+	if receipt, err = a.installContent(ctx, request, verifiedName, receipt); err != nil || receipt.Status != protocol.StatusCommandPending {
 		return receipt, err
 	}
 	return a.tryCommand(ctx, request, time.Now().Add(commandTimeout))
-}
-
-var errIsDirectory = errors.New("is a directory; to push into it, end the path with a slash")
-
-// errSuperseded reports that some of a push is not on board, because a later job has changed its path.
-var errSuperseded = errors.New("a later job has changed a file of the push")
-
-func (a *agent) replacePath(request protocol.Request, verifiedName string) error {
-	restoreVersion, err := a.raiseVersion(request)
-	if err != nil {
-		return err
-	}
-	a.keepBase(verifiedName, request.Digest)
-	a.evictBaseForUnpacking(request) // After a crash from here on, the repeat finds the verified archive.
-	defer protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
-	isReplaced := false
-	switch request.Operation {
-	case protocol.OperationPushDirectory:
-		err = a.unpackDirectory(request, verifiedName)
-	case protocol.OperationPushImage:
-		isReplaced, err = a.unpackImage(request, verifiedName)
-	default:
-		if err = protocol.RenameDurably(a.root, verifiedName, request.Path); err != nil && a.isDirectory(request.Path) {
-			err = &fs.PathError{Op: "replace", Path: request.Path, Err: errIsDirectory}
-		}
-		_, statErr := a.root.Lstat(verifiedName)
-		isReplaced = statErr != nil
-	}
-	if err != nil && !isReplaced {
-		restoreVersion()
-	} else if request.Operation != protocol.OperationPush {
-		a.recordInstalledArchive(request)
-	}
-	return err
 }
 
 func (a *agent) keepBase(name string, digest protocol.Digest) {
@@ -234,29 +222,4 @@ func (a *agent) keepBase(name string, digest protocol.Digest) {
 	if err := a.root.Link(name, baseName); err != nil {
 		a.Logger.Warn("cannot keep a delta base", "digest", digest, "error", err)
 	}
-}
-
-// unpackImage replaces the file or OCI layout at request.Path by the image's layout. Other files below that path stay.
-func (a *agent) unpackImage(request protocol.Request, archiveName string) (isReplaced bool, err error) {
-	entrySizes, err := layout.ListEntries(a.root, archiveName)
-	if err != nil {
-		return false, err
-	}
-	directories := a.newDirectoryVersions()
-	for entryName := range entrySizes {
-		entry := protocol.Request{File: protocol.File{Path: path.Join(request.Path, entryName)}, Operation: protocol.OperationPush, Version: request.Version}
-		if a.findReceipt(entry, directories).Status == protocol.StatusSuperseded {
-			return false, errSuperseded
-		}
-	}
-	if info, err := a.root.Lstat(request.Path); err == nil && info.Mode().IsRegular() {
-		if err := a.root.Remove(request.Path); err != nil {
-			return false, err
-		}
-	}
-	if err := layout.Unpack(a.root, partialDirectory, archiveName, request.Path); err != nil {
-		return false, err
-	}
-	_ = a.serveImage(request) // A check may pull it. The receipt reports an error.
-	return true, nil
 }

@@ -1,30 +1,29 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/oci/layout"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// This file pins what a push is about to replace, and restores it. A pin is a hard link, and a rollback only renames and removes, so a full disk cannot stop it.
+// This file pins what a push is about to replace, and restores it. A pin is the previous file itself, and a rollback only renames and removes, so a full disk cannot stop it.
 // Its functions need installMutex, so there is at most one snapshot.
 
 const (
 	// snapshotDirectory has each pin under the index of its entry.
 	snapshotDirectory = protocol.StateDirectory + "/snapshot"
-	// snapshotName exists from before the first change of a push until its check has passed, or its rollback is durable.
-	snapshotName = snapshotDirectory + "/record"
+	// snapshotName exists from before the first change of a push until its commit, or until its rollback is durable.
+	snapshotName      = snapshotDirectory + "/record"
+	birthMarkerPrefix = snapshotDirectory + "/born-"
 )
 
 // snapshot is the state before Request of each name that it may change, including the agent's own records.
@@ -44,92 +43,82 @@ type snapshotEntry struct {
 
 func getPinName(index int) string { return path.Join(snapshotDirectory, strconv.Itoa(index)) }
 
-// listChangedNames returns the files that the installation of verifiedName may write or remove, and the links that it may replace by directories.
-func (a *agent) listChangedNames(request protocol.Request, verifiedName string) (names []string, pushedLinks map[string]int64, err error) {
-	switch request.Operation {
-	case protocol.OperationPushDirectory:
-		var mutex sync.Mutex
-		if err = a.visitBatch(request, verifiedName, func(file protocol.File, _ io.Reader) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			names = append(names, file.Path)
-			return nil
-		}); err == nil {
-			pushedLinks, err = a.newDirectoryVersions().loadRecord(request.Path)
-		}
-	case protocol.OperationPushImage:
-		names, err = layout.ListChangedNames(a.root, verifiedName, request.Path)
-	default:
-		names = []string{request.Path}
+// getBirthMarkerName is the empty file whose name has the birth time of snapshotDirectory, or "" if that is unknown.
+func (a *agent) getBirthMarkerName() string {
+	if birthTime := getBirthTime(a.root, snapshotDirectory); birthTime != 0 {
+		return birthMarkerPrefix + strconv.FormatInt(birthTime, 10)
 	}
-	slices.Sort(names) // An image's index.json so returns after its blobs.
-	return append(names, getVersionName(request), getDirectoryRecordName(request.Path), getArchiveRecordName(request.Path)), pushedLinks, err
+	return ""
 }
 
-// snapshotBuilder has, for each visited name, its entry, or nil for a directory that exists.
-type snapshotBuilder struct {
-	*agent
-	snapshot
-	pushedLinks map[string]int64
-	visited     map[string]*snapshotEntry
+// isSnapshotACopy distinguishes a restored backup, whose push may have been committed since, from what a crash leaves.
+func (a *agent) isSnapshotACopy() bool {
+	markerNames, _ := fs.Glob(a.root.FS(), birthMarkerPrefix+"*") // Release 0.4 has none.
+	expected := a.getBirthMarkerName()
+	return len(markerNames) > 0 && expected != "" && !slices.Contains(markerNames, expected)
 }
 
-func (b *snapshotBuilder) addName(name string, isDirectory bool) (*snapshotEntry, error) {
-	if entry, isVisited := b.visited[name]; isVisited || name == protocol.RootPath {
-		return entry, nil
+func (a *agent) createSnapshotDirectory() error {
+	if err := a.root.MkdirAll(snapshotDirectory, 0o700); err != nil {
+		return err
+	} else if name := a.getBirthMarkerName(); name != "" {
+		return a.root.WriteFile(name, nil, 0o600)
 	}
-	parent, err := b.addName(path.Dir(name), true)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// pinRecord copies one of the agent's records, because a file system may have no hard links.
+func (a *agent) pinRecord(previous *snapshot, name string) error {
+	encoded, err := a.root.ReadFile(name)
+	pinName := getPinName(len(previous.Entries))
+	if previous.Entries = append(previous.Entries, snapshotEntry{Name: name, IsPinned: err == nil}); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	entry := &snapshotEntry{Name: name, IsDirectory: isDirectory}
-	if parent != nil {
-		if entry.ReplacedAncestor = parent.ReplacedAncestor; parent.IsPinned {
-			entry.ReplacedAncestor = parent.Name
+	return a.runWithReserve(func() error {
+		return protocol.WriteTemporaryFile(a.root, partialDirectory, 0, protocol.CopyFrom(bytes.NewReader(encoded)), func(temporaryName string) error {
+			return a.root.Rename(temporaryName, pinName)
+		})
+	})
+}
+
+// takeSnapshot changes nothing outside snapshotDirectory. A hard link keeps the replacement of a file atomic. Where the
+// kernel refuses one, as for another user's file, and for a file that nothing replaces, it sets the change's moveToPin.
+func (a *agent) takeSnapshot(plan *installationPlan) (*snapshot, error) {
+	previous := &snapshot{Request: plan.request}
+	steps := []func() error{a.dropSnapshot, func() error { return a.runWithReserve(a.createSnapshotDirectory) }}
+	for _, planned := range plan.changes {
+		if planned.kind == changeNone {
+			continue
 		}
-	} else if info, err := b.root.Lstat(name); err == nil {
-		if info.IsDir() || isDirectory && info.Mode()&fs.ModeSymlink != 0 && b.pushedLinks[name] == 0 { // The push writes through another link.
-			b.visited[name] = nil
-			return nil, nil
+		pinName := getPinName(len(previous.Entries))
+		previous.Entries = append(previous.Entries, snapshotEntry{
+			Name: planned.name, IsPinned: planned.hasPrevious, IsDirectory: planned.kind == changeCreateDirectory,
+			ReplacedAncestor: plan.versions.resolver.findReplacedAncestor(planned.name),
+		})
+		if planned.hasPrevious {
+			steps = append(steps, func() error {
+				if planned.kind != changeWrite || a.root.Link(planned.name, pinName) != nil {
+					planned.moveToPin = pinName
+				}
+				return nil
+			})
 		}
-		if err := b.root.Link(name, getPinName(len(b.Entries))); err != nil {
+	}
+	for _, name := range plan.listRecordNames() {
+		steps = append(steps, func() error { return a.pinRecord(previous, name) })
+	}
+	steps = append(steps,
+		func() error { return protocol.SyncDirectory(a.root, snapshotDirectory) },
+		func() error { return a.writeRecord(snapshotName, wire.EncodeFile(previous)) })
+	for _, step := range steps {
+		if err := a.runDiskStep(step); err != nil {
+			_ = a.dropSnapshot() // A restart would restore what is unchanged.
 			return nil, err
 		}
-		entry.IsPinned = true
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
 	}
-	b.visited[name], b.Entries = entry, append(b.Entries, *entry)
-	return entry, nil
-}
-
-// takeSnapshot changes nothing outside snapshotDirectory.
-func (a *agent) takeSnapshot(request protocol.Request, verifiedName string) (_ *snapshot, err error) {
-	defer func() {
-		if err != nil {
-			_ = a.dropSnapshot()
-		}
-	}()
-	names, pushedLinks, err := a.listChangedNames(request, verifiedName)
-	if err := errors.Join(err, a.dropSnapshot(), a.root.MkdirAll(snapshotDirectory, 0o700)); err != nil {
-		return nil, err
-	}
-	builder := &snapshotBuilder{a, snapshot{Request: request}, pushedLinks, map[string]*snapshotEntry{}}
-	if request.Operation != protocol.OperationPush {
-		_, err = builder.addName(request.Path, true)
-	}
-	for _, name := range names {
-		if err == nil {
-			_, err = builder.addName(name, false)
-		}
-	}
-	if err == nil {
-		err = protocol.SyncDirectory(a.root, snapshotDirectory)
-	}
-	if err == nil {
-		err = a.writeRecord(snapshotName, wire.EncodeFile(builder.snapshot))
-	}
-	return &builder.snapshot, err
+	return previous, nil
 }
 
 // dropSnapshot commits the present state.

@@ -66,7 +66,7 @@ func (a *agent) evictFiles(files []cachedFile, byteCount int64) {
 	}
 }
 
-func (a *agent) recordInstalledArchive(request protocol.Request) {
+func (a *agent) recordInstalledArchive(request protocol.Request) error {
 	var file archiveRecord
 	encoded, _ := a.root.ReadFile(getArchiveRecordName(request.Path))
 	_ = wire.DecodeFile(encoded, &file) // Without a record, no image is served.
@@ -74,9 +74,7 @@ func (a *agent) recordInstalledArchive(request protocol.Request) {
 		image, _ := layout.FindInstalled(a.root, request.Path)
 		file.ServedIndex = image.IndexDigest
 	}
-	if err := a.writeRecord(getArchiveRecordName(file.Path), wire.EncodeFile(file)); err != nil {
-		a.Logger.Warn("cannot record the delta base of a directory", "path", file.Path, "error", err)
-	}
+	return a.writeRecord(getArchiveRecordName(file.Path), wire.EncodeFile(file))
 }
 
 // listArchives returns the latest push to each directory or image that still exists.

@@ -18,6 +18,7 @@ import (
 // base names. The batch has no times, so equal trees give equal bytes. A symbolic link inside a directory stays a link.
 func packTree(output io.Writer, sourcePaths []string) error {
 	isTaken := map[string]bool{}
+	var directories []protocol.File
 	for _, sourcePath := range sourcePaths {
 		absolutePath, pathErr := filepath.Abs(sourcePath)
 		root, err := filepath.EvalSymlinks(sourcePath)
@@ -30,20 +31,34 @@ func packTree(output io.Writer, sourcePaths []string) error {
 		}
 		isTaken[prefix] = true
 		if err := filepath.WalkDir(root, func(localPath string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
+			if err != nil {
 				return err
 			}
 			relativePath, err := filepath.Rel(root, localPath)
 			if err != nil {
 				return err
 			}
-			return packEntry(output, localPath, prefix, filepath.ToSlash(relativePath))
+			if !entry.IsDir() {
+				return packEntry(output, localPath, prefix, filepath.ToSlash(relativePath))
+			}
+			directories, err = appendDirectory(directories, localPath, path.Join(prefix, filepath.ToSlash(relativePath)))
+			return err
 		}); err != nil {
 			return err
 		}
 	}
-	_, err := output.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd}))
-	return err
+	return protocol.FinishTree(output, directories)
+}
+
+// appendDirectory adds a subdirectory that its files do not imply: one that is empty, or that not everyone may read.
+func appendDirectory(directories []protocol.File, localPath, name string) ([]protocol.File, error) {
+	info, statErr := os.Lstat(localPath)
+	entries, err := os.ReadDir(localPath)
+	if err := cmp.Or(statErr, err); err != nil || name == protocol.RootPath || len(entries) > 0 && info.Mode()&0o055 == 0o055 {
+		return directories, err
+	}
+	name, err = protocol.CleanPath(name)
+	return append(directories, protocol.File{Path: name, Mode: fs.ModeDir | info.Mode().Perm()}), err
 }
 
 // packEntry adds the file or symbolic link at relativePath of a source.

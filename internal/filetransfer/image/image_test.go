@@ -51,7 +51,7 @@ func TestUnpackKeepsImageIDAndRemovesOldBlobs(t *testing.T) {
 		content, expectedID := buildDockerArchive(layer, layer)
 		writeErr := root.WriteFile("source", content, 0o600)
 		_, packErr := Pack(&packed, "source")
-		unpackErr := errors.Join(root.WriteFile("packed", packed.Bytes(), 0o600), layout.Unpack(root, ".", "packed", "layout"))
+		unpackErr := errors.Join(root.WriteFile("packed", packed.Bytes(), 0o600), unpackArchive(root, "packed", "layout"))
 		imageID, err := Pack(&repacked, "layout")
 		blobs, _ := os.ReadDir("layout/blobs/sha256")
 		if err := errors.Join(writeErr, packErr, unpackErr, err); err != nil || imageID != expectedID || len(blobs) != 3 || packed.String() != repacked.String() {
@@ -146,14 +146,14 @@ func TestUnpackRewritesOnlyDamagedBlobs(t *testing.T) {
 	content, _ := buildDockerArchive("layer", "layer")
 	writeErr := root.WriteFile("source", content, 0o600)
 	_, packErr := Pack(&packed, "source")
-	if err := errors.Join(writeErr, packErr, root.WriteFile("packed", packed.Bytes(), 0o600), layout.Unpack(root, ".", "packed", "layout")); err != nil {
+	if err := errors.Join(writeErr, packErr, root.WriteFile("packed", packed.Bytes(), 0o600), unpackArchive(root, "packed", "layout")); err != nil {
 		t.Fatal(err)
 	}
 	blobName := fmt.Sprintf("layout/blobs/sha256/%x", sha256.Sum256([]byte("layer")))
 	for _, stored := range []string{"layer", "LAYER", "lay", "layers"} {
 		writeErr := root.WriteFile(blobName, []byte(stored), 0o600)
 		before, beforeErr := root.Stat(blobName)
-		unpackErr := layout.Unpack(root, ".", "packed", "layout")
+		unpackErr := unpackArchive(root, "packed", "layout")
 		after, afterErr := root.Stat(blobName)
 		actual, readErr := root.ReadFile(blobName)
 		if err := errors.Join(writeErr, beforeErr, unpackErr, afterErr, readErr); err != nil {
@@ -163,4 +163,14 @@ func TestUnpackRewritesOnlyDamagedBlobs(t *testing.T) {
 			t.Errorf("blob %q became %q with isKept = %t, expected the layer, and only an intact blob to be kept", stored, actual, isKept)
 		}
 	}
+}
+
+func unpackArchive(root *os.Root, archiveName, directory string) error {
+	obsoleteNames, err := layout.Unpack(root, archiveName, directory, func(name string, write func(io.Writer) error) error {
+		return protocol.WriteAtomically(root, ".", name, 0o644, write)
+	})
+	for _, name := range obsoleteNames {
+		err = errors.Join(err, root.Remove(name))
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package layout
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 	"github.com/kovarra-orbital/passvpn/internal/oci/ocitest"
 )
@@ -56,7 +58,7 @@ func openRoot(t *testing.T) *os.Root {
 }
 
 func unpackBytes(root *os.Root, archive []byte, directory string) error {
-	return errors.Join(root.WriteFile("archive", archive, 0o600), Unpack(root, ".", "archive", directory))
+	return errors.Join(root.WriteFile("archive", archive, 0o600), unpackArchive(root, "archive", directory))
 }
 
 func TestEachPlatformGetsItsBestImage(t *testing.T) {
@@ -167,4 +169,11 @@ func FuzzUnpack(f *testing.F) {
 			}
 		}
 	})
+}
+
+func unpackArchive(root *os.Root, archiveName, directory string) error {
+	_, err := Unpack(root, archiveName, directory, func(name string, write func(io.Writer) error) error {
+		return protocol.WriteAtomically(root, ".", name, 0o644, write)
+	})
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 
@@ -95,21 +96,6 @@ func ListEntries(root *os.Root, archiveName string) (map[string]int64, error) {
 	})
 }
 
-// ListChangedNames returns the files that Unpack may write or remove.
-func ListChangedNames(root *os.Root, archiveName, layoutDirectory string) (names []string, err error) {
-	sizes, err := ListEntries(root, archiveName)
-	for name := range sizes {
-		names = append(names, path.Join(layoutDirectory, name))
-	}
-	blobs, _ := fs.ReadDir(root.FS(), path.Join(layoutDirectory, blobDirectory)) // Unpack reports any error but that of a missing layout.
-	for _, blob := range blobs {
-		if name := blobDirectory + blob.Name(); blobNamePattern.MatchString(name) {
-			names = append(names, path.Join(layoutDirectory, name))
-		}
-	}
-	return names, err
-}
-
 // hasDurableBlob reports whether name is a regular file of byteCount bytes whose digest is its base name.
 // It syncs the file and both blob directories, which a killed Unpack may not have done.
 func hasDurableBlob(root *os.Root, name string, byteCount int64) bool {
@@ -128,25 +114,28 @@ func hasDurableBlob(root *os.Root, name string, byteCount int64) bool {
 	return errors.Join(file.Sync(), protocol.SyncDirectory(root, directory), protocol.SyncDirectory(root, path.Dir(directory))) == nil
 }
 
-// Unpack replaces the OCI layout in layoutDirectory by an archive.
-// index.json is the last entry, so the layout has one complete image at any time.
-func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
+// Unpack passes writeFile each file of an archive that the OCI layout in layoutDirectory needs, with index.json last.
+// It returns the layout's blobs that the archive lacks.
+func Unpack(root *os.Root, archiveName, layoutDirectory string, writeFile func(name string, write func(io.Writer) error) error) (obsoleteNames []string, _ error) {
 	isUnpacked := map[string]bool{}
 	if err := visitEntries(root, archiveName, func(file entry) error {
+		name, isRepeat := path.Join(layoutDirectory, file.name), isUnpacked[file.name]
 		isUnpacked[file.name] = true
-		name := path.Join(layoutDirectory, file.name)
-		if blobNamePattern.MatchString(file.name) && hasDurableBlob(root, name, file.byteCount) { // A rewrite needs space for a second copy.
+		if blobNamePattern.MatchString(file.name) && (isRepeat || hasDurableBlob(root, name, file.byteCount)) { // A rewrite needs space for a second copy.
 			return nil
 		}
-		return protocol.WriteAtomically(root, temporaryDirectory, name, 0o644, file.write)
+		return writeFile(name, file.write)
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	entries, err := fs.ReadDir(root.FS(), path.Join(layoutDirectory, blobDirectory))
 	for _, entry := range entries {
 		if name := blobDirectory + entry.Name(); !isUnpacked[name] && blobNamePattern.MatchString(name) {
-			err = errors.Join(err, root.Remove(path.Join(layoutDirectory, name)))
+			obsoleteNames = append(obsoleteNames, path.Join(layoutDirectory, name))
 		}
 	}
-	return err
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) { // writeFile may defer its writes.
+		err = nil
+	}
+	return obsoleteNames, err
 }
