@@ -64,6 +64,9 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, queryD
 		if err != nil || receipt.Status != protocol.StatusCommandPending {
 			delete(a.pendingCommands, request)
 		}
+		if err != nil && !errors.Is(err, errTimeQuery) {
+			err = fmt.Errorf("the file is installed, but the record of its command is incomplete; a retry sends the command at most once: %w", err)
+		}
 	}()
 	directories := a.newDirectoryVersions()
 	if receipt = a.findReceipt(request, directories); receipt.Status != protocol.StatusCommandPending {

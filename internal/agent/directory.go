@@ -34,6 +34,9 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	} else if isMoved || a.compareVersion(resolvedRequest).Status == protocol.StatusSuperseded {
 		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
 	}
+	if stateID := a.findUnverifiedState(request); stateID != 0 {
+		return protocol.Receipt{Status: protocol.StatusIncomplete, StateID: stateID}, nil
+	}
 	if err := a.dropSnapshot(); err != nil { // One that a failing disk has left would undo the deletion at the next start.
 		return protocol.Receipt{}, err
 	}

@@ -176,7 +176,7 @@ func (a *agent) linkVerifiedArchive(request protocol.Request, bodyName string) (
 	if request.IsConfined { // The archive may be another account's, of which the sender knows only the digest.
 		return ""
 	}
-	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush || !a.hasFinishedJob(request.After) {
+	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush || !a.hasFinishedJob(request.After) || a.findUnverifiedState(request) != 0 {
 		return ""
 	}
 	verifiedName = newVerifiedName()

@@ -17,7 +17,7 @@ import (
 
 const maxFollowedLinkCount = 40
 
-var errLinkLeavesDirectory = errors.New("the symbolic link is absolute, or leaves the agent's directory")
+var errLinkLeavesDirectory = errors.New("the symbolic link is absolute, or escapes from the agent's directory")
 
 type resolvedPath struct {
 	// name has no symbolic link among its directories. It need not exist.

@@ -102,6 +102,9 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes || !a.hasFinishedJob(request.After) {
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
+	if stateID := a.findUnverifiedState(request); stateID != 0 {
+		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: request.BodyBytes, StateID: stateID}, nil
+	}
 	unlockSpace = a.lockSpace(request)
 	a.freeSpaceForPush(request, name) // The body may have taken several passes.
 	if a.evictBaseForWholeFile(request) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // stateCreationName has a cluster time since which the state directory has existed.
 const stateCreationName = protocol.StateDirectory + "/created"
+
+// undatedStateID stands for the creation of a state directory that no time query has dated. It differs for each process.
+var undatedStateID = rand.Int64() | 1
 
 var errStateIsNewer = errors.New("it may have run already: an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job")
 
@@ -76,4 +80,26 @@ func (a *agent) checkStateAge(request protocol.Request) error {
 		return errStateIsNewer
 	}
 	return nil
+}
+
+// findUnverifiedState returns the protocol.Receipt.StateID with which to hold a push or deletion, or 0 if the agent's own records order it.
+// Only the gateways know whether what is at the path is from a later job, whose record was lost with an earlier state directory.
+func (a *agent) findUnverifiedState(request protocol.Request) int64 {
+	if request.ProtocolVersion == 0 { // The job is from release 0.3.
+		return 0
+	}
+	var createdAt fleet.Time
+	encoded, err := a.root.ReadFile(stateCreationName)
+	isDated := err == nil && wire.DecodeFile(encoded, &createdAt) == nil
+	stateID := int64(createdAt)
+	if !isDated {
+		stateID = undatedStateID
+	}
+	if isDated && createdAt.ToTime().UnixMicro() <= request.Version || request.VerifiedStateID == stateID {
+		return 0
+	}
+	if _, err := a.root.Lstat(request.Path); errors.Is(err, fs.ErrNotExist) {
+		return 0
+	}
+	return stateID
 }

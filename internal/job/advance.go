@@ -93,6 +93,9 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	if receipt.Status == protocol.StatusBaseMissing || receipt.Status == protocol.StatusCorrupt {
 		return s.replaceBody(ctx, t, receipt)
 	}
+	if receipt.StateID != 0 && !t.IsCancelled {
+		return s.verifyOrder(ctx, t, info, receipt)
+	}
 	isHeld := receipt.Status == protocol.StatusIncomplete && receipt.Offset >= t.Request.BodyBytes && t.Request.After.Version != 0
 	if (isHeld || info.Reason == protocol.ReasonDependencyFailed) && !t.IsCancelled {
 		if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {

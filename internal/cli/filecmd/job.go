@@ -37,15 +37,31 @@ func printJob(s *session.Session, job api.Job) error {
 				session.FormatBytes(target.DeliveredBytes), *cmp.Or(target.EstimatedDelivery, &time.Time{}), target.StreamID,
 				describeDetail(target))
 		}
+		for _, target := range job.Targets {
+			if lines := splitCheckOutput(target); len(lines) > 1 {
+				output.AddRow()
+				output.AddRow("output of the check on " + target.Target + ":")
+				for _, line := range lines {
+					output.AddRow("  " + line)
+				}
+			}
+		}
 	})
 }
 
-func describeDetail(target api.JobTarget) string {
-	reply := strings.TrimSpace(target.Reply)
-	if target.State == api.JobRolledBack && reply != "" {
-		return target.Message + ": " + reply
+// splitCheckOutput returns the lines of a failed check's output.
+func splitCheckOutput(target api.JobTarget) []string {
+	if reply := strings.TrimSpace(target.Reply); target.State == api.JobRolledBack && reply != "" {
+		return strings.Split(reply, "\n")
 	}
-	return cmp.Or(target.Message, reply)
+	return nil
+}
+
+func describeDetail(target api.JobTarget) string {
+	if lines := splitCheckOutput(target); len(lines) > 0 {
+		return target.Message + ": " + lines[len(lines)-1]
+	}
+	return cmp.Or(target.Message, strings.TrimSpace(target.Reply))
 }
 
 // runJob follows the job that start creates or retries until it is admitted, or with IsWaiting has its receipts, and prints the result.

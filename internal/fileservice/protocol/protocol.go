@@ -137,6 +137,8 @@ type Conditions struct {
 	IsRepeat bool `cbor:",omitempty"`
 	// IsConfined says that the sender is restricted, so that no symbolic link may take the request outside its paths.
 	IsConfined bool `cbor:",omitempty"`
+	// VerifiedStateID is the Receipt.StateID for which the gateways have found no later job on the path that the agent may have forgotten.
+	VerifiedStateID int64 `cbor:",omitempty"`
 	// Archive is set for an image of the gateways' registry.
 	Archive Archive `cbor:",omitzero"`
 }
@@ -202,6 +204,9 @@ type Receipt struct {
 	TransferID string `cbor:",omitempty"`
 	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of release 0.2 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
+	// StateID, with StatusIncomplete, identifies the agent's state directory, which is newer than the job.
+	// The agent changes nothing until Request.VerifiedStateID has it.
+	StateID int64 `cbor:",omitempty"`
 	// Platform is the payload's, as layout.ParsePlatform returns it.
 	Platform string `cbor:",omitempty"`
 	// Sequence has no effect.

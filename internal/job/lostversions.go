@@ -1,0 +1,62 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file orders a push or deletion for an agent whose state directory is newer than the job, and so may lack the version of a later one.
+
+// verifyOrder follows a receipt with a StateID. It ends t, releases it, or asks again once a later job may have its outcome.
+func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.StreamInfo, receipt protocol.Receipt) error {
+	createdAt := min(t.createdAt, fleet.FromTime(time.UnixMicro(t.Request.Version)))
+	others, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, MinCreatedAt: createdAt.Add(-maxCreationDelay)})
+	if err != nil {
+		return err
+	}
+	paths := &pathReader{service: s, remainingBytes: maxDirectoryReadBytes, pathsByFile: map[protocol.File]pathSet{}}
+	isReleased := true
+	for _, other := range others {
+		if other.PayloadAddress != t.PayloadAddress || other.Request.Version <= t.Request.Version || !other.changesFiles() || paths.findOverlap(ctx, t, other) == changeNone {
+			continue
+		}
+		if other.isRunning() {
+			progress, err := s.GetProgress(ctx, other)
+			if err != nil {
+				return err
+			}
+			// A job that waits for a dependency, which may be t, is not installed.
+			isReleased = isReleased && (other.IsAwaitingDependency || progress.DeliveredBytes == 0 && !other.IsInDoubt)
+		} else if other.hasReachedAgent() || other.IsInDoubt {
+			return s.finishTransfer(ctx, t, t.describeForgottenJob(other, receipt))
+		}
+	}
+	if isReleased {
+		t.Request.VerifiedStateID = receipt.StateID
+	}
+	return s.resumeTransfer(ctx, t, info, receipt)
+}
+
+func (t *Transfer) changesFiles() bool {
+	return t.Request.Operation.IsPush() && !t.isUpdate() || t.Request.Operation == protocol.OperationDelete
+}
+
+// describeForgottenJob returns the outcome of t, which must not undo later. It names no job, which may be another account's.
+func (t *Transfer) describeForgottenJob(later *Transfer, receipt protocol.Receipt) Outcome {
+	cause := fmt.Sprintf("the agent's %s directory is newer than the job", protocol.StateDirectory)
+	if !later.hasReachedAgent() {
+		return t.markDoubt(Outcome{State: api.JobFailed, Message: "nothing was changed: a later job for the path may have reached the payload, and " + cause, ResumeOffset: receipt.Offset})
+	}
+	outcome := t.interpretReceipt(protocol.Receipt{Status: protocol.StatusSuperseded})
+	if t.IsInDoubt = false; outcome.State == api.JobSuperseded {
+		outcome.Message += "; this attempt changed none of its files, because " + cause
+	}
+	return outcome
+}
