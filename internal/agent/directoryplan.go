@@ -79,7 +79,7 @@ func (p *installationPlan) planDirectory(batchName string) error {
 	}
 	return p.visitBatch(p.request, batchName, func(entry protocol.File, content io.Reader) error {
 		value, isPending := pendingChanges.LoadAndDelete(entry)
-		if planned, _ := value.(*change); isPending && !(planned.hasPrevious && p.hasFile(planned.file, permittedMode)) {
+		if planned, _ := value.(*change); isPending && (!planned.hasPrevious || !p.hasFile(planned.file, permittedMode)) {
 			return p.stageEntry(planned, content)
 		}
 		return nil
