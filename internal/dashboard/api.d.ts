@@ -3,7 +3,7 @@ declare namespace API {
   interface NodeStatus { name: string; is_reachable: boolean }
   interface Problem { code: string; severity: "warning" | "error"; message: string; remedy?: string }
   interface GroupStatus { group: number; leader: string; replicas: string[]; local_state?: string }
-  interface RecorderStatus extends NodeStatus { held_bytes: number; used_bytes: number; limit_bytes: number; rate_bps: number; estimated_handover?: string }
+  interface RecorderStatus extends NodeStatus { reported_at?: string; held_bytes: number; used_bytes: number; limit_bytes: number; rate_bps: number; estimated_handover?: string }
   interface Recording { recorder: string; bytes: number; is_cut_off: boolean; estimated_handover?: string }
   interface Status {
     gateway: string; time: string; is_healthy: boolean; problems: Problem[]; plan_version: number; plan_horizon?: string;

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	requestTimeout = 8 * time.Second
+	// requestTimeout and the pages' poll interval of 2 s together stay under the 10 s in which an outage shows.
+	requestTimeout = 6 * time.Second
 	jobsPath       = "/v1/jobs"
 )
 

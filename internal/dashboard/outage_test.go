@@ -78,7 +78,7 @@ func TestLargeFleetIsPagedSortedAndSearched(t *testing.T) {
 	tab.waitForPanelText("Spacecraft", "1–40 of 3000")
 	tab.clickElement(`[aria-label="Next page"]`)
 	tab.waitForText("tbody tr", "sat-0041")
-	tab.clickElement(`button[value="Next pass"]`)
+	tab.clickElement(`button[value="Current or next pass"]`)
 	tab.waitForText("tbody tr", "now, for")
 	for range 2 {
 		tab.clickElement(`button[value="Spacecraft"]`)

@@ -81,7 +81,9 @@ func (s *eventSender) retryBacklog(ctx context.Context) error {
 		return nil
 	}
 	var lastErr, err error
+	var attemptedAt time.Time
 	for lastErr == nil && len(b.sequenceNumbers) > 0 {
+		attemptedAt = time.Now()
 		if lastErr, err = s.postFromBacklog(ctx); err != nil {
 			return err
 		}
@@ -90,7 +92,7 @@ func (s *eventSender) retryBacklog(ctx context.Context) error {
 		b.retryAt, b.retryDelay = time.Time{}, pollInterval
 	} else {
 		s.logger.Warn("webhook backlog is not delivered", "error", lastErr, "directory", b.directory, "event_count", len(b.sequenceNumbers), "retry_delay", b.retryDelay)
-		b.retryAt, b.retryDelay = time.Now().Add(b.retryDelay), min(2*b.retryDelay, maxRetryDelay)
+		b.retryAt, b.retryDelay = attemptedAt.Add(b.retryDelay), min(2*b.retryDelay, maxRetryDelay)
 	}
 	return ctx.Err()
 }

@@ -1,7 +1,8 @@
 // Access to the HTTP API: the token, polling, and cluster time.
 
 const TOKEN_KEY = "passvpn-token";
-const REQUEST_TIMEOUT_MS = 10_000;
+// With the poll interval, it stays under the 10 s in which an outage shows.
+const REQUEST_TIMEOUT_MS = 7000;
 export const POLL_INTERVAL_MS = 2000;
 
 /** Emits "unauthenticated" when the token is refused, and "change" after each poll. */
@@ -9,6 +10,9 @@ export const connectionEvents = new EventTarget();
 
 /** The error message of each poll whose latest request failed. @type {Map<symbol, string>} */
 export const failures = new Map();
+
+/** lacksLeader says that the latest status names a group without a leader. A station's lock then need not be a link that carries traffic. */
+export const cluster = { lacksLeader: false };
 
 let clockOffsetMs = performance.timeOrigin;
 

@@ -33,7 +33,7 @@ export const createSpoolBadges = (spools = []) => createElement("span", {}, ...s
 
 /** @param {API.Recording} recording */
 export const formatRecorder = (recording) => `at ${recording.recorder}, ` +
-  (recording.is_cut_off ? "no backhaul" : recording.estimated_handover ? `handed over in ${formatRemainingTime(recording.estimated_handover)}` : "being handed over");
+  (recording.is_cut_off ? "no backhaul since that report" : recording.estimated_handover ? `handed over in ${formatRemainingTime(recording.estimated_handover)}` : "being handed over");
 
 /** @param {API.Recording[]} [recordings] */
 export const createRecordingBadges = (recordings = []) => createElement("span", {}, ...recordings.map((recording) =>

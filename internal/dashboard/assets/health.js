@@ -1,8 +1,8 @@
 // The health page. The API gives gateways, groups and stations only to operators.
-import { pollAPI } from "./api.js";
+import { getClusterTime, pollAPI } from "./api.js";
 import { createBytesColumn } from "./columns.js";
 import { createBadge, createElement, createPanel, updateChildren } from "./dom.js";
-import { formatBytes, formatRate, formatRemainingTime } from "./format.js";
+import { formatBytes, formatDuration, formatRate, formatRemainingTime } from "./format.js";
 import { createStatusTiles } from "./overview.js";
 import { Table } from "./table.js";
 
@@ -20,7 +20,8 @@ const createStateBadge = (node) => (node.is_reachable ? createBadge("reachable",
 const RECORDER_COLUMNS = {
   Recorder: { getKey: ({ name }) => name },
   State: createStateBadge,
-  Holds: createBytesColumn((recorder) => recorder.held_bytes),
+  Reported: (recorder) => (recorder.reported_at ? `${formatDuration(getClusterTime() - Date.parse(recorder.reported_at))} ago` : "never"),
+  Holds: createBytesColumn((recorder) => (recorder.reported_at ? recorder.held_bytes : undefined)),
   Disk: (recorder) => `${formatBytes(recorder.used_bytes)} of ${formatBytes(recorder.limit_bytes)}`,
   Rate: (recorder) => formatRate(recorder.rate_bps),
   "Handed over in": (recorder) => (recorder.estimated_handover ? formatRemainingTime(recorder.estimated_handover) : "–"),
@@ -59,7 +60,7 @@ export function createHealthPage(signal) {
   const recorders = new Table(RECORDER_COLUMNS, "None.");
   const recorderPanel = createPanel("Recorders", 12, recorders.element);
   pollAPI(signal, { path: "status" }, (/** @type {API.Status | undefined} */ status) => {
-    heading.textContent = status ? `Health, as ${status.gateway} sees it` : "Health is unknown: no gateway answers";
+    heading.textContent = status ? `Health, as ${status.gateway} sees it` : "Health is unknown: no gateway that has a quorum answers";
     updateChildren(tiles, createStatusTiles(status));
     problems.setRows(status?.problems);
     for (const panel of operatorPanels) panel.hidden = !status?.gateways;

@@ -36,6 +36,12 @@ const formatDelivery = (targets) => [targets.map((target) => target.delivered_by
 const findLastArrival = (targets) => targets.filter(({ state }) => ["queued", "active"].includes(state))
   .map((target) => target.estimated_delivery).sort((a, b) => Date.parse(a ?? "9999") - Date.parse(b ?? "9999")).at(-1);
 
+/** Returns the message of a target that has failed, or else the first. @param {API.JobTarget[]} targets */
+function findMessage(targets) {
+  const described = targets.filter(({ message }) => message);
+  return (described.find(({ state }) => !STATE_COLORS[state]) ?? described[0])?.message ?? "";
+}
+
 /** A run has no path, and its arguments are stream data. @param {API.Job} job */
 const describeOperation = (job) => (job.operation === "run" ? "run" : `${formatIdentifier(job.operation)} ${job.path}`);
 
@@ -50,7 +56,7 @@ const JOB_COLUMNS = {
   Delivered: (job) => formatDelivery(job.targets),
   Arrives: createArrivalColumn((job) => findLastArrival(job.targets)),
   Engineer: { getKey: (job) => job.engineer ?? "" },
-  Message: createWrappedColumn((job) => job.rollout?.reason ?? job.targets.find(({ message }) => message)?.message ?? ""),
+  Message: createWrappedColumn((job) => job.rollout?.reason ?? findMessage(job.targets)),
 };
 
 /** @type {import("./table.js").Columns<{stage: number, targets: API.JobTarget[]}>} */
@@ -85,7 +91,8 @@ function createSummary(job) {
   const summary = createElement("p", { class: "explanation" }, `${describeOperation(job)}, ${job.engineer ? `by ${job.engineer}, ` : ""}${formatTime(job.created_at)}`);
   if (!job.rollout) return [summary];
   const { state, reason, max_failures: maxFailures } = job.rollout;
-  return [summary, createElement("p", { class: "explanation" }, createStateBadge(state, "rollout "), ` ${reason ?? `max_failures is ${maxFailures}`}`)];
+  return [summary, createElement("p", { class: "explanation" }, createStateBadge(state, "rollout "), reason ? ` ${reason}` : ""),
+    createElement("p", { class: "muted" }, `Failures that it tolerates: ${maxFailures}`)];
 }
 
 /** @param {AbortSignal} signal @param {string} jobID */

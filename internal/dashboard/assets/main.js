@@ -1,6 +1,6 @@
 // Entry point: sign-in, the header, and the choice of page by URL fragment.
-import { connectionEvents, failures, getClusterTime, getToken, pollAPI, setClusterTime, setToken } from "./api.js";
-import { createElement, updateChildren } from "./dom.js";
+import { cluster, connectionEvents, failures, getClusterTime, getToken, pollAPI, setClusterTime, setToken } from "./api.js";
+import { createElement, createNote, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createHealthBadge, createHealthPage } from "./health.js";
 import { createJobPage, createJobPanel } from "./jobs.js";
@@ -68,13 +68,14 @@ function startSession(token, errorText = "") {
   [sessionPolling, isAuthenticated] = [new AbortController(), false];
   setToken(token);
   for (const selector of ["nav", "#health", "#clock", "#sign-out"]) getElement(selector).hidden = !token;
-  getElement("main").replaceChildren(token ? "" : createSignInForm(errorText));
+  getElement("main").replaceChildren(token ? createNote("Waiting for a gateway…") : createSignInForm(errorText));
   showFailures();
   if (!token) return;
   pollAPI(sessionPolling.signal, { path: "status" }, (/** @type {API.Status | undefined} */ status) => {
     updateChildren(getElement("#health"), [createHealthBadge(status)]);
     if (!status) return;
     setClusterTime(status.time);
+    cluster.lacksLeader = status.problems.some(({ code }) => code === "no_leader");
     if (!isAuthenticated) showPage();
     isAuthenticated = true;
   });

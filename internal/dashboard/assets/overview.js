@@ -32,9 +32,9 @@ export function createTrafficPanels(signal, target, handleTraffic) {
 /** @param {AbortSignal} signal @param {6 | 12} columnCount @param {string} [target] */
 export function createEventPanel(signal, columnCount, target) {
   const table = createEventTable();
-  const getQuery = () => ({ target, limit: columnCount === 12 ? 1000 : 30 });
-  table.pollRows(signal, { path: "events/latest", getQuery }, (/** @type {API.EventList} */ list) => list.events);
-  return createPanel("Latest events", columnCount, table.element);
+  const limit = columnCount === 12 ? 1000 : 30;
+  table.pollRows(signal, { path: "events/latest", getQuery: () => ({ target, limit }) }, (/** @type {API.EventList} */ list) => list.events);
+  return createPanel(`Latest events, up to ${limit}`, columnCount, table.element);
 }
 
 /** @template Row @param {Row[]} rows @param {(row: Row) => number} getValue */
@@ -42,7 +42,7 @@ const sumValues = (rows, getValue) => rows.reduce((total, row) => total + getVal
 
 /** @param {Traffic} traffic */
 function createContactTile(traffic) {
-  const links = traffic.listLinks()?.filter((link) => link.isCarrying);
+  const links = traffic.listLinks()?.filter((link) => link.isCarrying && link.uplink_bps > 0);
   if (!links) return createTile("Spacecraft in contact", "unknown", "");
   const answering = links.filter((link) => !link.is_silent);
   return createTile("Spacecraft in contact", String(answering.length), answering.length < links.length
@@ -71,7 +71,7 @@ export const createStatusTiles = (status) => (status ? [
   ...createNodeTiles("Stations", status.stations),
   ...createNodeTiles("Recorders", status.recorders),
   createTile("Plan ends in", status.plan_horizon ? formatRemainingTime(status.plan_horizon) : "–", `version ${status.plan_version}`),
-] : [createTile("Gateways", "unknown", "none answers")]);
+] : [createTile("Gateways", "unknown", "none with a quorum answers")]);
 
 /** @param {AbortSignal} signal */
 export function createOverviewPage(signal) {

@@ -13,6 +13,7 @@ import { Traffic } from "./traffic.js";
 function describeLink(routes) {
   if (!routes?.length) return [routes ? "no contact" : "unknown", "muted"];
   const stations = routes.map((route) => route.station).join(", ");
+  if (routes.every((route) => route.uplink_bps === 0)) return [`${stations}: receive only`, "warning"];
   return routes.some((route) => route.is_silent) ? [`${stations}: silent`, "error"] : [stations, "success"];
 }
 
@@ -23,7 +24,7 @@ function describeLink(routes) {
 const COLUMNS = {
   Spacecraft: SPACECRAFT_COLUMN,
   Link: { getKey: ({ routes }) => describeLink(routes)[0], render: ({ routes }) => createBadge(...describeLink(routes)) },
-  "Next pass": {
+  "Current or next pass": {
     getKey: ({ pass }) => (pass ? Date.parse(pass.start) : Infinity),
     render: ({ pass }) => (pass ? formatPassStart(pass) : pass === null ? "none planned" : "unknown"),
   },

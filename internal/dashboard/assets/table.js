@@ -30,6 +30,8 @@ export class Table {
   /** @type {Row[]} */
   #rows = [];
   #isTruncated = false;
+  /** Whether the API has selected the rows by a search. */
+  #isSearchResult = false;
   #pageIndex = 0;
   #order = { heading: "", sign: 1 };
 
@@ -73,7 +75,10 @@ export class Table {
       polling = new AbortController();
       const search = (isSearchRemote && this.#search.value.trim()) || undefined;
       pollAPI(AbortSignal.any([signal, polling.signal]), { ...request, getQuery: () => ({ ...request.getQuery?.(), search }) },
-        (/** @type {Response & {is_truncated?: boolean} | undefined} */ list) => this.setRows(list && getRows(list), list?.is_truncated));
+        (/** @type {Response & {is_truncated?: boolean} | undefined} */ list) => {
+          this.#isSearchResult = search !== undefined;
+          this.setRows(list && getRows(list), list?.is_truncated);
+        });
     };
     if (isSearchRemote) this.#search.addEventListener("input", restartPolling);
     restartPolling();
@@ -96,6 +101,11 @@ export class Table {
     }));
   }
 
+  #describeAbsence() {
+    if (this.#isSearchResult) return "No row matches.";
+    return this.#rows.length === 0 ? this.#emptyText : `None of the ${this.#rows.length} loaded rows matches.`;
+  }
+
   /** @param {number} pageIndex */
   #showPage(pageIndex) {
     const rows = this.#selectRows();
@@ -103,13 +113,13 @@ export class Table {
     const start = this.#pageIndex * this.#pageLength;
     const shown = rows.slice(start, start + this.#pageLength)
       .map((row) => createElement("tr", {}, ...this.#columns.map(({ render }) => createElement("td", {}, render(row)))));
-    this.#controls.hidden = this.#rows.length <= MAX_PLAIN_ROW_COUNT && !this.#search.value;
+    this.#controls.hidden = this.#rows.length <= MAX_PLAIN_ROW_COUNT && !this.#search.value && document.activeElement !== this.#search;
     this.#range.textContent = `${Math.min(start + 1, rows.length)}–${start + shown.length} of ${rows.length}` +
       (this.#isTruncated ? ` (only the first ${this.#rows.length} are loaded)` : "");
     this.#previous.disabled = start === 0;
     this.#next.disabled = start + shown.length === rows.length;
     updateChildren(this.#body, [shown.length === 0
-      ? createNote(this.#rows.length === 0 ? this.#emptyText : "No row matches.")
+      ? createNote(this.#describeAbsence())
       : createElement("table", {}, createElement("thead", {}, this.#createHeadings()), createElement("tbody", {}, ...shown))]);
   }
 }

@@ -68,6 +68,9 @@ const getEventName = ({ kind, reason }) => (kind === "job_failed" && /^(cancelle
 /** The file agent can still reject what was delivered to it. @param {API.Event} event */
 const getEventColor = (event) => (event.kind === "delivered" && event.port === FILE_AGENT_PORT ? "muted" : EVENT_COLORS[getEventName(event)] ?? "error");
 
+/** @param {API.Event} event */
+const formatPort = ({ port }) => (port ? `:${port}` : "");
+
 /** @type {Columns<API.Event>} */
 const EVENT_COLUMNS = {
   Time: { getKey: (event) => Date.parse(event.time), render: (event) => formatTime(event.time) },
@@ -76,9 +79,9 @@ const EVENT_COLUMNS = {
     render: (event) => createBadge(formatIdentifier(getEventName(event)) + (event.count > 1 ? ` ×${event.count}` : ""), getEventColor(event)),
   },
   Target: {
-    getKey: (event) => `${event.spacecraft}:${event.port}`,
+    getKey: (event) => event.spacecraft + formatPort(event),
     render: (event) => (event.kind === "restored" ? "all"
-      : createElement("span", { title: event.stream_id ?? "" }, createSpacecraftLink(event.spacecraft), `:${event.port}`)),
+      : createElement("span", { title: event.stream_id ?? "" }, createSpacecraftLink(event.spacecraft), formatPort(event))),
   },
   Engineer: { getKey: (event) => event.engineer },
   "File or bytes": {

@@ -1,7 +1,7 @@
 // The fleet's routes and queues.
-import { pollAPI } from "./api.js";
+import { cluster, pollAPI } from "./api.js";
 
-/** Polls routes and queues separately, because routes stay available without a quorum. Each is undefined while it is unknown. */
+/** Polls routes and queues. Each is undefined while it is unknown. */
 export class Traffic {
   /** @type {Map<string, API.Route[]> | undefined} */
   routes;
@@ -11,7 +11,7 @@ export class Traffic {
   /** @param {AbortSignal} signal @param {(path: "routes" | "queues") => void} handleChange */
   constructor(signal, handleChange) {
     const setRoutes = (/** @type {API.RouteList | undefined} */ list) => {
-      this.routes = list && Map.groupBy(list.routes, (route) => route.spacecraft);
+      this.routes = list && !cluster.lacksLeader ? Map.groupBy(list.routes, (route) => route.spacecraft) : undefined;
       handleChange("routes");
     };
     const setQueues = (/** @type {API.QueueList | undefined} */ list) => {
