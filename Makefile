@@ -61,7 +61,7 @@ guest-kernel:
 test-mutations:
 	go test -count 1 -parallel 4 -timeout 30m -run TestScenariosDetectPlantedBugs $(TEST_FLAGS) ./test -mutations
 
-# The scripts of docs/known-issues.md. They need root, and mostly wait. BUG selects one ID.
+# The scripts of the README's known issues. They need root, and mostly wait. BUG selects one ID.
 BUG ?= .*
 RUN_KNOWN_BUGS = PASSVPN=$(CURDIR)/bin/passvpn go test -C test/knownbugs -count 1 -timeout 0 -run 'TestKnownBugs/^$(BUG)(\#|$$)'
 

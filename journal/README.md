@@ -2,7 +2,7 @@
 
 Each page records one decision: the problem, the options with their numbers, and what failed. A page describes the code of its time, and each number
 below is that page's, under its conditions. [The manual](../README.md#documentation) describes the present, and [performance](../docs/performance.md) has the current figures.
-[bugs](bugs) has one page for each bug that was fixed or attempted: its finder, cause, fix, test and cost. A status there is that of its time, and [known issues](../docs/known-issues.md) lists the bugs that are open now. [Changed tests](changed-tests.md) reviews the tests that those fixes changed.
+[bugs](bugs) has one page for each bug that was fixed or attempted: its finder, cause, fix, test and cost. A status there is that of its time, and [known issues](../README.md#known-issues) lists the bugs that are open now. [Changed tests](changed-tests.md) reviews the tests that those fixes changed.
 
 ## Start here
 

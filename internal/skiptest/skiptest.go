@@ -1,4 +1,4 @@
-// Package skiptest skips a test that the machine cannot run, except in CI, where that is a failure.
+// Package skiptest marks the tests that cannot pass: one that the machine cannot run, except in CI, and one of an open bug.
 package skiptest
 
 import (

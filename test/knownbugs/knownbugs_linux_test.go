@@ -1,7 +1,7 @@
-// Package knownbugs has an expected-failure test for each row of docs/known-issues.md.
+// Package knownbugs has an expected-failure script for each known issue of the README that no Go test can show.
 //
-// A row of cases.tsv has the bug's ID, its set and a command. The set "slow" has the scripts that
-// take minutes or the whole machine. A script runs the executable in $PASSVPN as separate processes,
+// A row of cases.tsv has the bug's ID, its set and a command. The set "slow" has the scripts that take minutes or
+// the whole machine, or depend on timing. A script runs the executable in $PASSVPN as separate processes,
 // and most need root. It exits 1 if the bug shows, 0 if the promise holds, and 2 if its set-up failed.
 // With --control it leaves the trigger out. harness/ has the shared set-up.
 //
@@ -12,6 +12,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -52,27 +53,50 @@ func readCases(t *testing.T) (cases []bugCase) {
 	return cases
 }
 
-func TestKnownIssuesMatchCases(t *testing.T) {
-	var listedIDs, caseIDs []string
-	for _, match := range regexp.MustCompile("(?m)^\\| `([a-z]+-L?\\d+)` \\|").FindAllStringSubmatch(readFile(t, "../../docs/known-issues.md"), -1) {
+// listGoTestIDs returns the bugs that the repository's tests pass to skiptest.ExpectFailure.
+func listGoTestIDs(t *testing.T) (ids []string) {
+	call := regexp.MustCompile(`skiptest\.ExpectFailure\(\w+, "([^"]+)"`)
+	err := filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, "_test.go") {
+			for _, match := range call.FindAllStringSubmatch(readFile(t, path), -1) {
+				ids = append(ids, match[1])
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ids
+}
+
+func TestKnownIssuesMatchTests(t *testing.T) {
+	_, section, _ := strings.Cut(readFile(t, "../../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n### ")
+	var listedIDs []string
+	for _, match := range regexp.MustCompile("(?m)^- `([^`]+)`:").FindAllStringSubmatch(section, -1) {
 		listedIDs = append(listedIDs, match[1])
 	}
+	testedIDs := listGoTestIDs(t)
 	for _, bug := range readCases(t) {
-		if caseIDs = append(caseIDs, bug.id); !slices.Contains(listedIDs, bug.id) {
-			t.Errorf("docs/known-issues.md has no known issue %s", bug.id)
-		}
+		testedIDs = append(testedIDs, bug.id)
 		if _, err := os.Stat(strings.Fields(bug.command)[0]); err != nil {
 			t.Error(err)
 		}
 	}
+	for _, id := range testedIDs {
+		if !slices.Contains(listedIDs, id) {
+			t.Errorf("the README has no known issue %s", id)
+		}
+	}
 	for _, id := range listedIDs {
-		if !slices.Contains(caseIDs, id) {
-			t.Errorf("cases.tsv has no case for the known issue %s", id)
+		if !slices.Contains(testedIDs, id) {
+			t.Errorf("neither cases.tsv nor a call of skiptest.ExpectFailure has the known issue %s", id)
 		}
 	}
 }
 
-// TestKnownBugs prints one result for each script. It fails if a script has no result, but not if one passes, because many triggers depend on timing.
+// TestKnownBugs prints one result for each script. It fails if a script has no result, or if a quick one passes.
 func TestKnownBugs(t *testing.T) {
 	if *selectedSet == "" {
 		t.Skip("make test-known-bugs runs it")
@@ -120,4 +144,7 @@ func runScript(t *testing.T, bug bugCase) {
 	}
 	result := [...]string{"UNEXPECTED PASS", "expected failure"}[exitCode]
 	fmt.Printf("%s\t%s\t%s\t%.0f s\t%.1000s\n", result, bug.id, bug.command, time.Since(startedAt).Seconds(), match[2])
+	if exitCode == 0 && bug.set == "quick" {
+		t.Errorf("%s no longer shows; delete its script and its known issue", bug.id)
+	}
 }
