@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -113,5 +114,16 @@ func TestEqualFilesWithOtherTimesAreObjectsOfTheirOwn(t *testing.T) {
 	}
 	if f.exportAll(); len(f.created) != 3 || len(f.events) != 3 {
 		t.Errorf("the store has created %v with the events %+v, expected 3 of each", f.created, f.events)
+	}
+}
+
+func TestNoKeyRunsThroughAStoredFile(t *testing.T) {
+	f := newExportFixture(t)
+	for _, name := range []string{"day/scene", "day/scene/red/band", "day/preview"} {
+		f.addStream(encodeBatch(generateFile(name, 1)), fleet.InboxPort{}, false)
+		f.exportAll()
+	}
+	if len(f.events) != 3 || path.Dir(f.events[1].Path) != "s3:/imagery/raw/camera" || f.events[2].Path != "s3://imagery/raw/camera/day/preview" {
+		t.Errorf("the events are %+v, expected a short name only for the second file", f.events)
 	}
 }

@@ -31,6 +31,13 @@ func OpenDirectory(localPath string) (Directory, error) {
 // Close closes the directory.
 func (d Directory) Close() { _ = d.root.Close() }
 
+// isMoved reports whether the results of GetLocation are outside the directory.
+func (d Directory) isMoved() bool {
+	opened, openedErr := d.root.Stat(".")
+	named, err := os.Stat(d.root.Name())
+	return errors.Is(err, fs.ErrNotExist) || cmp.Or(openedErr, err) == nil && !os.SameFile(opened, named)
+}
+
 // GetLocation returns the local path of name.
 func (d Directory) GetLocation(name string) string {
 	return filepath.Join(d.root.Name(), LocalizePath(name))
@@ -80,7 +87,13 @@ func markInvalidName(err error) error {
 
 // CreateFile creates name atomically, with the file's modification time. It fails with fs.ErrExist if name exists.
 func (d Directory) CreateFile(_ context.Context, name string, header protocol.Receipt, content io.Reader) error {
-	return markInvalidName(d.writeFile(name, header, content, protocol.RenameExclusively))
+	return markInvalidName(d.writeFile(name, header, content, func(root *os.Root, oldName, newName string) error {
+		err := protocol.RenameExclusively(root, oldName, newName)
+		if _, statErr := root.Lstat(oldName); errors.Is(err, fs.ErrNotExist) && statErr == nil { // exfat-fuse answers so for a character that it cannot store.
+			return fmt.Errorf("%w: %w", fs.ErrInvalid, err)
+		}
+		return err
+	}))
 }
 
 func (d Directory) writeFile(name string, header protocol.Receipt, content io.Reader, rename func(root *os.Root, oldName, newName string) error) error {

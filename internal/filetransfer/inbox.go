@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path"
@@ -20,11 +19,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-const (
-	inboxPageSize = 50_000
-	// receivedDirectory has an empty file for each stream that was copied to a destination and left in the inbox.
-	receivedDirectory = "received"
-)
+// receivedDirectory has an empty file for each stream that was copied to a destination and left in the inbox.
+const receivedDirectory = "received"
 
 // ReceiveOptions describes a Receiver.
 type ReceiveOptions struct {
@@ -104,32 +100,31 @@ func (r *Receiver) hasMarker(id string) bool {
 
 // ReceiveFiles stores the complete files. Files is nil if the inbox cannot be listed.
 func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
-	list, err := r.client.api.ListStreams(ctx, client.StreamFilter{
-		Target: r.options.Target, DeviceID: uint32(fleet.InboxDevice), IsPending: true, IncludesAll: true, Limit: inboxPageSize,
-	})
-	if err != nil || list.IsTruncated {
-		return ReceiveResult{}, cmp.Or(err, fmt.Errorf("the inbox has more than %d streams; collect from one spacecraft at a time with --target", inboxPageSize))
+	listed, err := listInbox(ctx, r.client.api, r.options.Target, r.options.Lane)
+	if err != nil {
+		return ReceiveResult{}, err
 	}
 	r.result = ReceiveResult{Files: []inbox.StoredFile{}}
+	if err := r.reopenDestination(ctx); err != nil {
+		return r.result, err
+	}
 	if _, err := r.mover.LoadMovedParts(ctx); err != nil {
 		return r.result, err
 	}
 	var streams []inbox.Stream
 	arriving := map[string]string{}
-	list.Streams = slices.DeleteFunc(list.Streams, func(stream api.Stream) bool { return !r.options.Lane.Contains(stream.DevicePort) })
-	slices.Reverse(list.Streams)
-	for _, stream := range inbox.PutBulkLast(list.Streams, func(stream api.Stream) bool { return stream.Priority == fleet.PriorityBulk.String() }) {
-		if !stream.IsReplyComplete {
+	for _, stream := range inbox.PutBulkLast(listed, func(stream listedStream) bool { return stream.isBulk }) {
+		if !stream.isComplete {
 			arriving[stream.Payload] = stream.ID
 		}
 		switch {
-		case stream.ReplySavedBytes == 0:
-		case !stream.IsReplyComplete:
+		case stream.Bytes == 0:
+		case !stream.isComplete:
 			r.result.IncompleteCount++
 		case r.wasReceived(stream.ID):
-			r.result.KeptBytes += stream.ReplySavedBytes
+			r.result.KeptBytes += stream.Bytes
 		default:
-			streams = append(streams, inbox.Stream{ID: stream.ID, Payload: stream.Payload, Bytes: stream.ReplySavedBytes})
+			streams = append(streams, stream.Stream)
 		}
 	}
 	incompleteCount, err := r.collector.CollectStreams(ctx, r.mover.AddMovedParts(streams))
@@ -143,6 +138,27 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 		}
 	}
 	return r.result, cmp.Or(ctx.Err(), err)
+}
+
+// reopenDestination follows the path of a Directory that has been renamed or removed. The part store follows once it has no part of an incomplete file.
+func (r *Receiver) reopenDestination(ctx context.Context) (err error) {
+	destination, isLocal := r.options.Destination.(Directory)
+	if !isLocal {
+		return nil
+	}
+	if destination.isMoved() {
+		// The other lane may still use the earlier root, which is closed when it is garbage collected.
+		if destination, err = OpenDirectory(destination.root.Name()); err != nil {
+			return err
+		}
+		r.options.Destination, r.collector.Destination = destination, destination
+	}
+	if parts := r.openPartStore(); r.mover.Store != parts {
+		if _, err = r.mover.LoadMovedParts(ctx); r.mover.IsStoreFinished() {
+			r.mover.Store = parts
+		}
+	}
+	return err
 }
 
 // wasReceived ignores the markers before a removal, because the destination may have lost the file since.

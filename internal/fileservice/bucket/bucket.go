@@ -59,6 +59,8 @@ type Bucket struct {
 	// isSinglePart says that a file of any size is sent in one request, because the store's multipart uploads take no precondition.
 	isSinglePart  bool
 	isCopyRefused *atomic.Bool
+	// hasFlatKeys says that the store is known to keep a key beside those that it is a prefix of.
+	hasFlatKeys bool
 	// isUnbuffered is set by OmitBuffers.
 	isUnbuffered bool
 }
@@ -101,7 +103,10 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
 		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: roundTripper, MaxRetries: maxAttemptCount,
 	})
-	return &Bucket{Logger: slog.Default(), client: client, transport: transport, name: name, prefix: prefix, isSinglePart: isGoogle, isCopyRefused: new(atomic.Bool)}, err
+	return &Bucket{
+		Logger: slog.Default(), client: client, transport: transport, name: name, prefix: prefix,
+		isSinglePart: isGoogle, hasFlatKeys: isGoogle || s3utils.IsAmazonEndpoint(*endpoint), isCopyRefused: new(atomic.Bool),
+	}, err
 }
 
 // limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
@@ -186,11 +191,25 @@ func (b *Bucket) FindDigest(ctx context.Context, name string) (digest protocol.D
 	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:
-		return digest, false, nil
+		return digest, false, b.wrapError(name, b.checkAncestors(ctx, name))
 	case http.StatusBadRequest: // The response to HEAD has no error code.
 		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
 	}
 	decoded, _ := hex.DecodeString(info.UserMetadata[digestKey]) // Another program's object has none.
 	copy(digest[:], decoded)
 	return digest, err == nil, b.wrapError(name, err)
+}
+
+// checkAncestors fails with fs.ErrInvalid if name runs through a stored file, below the payload's directory.
+// SeaweedFS would turn that file into a directory, and remove it with its last entry. MinIO would omit name from listings.
+func (b *Bucket) checkAncestors(ctx context.Context, name string) error {
+	for name = path.Dir(name); !b.hasFlatKeys && strings.Contains(name, "/"); name = path.Dir(name) {
+		info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
+		if status := minio.ToErrorResponse(err).StatusCode; err != nil && status != http.StatusNotFound && status != http.StatusBadRequest {
+			return err
+		} else if info.UserMetadata[digestKey] != "" {
+			return fmt.Errorf("%w: %s is a file", fs.ErrInvalid, name)
+		}
+	}
+	return nil
 }

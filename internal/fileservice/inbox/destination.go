@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -88,10 +89,13 @@ func retryAfterNameConflict(store func() error) (err error) {
 	return err
 }
 
+// unportablePattern matches what exFAT, NTFS or an object store does not take in a name.
+var unportablePattern = regexp.MustCompile(`[\x00-\x1f"*:<>?\\|]|[. ]$`)
+
 // listCandidateNames returns PAYLOAD/PATH, that name with the start of the file's digest, and with its modification time too.
 // Then follow the last two for a short name directly in PAYLOAD.
 func listCandidateNames(payload string, header protocol.Receipt) []string {
-	baseName := []rune(strings.ReplaceAll(path.Base(header.Path), `\`, "_"))
+	baseName := []rune(unportablePattern.ReplaceAllString(path.Base(header.Path), "_"))
 	shortName := protocol.HashNames(header.Path)[:8] + "-" + string(baseName[max(len(baseName)-maxFallbackRunes, 0):])
 	names := []string{path.Join(payload, header.Path)}
 	for _, name := range []string{header.Path, shortName} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -96,6 +97,15 @@ func TestStreamIsStoredWhileItsExportHangs(t *testing.T) {
 func TestExpeditedStreamIsStoredAtOnce(t *testing.T) {
 	startExport(t, fleet.PriorityExpedited).requireState(t, exportChunkBytes, exportChunkBytes)
 	startExportAtPort(t, fleet.PriorityBulk, fleet.InboxPort{Priority: fleet.PriorityExpedited}.Encode()).requireState(t, exportChunkBytes, exportChunkBytes)
+}
+
+func TestBytesThatWaitForABucketCountTowardsTheirPriority(t *testing.T) {
+	f := startExport(t, fleet.PriorityBulk)
+	f.leader.Spacecraft.DownlinkLimitBytes = 3 * (exportChunkBytes + 1000) // The spacecraft has three customers.
+	f.leader.receiver.Pressure.UpdatePressure()
+	if class := f.leader.receiver.Pressure.GetStorageClass(1, 1, true); class != admission.StorageNone {
+		t.Errorf("the storage class is %d, expected a bulk stream to leave the rest of the share to the other priorities", class)
+	}
 }
 
 func TestFormerLeaderConfirmsNoExport(t *testing.T) {

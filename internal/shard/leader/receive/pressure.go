@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -26,8 +27,8 @@ const (
 	minPausedBacklogBytes = 256 << 10
 	// On a saturated network a pause takes seconds to act, so beyond this overdraft the frames of paused streams are dropped.
 	MaxOverdraftBytes = 16 << 20
-	// maxFinishingBytes is how far the stream of findFinishingStream may exceed the share. It holds the file agent's largest stream.
-	maxFinishingBytes = 17 << 20
+	// maxFinishingBytes is how far the streams of findFinishingStream may exceed the share. It holds the file agent's largest stream of each priority.
+	maxFinishingBytes = 3 * maxExportBytes
 )
 
 // Backpressure decides which of the peer's streams are paused.
@@ -133,7 +134,9 @@ func (p *Backpressure) observeStream(number uint64, stream *custody.Stream) {
 func (p *Backpressure) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass {
 	pressure := p.byCustomer[customer]
 	if p.shareBytes > 0 {
-		pressure.pausedInboxCount = max(pressure.pausedInboxCount, countFullPriorities(p.shareBytes, p.countHeldBytes(customer)))
+		// The bytes that wait for a bucket are stored if it fails.
+		heldBytes := p.countHeldBytes(customer) + p.receiver.exports.memory.CountHeldBytes(customer)
+		pressure.pausedInboxCount = max(pressure.pausedInboxCount, countFullPriorities(p.shareBytes, heldBytes))
 	}
 	if !pressure.pausesInbox(fleet.PriorityBulk) && pressure.storage == admission.PressureNone {
 		return admission.StorageDefault
@@ -180,27 +183,35 @@ func (p *Backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) b
 }
 
 // findFinishingStream returns the number of the inbox stream that continues during a pause, or 0. Only a complete stream can be freed,
-// so a pause that incomplete streams cause by themselves would never end. The longest one then continues, unless it alone causes the pause.
+// so a pause that incomplete streams cause by themselves would never end.
 func (p *Backpressure) findFinishingStream(customer fleet.CustomerID, usage *admission.Usage) uint64 {
 	if usage.InboundBytes >= p.shareBytes+maxFinishingBytes || p.countReceivableDiskBytes(customer) == 0 {
 		return 0
 	}
-	var longest *custody.Stream
+	return selectFinishingStream(p.shareBytes, p.Queue.ListStreams(func(stream *custody.Stream) bool {
+		return stream.Spec.Customer == customer && stream.Device == fleet.InboxDevice && stream.In.IsReceiving()
+	}))
+}
+
+// selectFinishingStream considers the streams that the incomplete ones pause, unless one does so alone, and of which the spacecraft has bytes.
+// The highest priority goes first, because its bytes on board keep the payload from writing the rest of a lower one. Then the longest does.
+func selectFinishingStream(shareBytes int64, incomplete []*custody.Stream) uint64 {
 	var incompleteBytes int64
-	for _, stream := range p.Queue.ListStreams(func(stream *custody.Stream) bool {
-		return stream.Spec.Customer == customer && stream.Device == fleet.InboxDevice && stream.In.IsReceiving() && stream.In.CountHeldBytes() > 0
-	}) {
-		if incompleteBytes += int64(stream.In.CountHeldBytes()); longest == nil || stream.In.CountHeldBytes() > longest.In.CountHeldBytes() {
-			longest = stream
+	for _, stream := range incomplete {
+		incompleteBytes += int64(stream.In.CountHeldBytes())
+	}
+	var selected *custody.Stream
+	for _, stream := range incomplete {
+		limitBytes, heldBytes := admission.LimitInboxUsage(shareBytes, stream.Spec.Priority), stream.In.CountHeldBytes()
+		if incompleteBytes >= limitBytes && int64(heldBytes) < limitBytes && stream.In.PeerSaved > stream.In.Saved &&
+			(selected == nil || cmp.Or(cmp.Compare(stream.Spec.Priority, selected.Spec.Priority), cmp.Compare(heldBytes, selected.In.CountHeldBytes())) > 0) {
+			selected = stream
 		}
 	}
-	if longest == nil {
+	if selected == nil {
 		return 0
 	}
-	if limitBytes := admission.LimitInboxUsage(p.shareBytes, longest.Spec.Priority); incompleteBytes < limitBytes || int64(longest.In.CountHeldBytes()) >= limitBytes {
-		return 0
-	}
-	return longest.ID.Number
+	return selected.ID.Number
 }
 
 // hasReaderReserve keeps half of the overdraft for small streams, because any number of long ones can have a reader that frees nothing.
