@@ -343,8 +343,16 @@ func TestPartIsNotRepeatedWhileTheSpacecraftNamesNoStream(t *testing.T) {
 		g := newSimulatedGround(t)
 		g.update(func() { g.isInContact, g.isUDPCut = true, true })
 		digest := g.writeFile("outbox/scene", "", partBytes+1)
-		if g.runFor(30 * time.Second); !g.isInOutbox("outbox/scene") || g.countCopies(digest) != 2 {
+		if g.runFor(3 * keyRetryDelay); !g.isInOutbox("outbox/scene") || g.countCopies(digest) != 2 {
 			t.Errorf("the file has %d streams, expected 2 and no removal", g.countCopies(digest))
+		}
+		g.update(func() {
+			if g.isUDPCut = false; len(g.streams) > 15 {
+				t.Errorf("the agent has opened %d streams, expected few besides its reports", len(g.streams))
+			}
+		})
+		if g.runFor(2 * keyRetryDelay); g.isInOutbox("outbox/scene") {
+			t.Error("the file stays although the spacecraft names streams again")
 		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	partBytes        = 16 << 20
 	copyBufferBytes  = 128 << 10
 	inboxRedialDelay = time.Second
+	// keyRetryDelay follows errNoStreamKey, because each attempt hashes a file, and leaves an empty stream on board.
+	keyRetryDelay = time.Minute
 	// endedLifetime is the protocol.OutboxHeader.Lifetime of an overdue file, because 0 means none.
 	endedLifetime = time.Nanosecond
 )
@@ -74,6 +76,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			}
 			if stream.requiresKey && key.Number == 0 {
 				err = errNoStreamKey
+				o.keyFailedAt.Store(new(time.Now()))
 			} else {
 				err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
 			}
@@ -276,6 +279,10 @@ func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt,
 			}))
 			return
 		}
+	}
+	if failedAt := t.keyFailedAt.Load(); stream.requiresKey && failedAt != nil && time.Since(*failedAt) < keyRetryDelay {
+		_ = t.addWriteError(errNoStreamKey)
+		return
 	}
 	stream.listContents = func() []sentContent { return []sentContent{{content, header.Digest}} }
 	if header.OutboxHeader, stream.port = t.buildHeader(t.file); header.Lifetime == endedLifetime {

@@ -144,7 +144,11 @@ func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() 
 		confirmedAt := o.latestScan.Load().time
 		if err != nil && ctx.Err() == nil {
 			o.Logger.Warn("outbox files are not confirmed", "first_path", files[0].name, "file_count", len(files), "error", err)
-			_ = sleep.For(ctx, outboxRetryDelay)
+			delay := outboxRetryDelay
+			if errors.Is(err, errNoStreamKey) {
+				delay = keyRetryDelay
+			}
+			_ = sleep.For(ctx, delay)
 		}
 		for _, file := range files {
 			file.mutex.Lock()
