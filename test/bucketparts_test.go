@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -89,7 +90,12 @@ func TestCopiedPartsCompleteAFileWhoseOtherPartsHaveLeftTheInbox(t *testing.T) {
 		f.waitForEvent(name, func(event api.Event) bool { return event.Kind == "stored" && strings.HasSuffix(event.Path, name) })
 	}
 	// The first parts move in a gap, so that the file cannot complete before the bucket changes.
-	writeFile(t, outbox, "first.raw", files["first.raw"])
+	firstPath := writeFile(t, outbox, "first.raw", files["first.raw"])
+	waitUntil(f.ctx, t, "the agent has written all eight parts", func() bool {
+		records, _ := filepath.Glob(filepath.Join(outbox, "..", ".passvpn", "partial", "stream-*"))
+		return len(records) == 8
+	})
+	requireSuccess(t, os.Remove(firstPath)) // The agent would send the parts of the previous bucket again.
 	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, 10*fastBPS))
 	waitUntil(f.ctx, t, "the inbox is paused", func() bool {
 		list, _ := f.operator.ListStreams(f.ctx, client.StreamFilter{})
