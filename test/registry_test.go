@@ -173,7 +173,7 @@ func TestImagePushedInAGapArrivesThroughGatewayKills(t *testing.T) {
 	registry.RequireNode("detector", "7", image)
 }
 
-func TestTagOutlastsAnOverrideAndItsJobARestore(t *testing.T) {
+func TestImageOutlastsAnOverrideAndItsJobARestore(t *testing.T) {
 	t.Parallel()
 	d, content := startDeployment(t, 0), make([]byte, 300_000)
 	_, _ = rand.Read(content)
@@ -190,6 +190,10 @@ func TestTagOutlastsAnOverrideAndItsJobARestore(t *testing.T) {
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
 	d.waitForJobState(job.ID, api.JobFailed)
 	registry, _ = d.connectToRegistry()
+	registry.RequireNode("detector", "", image)
+	registry.RequireStatus(registry.SendRequest("GET", "/v2/detector/manifests/7", nil), http.StatusNotFound, "MANIFEST_UNKNOWN") // The override may have lost a later push of the tag.
+	requireText(t, d.runCLI(d.manifest.EngineerProfile, 1, nil, "push", "registry://detector:7", "sat-002:detector").stderr.String(), "moved the tag back")
+	registry.PushNode("detector", "7", image)
 	registry.RequireNode("detector", "7", image)
 
 	d.startNodes("gateway", "gateway-1")

@@ -41,7 +41,7 @@ func (s *Store) collectStore(ctx context.Context, customer fleet.CustomerID) err
 	usage, err := s.config.Shards.QueryBlobs(ctx, blobtable.Query{Customer: customer})
 	if err != nil {
 		return err
-	} else if usage.FreeBytes < usage.UsedBytes {
+	} else if usage.FreeBytes < usage.UsedBytes && usage.UsedBytes+usage.FreeBytes < usage.QuotaBytes { // The disks are short, and other customers need them.
 		return s.CollectGarbage(ctx, customer, s.config.Timing.ShortIdleTime)
 	}
 	return s.CollectGarbage(ctx, customer, s.config.Timing.IdleTime)

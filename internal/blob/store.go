@@ -52,7 +52,7 @@ type Pin = blobtable.Pin
 // Timing has the intervals of collection. The zero value selects the defaults.
 type Timing struct {
 	// IdleTime is how long an unpinned blob or an upload stays after its last use. ShortIdleTime
-	// replaces it in a store that is over half full, and must far exceed the difference between two gateways' clocks.
+	// replaces it after a refusal, and in a store that has more than the disks have free. It must far exceed the difference between two gateways' clocks.
 	IdleTime, ShortIdleTime time.Duration
 	CollectionInterval      time.Duration
 }
@@ -191,4 +191,10 @@ func (s *Store) GetPin(ctx context.Context, customer fleet.CustomerID, name stri
 func (s *Store) GetUsage(ctx context.Context, customer fleet.CustomerID) (usedBytes, quotaBytes uint64, err error) {
 	answer, err := s.config.Shards.QueryBlobs(ctx, blobtable.Query{Customer: customer})
 	return answer.UsedBytes, answer.QuotaBytes, err
+}
+
+// GetRewindTime returns the time of the latest recovery override of a customer's store, which may have lost changes of pins, or 0.
+func (s *Store) GetRewindTime(ctx context.Context, customer fleet.CustomerID) (fleet.Time, error) {
+	answer, err := s.config.Shards.QueryBlobs(ctx, blobtable.Query{Customer: customer})
+	return answer.RewoundAt, err
 }

@@ -283,3 +283,13 @@ func TestStreamFailsIfItsBlobIsLost(t *testing.T) {
 		t.Errorf("the stream is %s (%s), expected it to fail with data_lost", info.State, info.Reason)
 	}
 }
+
+func TestStoreThatIsOverHalfFullKeepsARecentBlob(t *testing.T) {
+	f := startFixture(t)
+	digest := f.putContent(1, generateContent(testQuotaBytes*3/4, 1))
+	eager := Start(t.Context(), Config{Shards: f, GetRegistry: f.Registry.Load, Clock: f.Cluster, Timing: Timing{time.Hour, time.Nanosecond, time.Hour}})
+	time.Sleep(2 * time.Millisecond)
+	if err := eager.collectStore(t.Context(), 1); err != nil || !f.hasBlob(1, digest) {
+		t.Errorf("the collection gave %v, expected it to keep the blob until space is needed", err)
+	}
+}

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"context"
+	"slices"
 
 	"cuelabs.dev/go/oci/ociregistry"
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -26,18 +27,35 @@ func ResolveImage(ctx context.Context, store *blob.Store, customer fleet.Custome
 	if image.Root, err = (Repository{store, customer, name.Repository}).FindManifest(ctx, name.Tag, name.Digest); err != nil {
 		return image, 0, err
 	}
+	image.Name, image.Name.Digest = name, image.Root.Digest
 	selection, err := image.SelectBlobs(ctx, store, customer, "")
-	image.Name, image.Name.Digest, image.DefaultPlatform = name, image.Root.Digest, selection.Platform
+	image.DefaultPlatform = selection.Platform
 	return image, selection.CountBytes(), replaceNotFound(err, ociregistry.ErrManifestUnknown)
 }
 
 // SelectBlobs is layout.SelectBlobs in a customer's store.
 func (i Image) SelectBlobs(ctx context.Context, store *blob.Store, customer fleet.CustomerID, platform string) (layout.Selection, error) {
-	return layout.SelectBlobs(i.Root.GetDescriptor(), platform, func(descriptor ocispec.Descriptor) (*manifest.Manifest, error) {
-		digest, err := manifest.ParseDigest(descriptor.Digest)
-		if err != nil {
-			return nil, err
-		}
-		return ReadManifest(ctx, store, customer, Entry{Digest: digest, MediaType: descriptor.MediaType})
-	})
+	return layout.SelectBlobs(i.Root.GetDescriptor(), platform, imageSource{ctx, Repository{store, customer, i.Name.Repository}})
+}
+
+// imageSource is the layout.Source of one call.
+type imageSource struct {
+	ctx context.Context
+	Repository
+}
+
+func (s imageSource) ReadManifest(descriptor ocispec.Descriptor) (*manifest.Manifest, error) {
+	digest, err := manifest.ParseDigest(descriptor.Digest)
+	if err != nil {
+		return nil, err
+	}
+	return ReadManifest(s.ctx, s.Store, s.Customer, Entry{Digest: digest, MediaType: descriptor.MediaType})
+}
+
+// HasForeignLayer asks the manifest's pin, because the store may have the layer only for a repository that the image's sender may not read.
+func (s imageSource) HasForeignLayer(parent, layer ocispec.Descriptor) (bool, error) {
+	parentDigest, _ := manifest.ParseDigest(parent.Digest) // Parse has checked both.
+	layerDigest, _ := manifest.ParseDigest(layer.Digest)
+	pin, err := s.Store.GetPin(s.ctx, s.Customer, s.getPinName(referencesPrefix, parentDigest))
+	return slices.Contains(pin.Digests, layerDigest), err
 }

@@ -51,6 +51,16 @@ type Entry struct {
 	MediaType string `cbor:",omitempty"`
 }
 
+// pinValue is the stored form of an Entry.
+type pinValue struct {
+	Entry
+	// RewoundAt, in a tag, is the store's latest recovery override when the tag was set.
+	RewoundAt fleet.Time `cbor:",omitempty"`
+}
+
+// ErrTagRewound reports a tag that may not name its last acknowledged image. It is an ociregistry.ErrManifestUnknown, so that a client pushes it again.
+var ErrTagRewound = fmt.Errorf("%w: a recovery override may have moved the tag back; push it again, or name a digest", ociregistry.ErrManifestUnknown)
+
 // GetDescriptor returns the entry as the specification describes content.
 func (e Entry) GetDescriptor() ocispec.Descriptor {
 	return ocispec.Descriptor{MediaType: cmp.Or(e.MediaType, "application/octet-stream"), Digest: manifest.FormatDigest(e.Digest), Size: e.Bytes}
@@ -77,7 +87,7 @@ func replaceNotFound(err, replacement error) error {
 	return err
 }
 
-func (r Repository) loadEntry(ctx context.Context, pinName string, notFoundErr error) (entry Entry, _ error) {
+func (r Repository) loadEntry(ctx context.Context, pinName string, notFoundErr error) (entry pinValue, _ error) {
 	pin, err := r.Store.GetPin(ctx, r.Customer, pinName)
 	if err == nil {
 		_, err = wire.DecodeStored(pin.Value, &entry)
@@ -101,7 +111,7 @@ func (r Repository) FindBlob(ctx context.Context, digest fleet.Digest) (Entry, e
 	if err == nil {
 		err = r.Store.TouchBlobs(ctx, r.Customer, digest)
 	}
-	return entry, replaceNotFound(err, ociregistry.ErrBlobUnknown)
+	return entry.Entry, replaceNotFound(err, ociregistry.ErrBlobUnknown)
 }
 
 // FindManifest uses tag only if digest is zero. It touches the manifest, which also keeps what that lists.
@@ -111,10 +121,24 @@ func (r Repository) FindManifest(ctx context.Context, tag string, digest fleet.D
 		pinName = r.getTagName(tag)
 	}
 	entry, err := r.loadEntry(ctx, pinName, ociregistry.ErrManifestUnknown)
+	if err == nil && digest.IsZero() {
+		var rewoundAt fleet.Time
+		if rewoundAt, err = r.Store.GetRewindTime(ctx, r.Customer); entry.RewoundAt < rewoundAt {
+			return Entry{}, fmt.Errorf("%w; it has %s", ErrTagRewound, manifest.FormatDigest(entry.Digest))
+		}
+	}
 	if err == nil {
 		err = r.Store.TouchBlobs(ctx, r.Customer, entry.Digest)
 	}
-	return entry, replaceNotFound(err, ociregistry.ErrManifestUnknown)
+	return entry.Entry, replaceNotFound(err, ociregistry.ErrManifestUnknown)
+}
+
+func (r Repository) saveTag(ctx context.Context, tag string, entry Entry) error {
+	rewoundAt, err := r.Store.GetRewindTime(ctx, r.Customer)
+	if err != nil {
+		return err
+	}
+	return r.Store.SetPin(ctx, blob.Pin{Customer: r.Customer, Name: r.getTagName(tag), Digests: []fleet.Digest{entry.Digest}, Value: wire.Encode(pinValue{entry, rewoundAt})})
 }
 
 // ReadManifest parses a manifest of a customer's store. It fails with blob.ErrNotFound if that is absent.
@@ -153,7 +177,7 @@ func (r Repository) PutManifest(ctx context.Context, tag string, content []byte,
 		err = r.saveEntry(ctx, blob.Pin{Name: name, Parent: subject}, entry)
 	}
 	if err == nil && tag != "" {
-		err = r.saveEntry(ctx, blob.Pin{Name: r.getTagName(tag)}, entry)
+		err = r.saveTag(ctx, tag, entry)
 	}
 	return entry, replaceNotFound(err, ociregistry.ErrManifestBlobUnknown)
 }
@@ -218,7 +242,7 @@ func (r Repository) DeleteManifest(ctx context.Context, digest fleet.Digest) err
 			names = append(names, pin.Name)
 		}
 	}
-	if parsed, err := ReadManifest(ctx, r.Store, r.Customer, entry); replaceNotFound(err, nil) != nil {
+	if parsed, err := ReadManifest(ctx, r.Store, r.Customer, entry.Entry); replaceNotFound(err, nil) != nil {
 		return err
 	} else if parsed != nil && parsed.Subject != nil {
 		_, name := r.getReferrerName(parsed, digest)

@@ -26,12 +26,15 @@ type Answer struct {
 	HashState []byte `cbor:",omitempty"`
 	Pins      []Pin  `cbor:",omitempty"`
 	Garbage   Garbage
+	// RewoundAt is the time of the latest recovery override, or 0.
+	RewoundAt fleet.Time `cbor:",omitempty"`
 	// These are set by the leader. FreeBytes is what the quota and the disks leave.
 	UsedBytes, QuotaBytes, FreeBytes uint64
 }
 
 // AnswerQuery takes time in proportion to the customer's store if query has IdleSince.
 func (v View) AnswerQuery(query Query) (answer Answer) {
+	answer.RewoundAt = v.rewoundAt
 	if blob := v.GetBlob(query.Customer, query.Digest); blob != nil {
 		answer.IsFound, answer.Bytes = true, blob.Chunks.CountBytes()
 	} else if upload := v.getUpload(query.Customer, query.UploadID); upload != nil {

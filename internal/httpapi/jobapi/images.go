@@ -33,7 +33,9 @@ func resolveImage(r *call.Request, text string) (oci.Image, int64, error) {
 		return oci.Image{}, 0, err
 	}
 	image, byteCount, err := oci.ResolveImage(r.Context, r.Blobs, r.Account.Customer, name)
-	if errors.Is(err, ociregistry.ErrManifestUnknown) {
+	if errors.Is(err, oci.ErrTagRewound) {
+		err = call.NewError(api.CodeNotFound, "%s: %v", name, err)
+	} else if errors.Is(err, ociregistry.ErrManifestUnknown) {
 		err = call.NewError(api.CodeNotFound, "the registry has no image %s; `passvpn registry info` shows where to push it", name)
 	} else if errors.Is(err, layout.ErrUnsupported) {
 		err = call.NewError(api.CodeInvalidRequest, "%s: %v", name, err)

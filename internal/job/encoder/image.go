@@ -41,10 +41,13 @@ type ArchiveRequest struct {
 	Image      oci.Image
 	Platform   string `cbor:",omitempty"`
 	IsVerbatim bool   `cbor:",omitempty"`
+	// SelectionVersion is set by PackImage. It keeps the store from answering with an archive of release 0.4, which may lack blobs.
+	SelectionVersion int `cbor:",omitempty"`
 }
 
 // PackImage fails with blob.ErrNotFound if the store lacks a part of the image. The caller must pin and touch the result.
 func (e *Encoder) PackImage(ctx context.Context, customer fleet.CustomerID, request ArchiveRequest) (content Content, _ error) {
+	request.SelectionVersion = 1
 	derived, err := e.Store.Derive(ctx, customer, blob.Derivation{Kind: archiveKind, Inputs: []fleet.Digest{request.Image.Root.Digest}, Parameters: wire.Encode(request)})
 	if err == nil {
 		_, err = wire.DecodeStored(derived.Value, &content)

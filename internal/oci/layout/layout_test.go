@@ -27,11 +27,23 @@ func listNodes(node ocitest.Node) []ocitest.Node {
 	return nodes
 }
 
+// nodeSource has each layer whose Content is not nil.
+type nodeSource []ocitest.Node
+
+func (s nodeSource) findContent(descriptor ocispec.Descriptor) []byte {
+	return s[slices.IndexFunc(s, func(node ocitest.Node) bool { return node.Digest == descriptor.Digest })].Content
+}
+
+func (s nodeSource) ReadManifest(descriptor ocispec.Descriptor) (*manifest.Manifest, error) {
+	return manifest.Parse(s.findContent(descriptor), descriptor.MediaType)
+}
+
+func (s nodeSource) HasForeignLayer(_, layer ocispec.Descriptor) (bool, error) {
+	return s.findContent(layer) != nil, nil
+}
+
 func selectNodes(root ocitest.Node, platform string) (Selection, error) {
-	nodes := listNodes(root)
-	return SelectBlobs(root.Descriptor, platform, func(descriptor ocispec.Descriptor) (*manifest.Manifest, error) {
-		return manifest.Parse(nodes[slices.IndexFunc(nodes, func(node ocitest.Node) bool { return node.Digest == descriptor.Digest })].Content, descriptor.MediaType)
-	})
+	return SelectBlobs(root.Descriptor, platform, nodeSource(listNodes(root)))
 }
 
 func packNode(t testing.TB, name string, root ocitest.Node, platform string) []byte {
@@ -176,4 +188,43 @@ func unpackArchive(root *os.Root, archiveName, directory string) error {
 		return protocol.WriteAtomically(root, ".", name, 0o644, write)
 	})
 	return err
+}
+
+func TestSelectionHasAllThatAClientOfItsPlatformPulls(t *testing.T) {
+	stored, absent := ocitest.NewLayer([]byte("stored")), ocitest.NewLayer([]byte("absent"))
+	stored.URLs, absent.URLs, absent.Content = []string{"https://example.com/1"}, []string{"https://example.com/2"}, nil
+	gzipImage, zstdImage, otherImage := ocitest.NewImage("amd64", stored, absent), ocitest.NewImage("amd64", ocitest.NewLayer([]byte("zstd"))), ocitest.NewImage("arm64")
+	newAttestation := func(subject ocitest.Node) ocitest.Node {
+		attestation := ocitest.NewImage("unknown", ocitest.NewBlob("application/vnd.in-toto+json", []byte(subject.Digest)))
+		attestation.Annotations = map[string]string{"vnd.docker.reference.digest": subject.Digest.String()}
+		return attestation
+	}
+	attestation, otherAttestation := newAttestation(gzipImage), newAttestation(otherImage)
+	selection, err := selectNodes(ocitest.NewIndex(gzipImage, otherImage, zstdImage, attestation, otherAttestation), "linux/amd64")
+	for index, node := range []ocitest.Node{gzipImage, stored, zstdImage, attestation, absent, otherImage, otherAttestation} {
+		if isSelected := slices.ContainsFunc(selection.Blobs, func(blob ocispec.Descriptor) bool { return blob.Digest == node.Digest }); err != nil || isSelected != (index < 4) {
+			t.Errorf("node %d has isSelected %t, with error %v", index, isSelected, err)
+		}
+	}
+}
+
+func TestAlteredCopyDoesNotHideAnIntactBlob(t *testing.T) {
+	root, layer := openRoot(t), ocitest.NewLayer(ocitest.GenerateText(1, 1000))
+	image := ocitest.NewImage("amd64", layer)
+	var layouts []Installed
+	for _, directory := range []string{"copy", "original"} {
+		if err := unpackBytes(root, packNode(t, "detector:7", image, ""), directory); err != nil {
+			t.Fatal(err)
+		}
+		installed, _ := FindInstalled(root, directory)
+		layouts = append(layouts, installed)
+	}
+	server := httptest.NewServer(NewHandler(root, func() []Installed { return layouts }))
+	defer server.Close()
+	client := ocitest.Client{T: t, Client: server.Client(), URL: server.URL}
+	client.RequireNode("detector", "7", image)
+	if err := errors.Join(root.WriteFile("altered", make([]byte, layer.Size), 0o600), root.Rename("altered", "copy/"+GetBlobName(layer.Descriptor))); err != nil {
+		t.Fatal(err)
+	}
+	client.RequireNode("detector", "7", image)
 }

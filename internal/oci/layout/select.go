@@ -18,6 +18,8 @@ const (
 	// MaxIndexDepth limits indexes that list indexes.
 	MaxIndexDepth = 4
 	maxBlobCount  = 4096
+	// attestationSubjectAnnotation has the digest of the image that an attestation describes. Docker pulls both.
+	attestationSubjectAnnotation = "vnd.docker.reference.digest"
 	// likeliestPlatform is assumed for a payload that has not yet reported its own.
 	likeliestPlatform = "linux/amd64"
 )
@@ -35,7 +37,7 @@ func formatPlatform(platform ocispec.Platform) string {
 	return platforms.Format(platforms.Normalize(platform))
 }
 
-// Selection is an image without the other platforms, and without foreign layers.
+// Selection is an image without the other platforms, and without the foreign layers that the registry lacks.
 type Selection struct {
 	// Blobs has each manifest after what it lists, so the root is the last.
 	Blobs []ocispec.Descriptor
@@ -51,17 +53,24 @@ func (s Selection) CountBytes() (byteCount int64) {
 	return byteCount
 }
 
+// Source reads an image.
+type Source interface {
+	ReadManifest(ocispec.Descriptor) (*manifest.Manifest, error)
+	// HasForeignLayer reports whether the registry keeps layer for the manifest parent.
+	HasForeignLayer(parent, layer ocispec.Descriptor) (bool, error)
+}
+
 type selector struct {
 	Selection
+	Source
 	requestedPlatform string
-	readManifest      func(ocispec.Descriptor) (*manifest.Manifest, error)
 	isVisited         map[string]bool
 }
 
-// SelectBlobs takes the best image for platform from each index, and the entries that have no platform.
+// SelectBlobs takes from each index all that a client on platform may pull: every image of the best platform, their attestations, and the entries that have no platform.
 // If platform is empty, it assumes one that the first index has.
-func SelectBlobs(root ocispec.Descriptor, platform string, readManifest func(ocispec.Descriptor) (*manifest.Manifest, error)) (Selection, error) {
-	s := &selector{requestedPlatform: platform, readManifest: readManifest, isVisited: map[string]bool{}}
+func SelectBlobs(root ocispec.Descriptor, platform string, source Source) (Selection, error) {
+	s := &selector{requestedPlatform: platform, Source: source, isVisited: map[string]bool{}}
 	err := s.addManifest(root, 0)
 	return s.Selection, err
 }
@@ -77,7 +86,7 @@ func (s *selector) addManifest(descriptor ocispec.Descriptor, depth int) error {
 	if depth > MaxIndexDepth || len(s.Blobs) > maxBlobCount {
 		return fmt.Errorf("%w: its indexes are nested more than %d deep, or it has more than %d blobs", ErrUnsupported, MaxIndexDepth, maxBlobCount)
 	}
-	parsed, err := s.readManifest(descriptor)
+	parsed, err := s.ReadManifest(descriptor)
 	if err != nil {
 		return err
 	}
@@ -88,8 +97,14 @@ func (s *selector) addManifest(descriptor ocispec.Descriptor, depth int) error {
 		}
 	}
 	for _, reference := range references {
-		switch isManifest := isIndex && manifest.IsManifest(reference.MediaType); {
-		case !isManifest && manifest.IsForeign(reference) || !s.visitBlob(reference):
+		isManifest, isPresent := isIndex && manifest.IsManifest(reference.MediaType), true
+		if !isManifest && manifest.IsForeign(reference) {
+			if isPresent, err = s.HasForeignLayer(descriptor, reference); err != nil {
+				return err
+			}
+		}
+		switch {
+		case !isPresent || !s.visitBlob(reference):
 		case isManifest:
 			if err := s.addManifest(reference, depth+1); err != nil {
 				return err
@@ -137,5 +152,16 @@ func (s *selector) selectEntries(entries []ocispec.Descriptor) (selected []ocisp
 	if best == nil {
 		return nil, fmt.Errorf("%w: its index has the platforms %.300s, and the payload is %s", ErrUnsupported, strings.Join(names, ", "), s.Platform)
 	}
-	return append(selected, *best), nil
+	isSelected := map[string]bool{}
+	for index, image := range images { // One platform can have an image for each compression.
+		if names[index] == formatPlatform(*best.Platform) && image.Platform.OSVersion == best.Platform.OSVersion {
+			selected, isSelected[image.Digest.String()] = append(selected, image), true
+		}
+	}
+	for _, entry := range entries {
+		if isSelected[entry.Annotations[attestationSubjectAnnotation]] {
+			selected = append(selected, entry)
+		}
+	}
+	return selected, nil
 }

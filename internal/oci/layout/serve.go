@@ -56,10 +56,11 @@ func FindInstalled(root *os.Root, directory string) (_ Installed, isFound bool) 
 
 // NewHandler serves the layouts that list returns. Of those with one tag, the first has it.
 func NewHandler(root *os.Root, list func() []Installed) http.Handler {
+	digests := &digestCache{entries: map[string]cachedDigest{}}
 	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		var err error
 		if incoming.Method == http.MethodGet || incoming.Method == http.MethodHead {
-			b := &backend{root: root, layouts: list()}
+			b := &backend{root: root, layouts: list(), digests: digests}
 			defer b.closeFiles()
 			err = distribution.ServeRequest(b, writer, incoming)
 		} else {
@@ -77,6 +78,7 @@ type backend struct {
 	root    *os.Root
 	layouts []Installed
 	files   []*os.File
+	digests *digestCache
 }
 
 func (b *backend) closeFiles() {
@@ -89,18 +91,20 @@ func (b *backend) listLayouts(repository string) []Installed {
 	return slices.DeleteFunc(slices.Clone(b.layouts), func(layout Installed) bool { return layout.name.Repository != repository })
 }
 
-// openBlob returns nil if the layout lacks the blob.
+// openBlob returns nil if the layout lacks the blob, or has other content under its digest, which would hide the blob of another layout.
 func (b *backend) openBlob(layout Installed, blob ocispec.Descriptor) ociregistry.BlobReader {
-	if _, err := manifest.ParseDigest(blob.Digest); err != nil {
+	expected, err := manifest.ParseDigest(blob.Digest)
+	if err != nil {
 		return nil
 	}
-	file, err := protocol.OpenForReading(b.root, path.Join(layout.Directory, GetBlobName(blob)))
+	name := path.Join(layout.Directory, GetBlobName(blob))
+	file, err := protocol.OpenForReading(b.root, name)
 	if err != nil {
 		return nil
 	}
 	b.files = append(b.files, file)
 	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
+	if err != nil || !info.Mode().IsRegular() || b.digests.getDigest(name, file, info) != expected {
 		return nil
 	}
 	return distribution.Content{ReadSeeker: file, Described: ocispec.Descriptor{MediaType: blob.MediaType, Digest: blob.Digest, Size: info.Size()}}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,6 +84,7 @@ func getCAPath(directory, address string) string {
 }
 
 // addCredential gives the password to the file's credential helper if it names one, because the tools then ignore the file's own.
+// It names that helper for each address, because skopeo and podman read credHelpers, but not credsStore.
 func addCredential(ctx context.Context, name string, info Info) error {
 	var settings map[string]json.RawMessage
 	var known struct {
@@ -104,12 +106,16 @@ func addCredential(ctx context.Context, name string, info Info) error {
 	for key, value := range settings {
 		updated[key] = value
 	}
+	helpers := map[string]string{}
+	maps.Copy(helpers, known.CredHelpers)
 	for _, address := range info.Addresses {
 		entry := map[string]string{}
 		if helper := cmp.Or(known.CredHelpers[address], known.CredsStore); helper == "" {
 			entry["auth"] = base64.StdEncoding.EncodeToString([]byte(info.Username + ":" + info.Password))
 		} else if err := storeInHelper(ctx, helper, address, info); err != nil {
 			return err
+		} else {
+			helpers[address], updated["credHelpers"] = helper, helpers
 		}
 		auths[address] = entry
 	}

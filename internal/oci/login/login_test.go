@@ -55,7 +55,7 @@ func TestLoginLeavesAnInvalidFile(t *testing.T) {
 }
 
 func TestLoginUsesTheCredentialHelper(t *testing.T) {
-	name := prepareHome(t, `{"credsStore": "test"}`)
+	name := prepareHome(t, `{"credsStore": "test", "credHelpers": {"other": "cloud"}}`)
 	helper := filepath.Join(filepath.Dir(name), "docker-credential-test")
 	t.Setenv("PATH", filepath.Dir(name)+":"+os.Getenv("PATH"))
 	if err := os.WriteFile(helper, []byte("#!/bin/sh\ncat >>\"$0.$1\"\n"), 0o755); err != nil {
@@ -65,5 +65,5 @@ func TestLoginUsesTheCredentialHelper(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireText(t, helper+".store", `{"Secret":"secret","ServerURL":"a:1","Username":"user"}`)
-	requireText(t, name, `"a:1":{}`)
+	requireText(t, name, `"a:1":{}`, `"credHelpers":{"a:1":"test","b:1":"test","other":"cloud"}`)
 }

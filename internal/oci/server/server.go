@@ -58,6 +58,8 @@ type backend struct {
 	isCancellation bool
 	// writeErr is the failure of an upload, which ociserver does not always wrap.
 	writeErr error
+	// streamedUpload, unless nil, gets its content from the start in this request, without a range. A tool that loses such a request starts a new upload.
+	streamedUpload *blobWriter
 }
 
 var errMountFailed = errors.New("the blob cannot be mounted")
@@ -79,7 +81,10 @@ func ServeRequest(caller Caller, writer http.ResponseWriter, incoming *http.Requ
 		b.incoming.URL.RawQuery = ""
 		err = distribution.ServeRequest(b, writer, b.incoming)
 	}
-	return cmp.Or(b.writeErr, err)
+	if err = cmp.Or(b.writeErr, err); err != nil && b.streamedUpload != nil && incoming.Context().Err() != nil {
+		b.streamedUpload.abortAfterDisconnection()
+	}
+	return err
 }
 
 // readManifest replaces the request's body by a copy of limited length, and removes the parameters of its media type.

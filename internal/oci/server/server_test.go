@@ -22,6 +22,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/grant"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+	"github.com/kovarra-orbital/passvpn/internal/oci"
 	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 	"github.com/kovarra-orbital/passvpn/internal/oci/ocitest"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
@@ -272,4 +273,50 @@ func TestFullQuotaDeniesAnUploadUntilATagIsDeleted(t *testing.T) {
 	f.RequireStatus(f.SendRequest("DELETE", "/v2/detector/manifests/1", nil), http.StatusAccepted, "")
 	f.collectAllUnused()
 	f.PushNode("detector", "2", ocitest.NewImage("amd64", second))
+}
+
+func TestInterruptedUploadFreesItsQuota(t *testing.T) {
+	f, layer := startFixture(t), ocitest.NewBlob("", ocitest.GenerateText(1, 2<<20))
+	waitForUsage := func(isExpected func(uint64) bool) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+			if usedBytes, _, err := f.Blobs.GetUsage(t.Context(), 1); err == nil && isExpected(usedBytes) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("the store uses %d bytes, with error %v", usedBytes, err)
+			}
+		}
+	}
+	for _, method := range []string{"PUT", "PATCH"} {
+		body, writer := io.Pipe()
+		request, err := http.NewRequestWithContext(t.Context(), method, fmt.Sprint(f.URL, f.startUpload("detector"), "?digest=", layer.Digest), body)
+		f.requireSuccess(err)
+		request.ContentLength = layer.Size
+		request.SetBasicAuth("test", f.Password)
+		go func() {
+			if response, err := f.Do(request); err == nil {
+				_ = response.Body.Close()
+			}
+		}()
+		_, err = writer.Write(layer.Content[:100_000])
+		f.requireSuccess(err)
+		waitForUsage(func(usedBytes uint64) bool { return usedBytes >= uint64(layer.Size) })
+		_ = writer.CloseWithError(io.ErrClosedPipe)
+		waitForUsage(func(usedBytes uint64) bool { return usedBytes == 0 })
+	}
+}
+
+func TestImageHasOnlyTheForeignLayersOfItsRepository(t *testing.T) {
+	f, layer := startFixture(t), ocitest.NewLayer(ocitest.GenerateText(1, 1000))
+	layer.URLs = []string{"https://example.com/layer"}
+	image := ocitest.NewImage("amd64", layer)
+	f.PushNode("complete", "7", image)
+	image.Children = image.Children[:1]
+	f.PushNode("other", "7", image)
+	for repository, omittedBytes := range map[string]int64{"complete": 0, "other": layer.Size} {
+		_, actual, err := oci.ResolveImage(t.Context(), f.Blobs, 1, manifest.Reference{Repository: repository, Tag: "7"})
+		if expected := image.Size + image.Children[0].Size + layer.Size - omittedBytes; actual != expected {
+			t.Errorf("the image of %s has %d bytes, with error %v, expected %d", repository, actual, err, expected)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"cuelabs.dev/go/oci/ociregistry"
 
@@ -18,6 +19,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/oci/manifest"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
+
+const abortTimeout = 10 * time.Second
 
 // blobWriter continues an upload for one request. Close saves what it has received, so a response reports only committed bytes.
 type blobWriter struct {
@@ -49,6 +52,7 @@ func (b *backend) PushBlob(ctx context.Context, name string, expected ociregistr
 	if err != nil {
 		return ociregistry.Descriptor{}, err
 	}
+	b.streamedUpload = w
 	if _, err := io.Copy(w, content); err != nil {
 		return ociregistry.Descriptor{}, errors.Join(err, w.Cancel()) // No client knows its ID.
 	}
@@ -62,6 +66,9 @@ func (b *backend) PushBlobChunkedResume(ctx context.Context, name, id string, of
 		return nil, err
 	}
 	w.upload, err = b.Store.ResumeUpload(ctx, b.Customer, w.getStoredID())
+	if err == nil && offset >= 0 && w.Size() == 0 && b.incoming.Header.Get("Content-Range") == "" {
+		b.streamedUpload = w
+	}
 	switch {
 	case err != nil:
 	case b.isCancellation:
@@ -72,6 +79,15 @@ func (b *backend) PushBlobChunkedResume(ctx context.Context, name, id string, of
 		_, err = b.Store.StartUpload(ctx, b.Customer, w.getStoredID(), uint64(w.Size())+uint64(b.incoming.ContentLength))
 	}
 	return w, w.recordFailure(err)
+}
+
+// abortAfterDisconnection frees the upload's quota, although the request's context has ended. After an error, a collection does.
+func (w *blobWriter) abortAfterDisconnection() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.incoming.Context()), abortTimeout)
+	defer cancel()
+	if upload, err := w.Store.ResumeUpload(ctx, w.Customer, w.getStoredID()); err == nil {
+		_ = upload.Abort()
+	}
 }
 
 // recordFailure returns the request's first error. Container tools never resume a refused upload, so it frees that upload's quota.
