@@ -177,6 +177,7 @@ These decisions shape everything else.
 | [Cluster jobs](cluster-jobs.md) | Jobs are records of a shard, and its leader resumes them | A 3-byte change without a local copy: 11 MiB to 3.3 KiB |
 | [Rollouts](rollouts.md) | One record orders a job's changes and stages, and the payload rolls back by itself | 300 and 3,000 targets: 18 reads and 4 writes for each |
 | [Job attempts](job-attempts.md) | The gateways decide a repeat; a query gets a receipt after the deadline | A run that ends in a gap: `failed` to `completed` |
+| [Installation as a transaction](installation-transactions.md) | Every push is planned, staged and applied under a snapshot, and ordered by resolved path | A file that becomes a directory: a mix of two versions to `installed` |
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |
 | [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | Gateways: 5.3 s/GB into a bucket, against 9.0 to the replicas alone |
 | [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent 10 MB behind 52,000 files, at 100 Mbit/s: 1.2 s |
