@@ -24,11 +24,14 @@ func (s *Session) canFindOwner(local *localConnection) bool {
 
 // abortOnceClosed resets remote when the tool behind a half-closed connection has closed its socket, and all that it sent is saved.
 // The gateway then reports the stream as abandoned, and keeps its reply.
-func abortOnceClosed(ctx context.Context, local *localConnection, remote *remoteConnection) {
+func abortOnceClosed(ctx context.Context, local *replyWriter) {
 	tool, listener := getAddressPort(local.RemoteAddr()), getAddressPort(local.LocalAddr())
 	for sleep.For(ctx, ownerPollInterval) == nil {
-		if _, err := findTCPOwner(tool, listener); errors.Is(err, errNoOwner) && remote.IsFINAcked() {
-			remote.Abort()
+		if _, err := findTCPOwner(tool, listener); errors.Is(err, errNoOwner) && local.remote.IsFINAcked() {
+			if !local.isWriteClosed.Load() { // The reply's FIN also ends a socket. The relay then learns from its ACK or RST what the tool has got.
+				local.forwardACK()
+				local.remote.Abort()
+			}
 			return
 		}
 	}

@@ -78,7 +78,7 @@ func (l *deferredListener) acceptBatch() ([]net.Conn, error) {
 
 func (l *deferredListener) acceptClient(client diagReply) (socket net.Conn, isAccepted bool) {
 	dialer := net.Dialer{LocalAddr: l.Addr(), Timeout: simultaneousOpenTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return errors.Join(setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+		return errors.Join(setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), enableInlineUrgentData(raw))
 	}}
 	address := client.decodeEndpoint(client.ID.Source, client.ID.SourcePort)
 	socket, err := dialer.Dial("tcp", address.String())

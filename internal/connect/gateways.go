@@ -83,6 +83,9 @@ func (s *Session) followGateways() {
 	for follower := (gatewayFollower{Session: s, index: -1}); s.ctx.Err() == nil; time.Sleep(gatewayCheckInterval) {
 		follower.checkGateway()
 		follower.reconnectAfterRestore()
+		if follower.index >= 0 {
+			s.wireGuard.CheckSilentPath(s.config.Profile.DeviceAddress)
+		}
 		keys.checkKey(follower.index, follower.endpoint)
 	}
 }

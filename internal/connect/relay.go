@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,7 +31,9 @@ type connection interface {
 
 // Relay joins a kernel socket to a user-space connection until both or ctx end, and closes them.
 func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
-	serveSocket(socket, func(local *localConnection) { copyBothDirections(ctx, local, newRemoteConnection(remote)) })
+	serveSocket(socket, func(local *localConnection) {
+		copyBothDirections(ctx, newReplyWriter(local, newRemoteConnection(remote)))
+	})
 }
 
 func (s *Session) relayConnections(local *localConnection, remote *remoteConnection) {
@@ -41,18 +44,19 @@ func (s *Session) relayConnections(local *localConnection, remote *remoteConnect
 	s.dialingForwards.Delete(local.TCPConn)
 	relayCtx, endRelay := context.WithCancel(s.ctx)
 	defer endRelay()
+	writer := newReplyWriter(local, remote)
 	if s.canFindOwner(local) {
-		local.onEOF = func() { go abortOnceClosed(relayCtx, local, remote) }
+		local.onEOF = func() { go abortOnceClosed(relayCtx, writer) }
 	}
-	copyBothDirections(s.ctx, local, remote)
+	copyBothDirections(s.ctx, writer)
 	if s.isDraining.Load() {
 		s.drainedRelays.Store(remote, s.ctx.Err() != nil)
 	}
 }
 
 // copyBothDirections passes a FIN on as a FIN and a RST as a RST.
-func copyBothDirections(ctx context.Context, socket *localConnection, remote *remoteConnection) {
-	local := newReplyWriter(socket, remote)
+func copyBothDirections(ctx context.Context, local *replyWriter) {
+	remote := local.remote
 	defer context.AfterFunc(ctx, func() {
 		local.forwardACK()
 		_ = local.Close()
@@ -63,7 +67,11 @@ func copyBothDirections(ctx context.Context, socket *localConnection, remote *re
 	var group sync.WaitGroup
 	var isRemoteBroken, isLocalBroken bool
 	group.Go(func() {
-		if isRemoteBroken = copyDirection(remote, local); remote.isWriteClosed.Load() {
+		if isRemoteBroken = copyDirection(remote, local); isRemoteBroken {
+			// Nothing reads the tool's bytes any more, and a tool that is blocked in a write reads no reply.
+			_ = local.SetWriteDeadline(local.startDrain())
+		}
+		if remote.isWriteClosed.Load() {
 			remote.waitUntilAcked(ctx) // Until then, the end of a Session must wait for the bytes or report them.
 		}
 	})
@@ -109,6 +117,12 @@ type localConnection struct {
 	isWriteClosed atomic.Bool
 	// onEOF, unless nil, is called when Read returns io.EOF.
 	onEOF func()
+	// writeMutex is held during a write, and guards firstWriteErr.
+	writeMutex    sync.Mutex
+	firstWriteErr error
+	// drainTimeout, unless 0, replaces localDrainTimeout. drainDeadline is nil until startDrain.
+	drainTimeout  time.Duration
+	drainDeadline atomic.Pointer[time.Time]
 }
 
 func serveSocket(socket net.Conn, serve func(*localConnection)) {
@@ -116,13 +130,35 @@ func serveSocket(socket net.Conn, serve func(*localConnection)) {
 	local := &localConnection{TCPConn: socket.(*net.TCPConn), reader: socket}
 	// Until the FIN, even the death of this process reaches the tool as a RST.
 	_ = local.SetLinger(0)
-	serve(local)
+	if getAddressPort(socket.RemoteAddr()).Addr().IsLoopback() {
+		_ = local.SetKeepAlive(false) // A tool that has closed its socket would answer a probe with a RST, at which some systems discard the unread bytes.
+	}
+	if raw, err := local.SyscallConn(); err == nil && enableInlineUrgentData(raw) == nil {
+		serve(local)
+	}
+}
+
+func (c *localConnection) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	byteCount, err := c.TCPConn.Write(data)
+	c.firstWriteErr = cmp.Or(c.firstWriteErr, err)
+	return byteCount, err
+}
+
+// hasReceivedFIN follows an EOF. The kernel reports a RST once, so a read also sees EOF if a write got that error.
+func (c *localConnection) hasReceivedFIN() bool {
+	if isConnected(c.TCPConn) || c.isWriteClosed.Load() {
+		return true
+	}
+	c.writeMutex.Lock() // No write blocks on a socket that is not connected.
+	defer c.writeMutex.Unlock()
+	return isResetAfterFIN(c.firstWriteErr)
 }
 
 func (c *localConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer)
-	// The kernel reports a RST once. If a write got that error, a read sees EOF.
-	if errors.Is(err, io.EOF) && !isConnected(c.TCPConn) && !c.isWriteClosed.Load() {
+	if errors.Is(err, io.EOF) && !c.hasReceivedFIN() {
 		err = syscall.ECONNRESET
 	}
 	if errors.Is(err, io.EOF) && c.onEOF != nil {
@@ -137,8 +173,14 @@ func (c *localConnection) CloseWrite() error {
 	return c.TCPConn.CloseWrite()
 }
 
+// startDrain returns the time of the RST, which the first call sets.
+func (c *localConnection) startDrain() time.Time {
+	c.drainDeadline.CompareAndSwap(nil, new(time.Now().Add(cmp.Or(c.drainTimeout, localDrainTimeout))))
+	return *c.drainDeadline.Load()
+}
+
 func (c *localConnection) Abort() {
-	waitUntilSent(c.TCPConn, localDrainTimeout)
+	waitUntilSent(c.TCPConn, time.Until(c.startDrain()))
 	_ = c.SetLinger(0)
 	_ = c.Close()
 }

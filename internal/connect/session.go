@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -227,7 +228,8 @@ func (s *Session) openListener(address string, serve func([]net.Conn)) (string, 
 }
 
 func (s *Session) bindListener(address string) (net.Listener, error) {
-	var config net.ListenConfig
+	// Accepted sockets inherit the option, which must precede their second urgent byte.
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error { return enableInlineUrgentData(socket) }}
 	config.SetMultipathTCP(false) // MPTCP sockets lack the options of a deferredListener.
 	listener, err := config.Listen(s.ctx, "tcp", address)
 	if err != nil {

@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"errors"
 	"net"
 	"syscall"
 
@@ -58,4 +59,10 @@ func hasQueuedConnection(listener syscall.Conn) bool {
 func isConnected(socket *net.TCPConn) bool {
 	isOpen, _, _ := getSocketState(socket)
 	return isOpen
+}
+
+// isResetAfterFIN reports whether a FIN preceded the RST of a socket whose read has returned EOF. Linux reports
+// that RST as EPIPE, and only to a write. It reports any other as ECONNRESET, to the first read or write.
+func isResetAfterFIN(firstWriteErr error) bool {
+	return firstWriteErr == nil || errors.Is(firstWriteErr, syscall.EPIPE)
 }

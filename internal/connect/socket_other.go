@@ -39,3 +39,6 @@ func isConnected(socket *net.TCPConn) bool {
 	_, err := socket.Write(nil)
 	return err == nil
 }
+
+// isResetAfterFIN reports no FIN, because the order of a FIN and a RST is unknown here.
+func isResetAfterFIN(error) bool { return false }

@@ -21,6 +21,8 @@ const (
 	probeInterval = 300 * time.Millisecond
 	// After the second timeout without an answer, the timeout doubles up to maxTimeoutDoublings times.
 	maxTimeoutDoublings = 5
+	// maxPathSilence is how long a client that awaits no answer trusts a path on which nothing arrives.
+	maxPathSilence = 10 * time.Second
 )
 
 // answerTimer detects TCP segments that go unanswered, which WireGuard's own timer
@@ -42,10 +44,13 @@ type answerTimer struct {
 	timeoutCount int
 	// spuriousAt is the time of the latest answer that showed a timeout to be only a delay.
 	spuriousAt time.Time
-	// probedSince is the start of the first ProbeGateway since the last answer. A client that only receives has no other timeout.
+	// probedSince is the start of the first ProbeGateway since the last answer.
 	probedSince time.Time
 	answerCount uint64
-	isScheduled bool
+	// silentSince is when CheckSilentPath first saw silentAnswerCount.
+	silentSince       time.Time
+	silentAnswerCount uint64
+	isScheduled       bool
 }
 
 // getSegment returns the TCP segment in a packet, or nil.
@@ -70,11 +75,29 @@ func (t *answerTimer) recordSentPackets(packets [][]byte) {
 	if !t.deadline.IsZero() {
 		return
 	}
-	index := slices.IndexFunc(packets, requiresAnswer)
-	if index < 0 {
-		return
+	if index := slices.IndexFunc(packets, requiresAnswer); index >= 0 {
+		t.startTimer(header.IPv4(packets[index]).SourceAddress())
 	}
-	t.startedAt, t.source = time.Now(), header.IPv4(packets[index]).SourceAddress()
+}
+
+// CheckSilentPath requires an answer to a ping from source, the device's address, once no packet has arrived for 10 s.
+// A client that sends only ACKs or datagrams has no other timeout. Call it periodically. It requires ClientConfig.SelectNextEndpoint.
+func (p *port) CheckSilentPath(source netip.Addr) {
+	t := &p.answers
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.silentSince.IsZero() || t.answerCount != t.silentAnswerCount:
+		t.silentSince, t.silentAnswerCount = time.Now(), t.answerCount
+	case t.deadline.IsZero() && time.Since(t.silentSince) >= maxPathSilence:
+		t.startTimer(tcpip.AddrFrom4(source.As4()))
+		go t.sendProbe(t.source)
+	}
+}
+
+// startTimer requires the mutex.
+func (t *answerTimer) startTimer(source tcpip.Address) {
+	t.startedAt, t.source = time.Now(), source
 	doublingCount := min(max(t.timeoutCount-1, 0), maxTimeoutDoublings)
 	if t.isPathSlow() {
 		doublingCount = max(doublingCount, slowPathDoublings)

@@ -66,8 +66,10 @@ func (d *pathMTUDevice) Close() error {
 	return d.client.Close()
 }
 
+// Send drops each packet that it answers with an error, because its sender will repeat it.
 func (d *pathMTUDevice) Send(packets [][]byte) {
-	for _, packet := range packets {
+	runStart := 0
+	for index, packet := range packets {
 		ip, mtu := header.IPv4(packet), d.GetMTU()
 		if len(packet) >= minPathMTU {
 			signalChannel(d.largePacketSent)
@@ -75,9 +77,11 @@ func (d *pathMTUDevice) Send(packets [][]byte) {
 		if len(packet) > mtu && ip.IsValid(len(packet)) && ip.Flags()&header.IPv4FlagDontFragment != 0 {
 			d.port.Send([][]byte{tcp.BuildICMP(ip.DestinationAddress(), ip.SourceAddress(),
 				header.ICMPv4DstUnreachable, header.ICMPv4FragmentationNeeded, uint32(mtu), packet[:quotedBytes])})
+			d.client.Send(packets[runStart:index])
+			runStart = index + 1
 		}
 	}
-	d.client.Send(packets)
+	d.client.Send(packets[runStart:])
 }
 
 func (d *pathMTUDevice) takeProbeReply(packet []byte) bool {

@@ -46,3 +46,31 @@ func TestPathMTUIsFoundReportedAndRaisedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestPacketThatGetsAnMTUErrorIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var receivedBytes atomic.Int64
+		client, gateway := NewPipe(MTU)
+		defer gateway.Close()
+		gateway.SetReceiver(func(packets [][]byte) {
+			for _, packet := range packets {
+				if header.IPv4(packet).TransportProtocol() == header.UDPProtocolNumber {
+					receivedBytes.Add(int64(len(packet)))
+				}
+			}
+		})
+		device := DiscoverPathMTU(client, clientAddress, func(int) {})
+		defer device.Close()
+		device.(*pathMTUDevice).mtu.Store(1200)
+		var packets [][]byte
+		for _, size := range []uint16{100, 1300, 200} {
+			packet := make(header.IPv4, size)
+			packet.Encode(&header.IPv4Fields{TotalLength: size, Flags: header.IPv4FlagDontFragment, Protocol: uint8(header.UDPProtocolNumber)})
+			packets = append(packets, packet)
+		}
+		device.Send(packets)
+		if synctest.Wait(); receivedBytes.Load() != 300 {
+			t.Errorf("the gateway received %d bytes, expected the 300 of the small packets", receivedBytes.Load())
+		}
+	})
+}
