@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"io"
 	"sync"
 
@@ -66,6 +65,16 @@ func (b *sendBuffer) waitForSpace() bool {
 	return b.sourceErr == nil && !b.isClosed
 }
 
+// hasEnded requires the lock. An error that only wraps io.EOF is a failure of the source.
+func (b *sendBuffer) hasEnded() bool { return b.sourceErr == io.EOF } //nolint:errorlint // io.Reader ends with io.EOF itself.
+
+// mayBlockSource reports whether the source has bytes that are not saved, and may have more.
+func (b *sendBuffer) mayBlockSource() bool {
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	return b.unsaved.Len() > 0 && b.sourceErr == nil
+}
+
 // isIdle reports whether all bytes are saved, and the source has not ended.
 func (b *sendBuffer) isIdle() bool {
 	b.condition.L.Lock()
@@ -84,7 +93,7 @@ func (b *sendBuffer) failSource(err error) {
 func (b *sendBuffer) getSourceFailure() error {
 	b.condition.L.Lock()
 	defer b.condition.L.Unlock()
-	if errors.Is(b.sourceErr, io.EOF) || b.unsaved.Len() > 0 {
+	if b.hasEnded() || b.unsaved.Len() > 0 {
 		return nil
 	}
 	return b.sourceErr
@@ -92,22 +101,31 @@ func (b *sendBuffer) getSourceFailure() error {
 
 // requestBody reads a sendBuffer for one attempt.
 type requestBody struct {
-	buffer               *sendBuffer
-	offset               uint64
+	buffer *sendBuffer
+	offset uint64
+	// savedEnd is the highest offset that the gateway has reported. An earlier attempt can have taken it beyond offset.
+	savedEnd             uint64
 	hasSentFIN, isClosed bool
 }
 
-// markSaved frees the bytes below offset that this attempt has read. An earlier
-// attempt can have saved more than that.
+// markSaved frees the bytes below offset, now or once this attempt has read them.
 func (r *requestBody) markSaved(offset uint64) {
+	r.buffer.updateState(func() {
+		r.savedEnd = offset
+		r.freeSavedBytes()
+	})
+}
+
+// freeSavedBytes requires the lock.
+func (r *requestBody) freeSavedBytes() {
 	b := r.buffer
-	b.updateState(func() {
-		offset = max(b.savedBytes, min(offset, r.offset))
-		if saved := b.unsaved.Next(int(offset - b.savedBytes)); b.savedHash != nil {
+	if end := min(r.savedEnd, r.offset); end > b.savedBytes {
+		if saved := b.unsaved.Next(int(end - b.savedBytes)); b.savedHash != nil {
 			_, _ = b.savedHash.Write(saved)
 		}
-		b.savedBytes = offset
-	})
+		b.savedBytes = end
+		b.condition.Broadcast()
+	}
 }
 
 func (r *requestBody) Read(destination []byte) (int, error) {
@@ -118,14 +136,17 @@ func (r *requestBody) Read(destination []byte) (int, error) {
 		if unread := b.unsaved.Bytes()[r.offset-b.savedBytes:]; len(unread) > 0 {
 			byteCount := copy(destination, unread)
 			r.offset += uint64(byteCount)
-			if r.hasSentFIN = byteCount == len(unread) && errors.Is(b.sourceErr, io.EOF); r.hasSentFIN {
-				return byteCount, b.sourceErr // The last bytes and the end of the body share a frame.
+			r.freeSavedBytes()
+			if r.hasSentFIN = byteCount == len(unread) && b.hasEnded(); r.hasSentFIN {
+				return byteCount, io.EOF // The last bytes and the end of the body share a frame.
 			}
 			return byteCount, nil
 		}
-		// A failure resets the request, which would discard its unsaved bytes.
-		if r.hasSentFIN = errors.Is(b.sourceErr, io.EOF); r.hasSentFIN || b.sourceErr != nil && b.unsaved.Len() == 0 {
-			return 0, b.sourceErr
+		if r.hasSentFIN = b.hasEnded(); r.hasSentFIN {
+			return 0, io.EOF
+		}
+		if b.sourceErr != nil && b.unsaved.Len() == 0 { // A failure resets the request, which would discard its unsaved bytes.
+			break
 		}
 	}
 	return 0, io.ErrClosedPipe

@@ -29,6 +29,8 @@ const (
 	failureCheckTimeout = 300 * time.Millisecond
 	failureRetention    = 5 * time.Second
 	maxRetryDelay       = 500 * time.Millisecond
+	// requestLimitDelay is the Retry-After of api.CodeTooManyRequests.
+	requestLimitDelay = time.Second
 
 	retryForever time.Duration = math.MaxInt64
 )
@@ -155,19 +157,26 @@ func (c *Client) raceProbes(ctx context.Context, preferred *gateway, headStartDu
 type attemptFunc func(ctx context.Context, server *gateway, markProgress func()) error
 
 // retryCall repeats attempt until it has a final result, or has failed for timeout without progress.
+// A gateway's request limit refuses only new work. A call that is a repeat, or has no timeout, tries the gateways in turn.
 func (c *Client) retryCall(ctx context.Context, timeout time.Duration, attempt attemptFunc) error {
 	var failingSince time.Time
-	for {
+	// gatewayOffset leads from the current gateway to that of the next attempt.
+	for gatewayOffset, mayWait := 0, timeout == retryForever; ; mayWait = true {
 		server, err := c.findGateway(ctx, time.Minute)
 		if err == nil {
-			err = c.runAttempt(ctx, server, func(ctx context.Context) error {
+			gateways, isUsable := c.getGateways(), c.isSelected
+			if gatewayOffset %= len(gateways); gatewayOffset != 0 {
+				server, isUsable = gateways[(server.index+gatewayOffset)%len(gateways)], c.isHealthy
+			}
+			err = c.runAttempt(ctx, server, isUsable, func(ctx context.Context) error {
 				return attempt(ctx, server, func() { failingSince = time.Time{} })
 			})
 		}
 		if local, ok := errors.AsType[localError](err); ok {
 			return local.error
 		}
-		if isFinalResult(err) {
+		isAtLimit := mayWait && HasCode(err, api.CodeTooManyRequests)
+		if isFinalResult(err) && !isAtLimit {
 			return err
 		}
 		failingSince = cmp.Or(failingSince, time.Now())
@@ -175,7 +184,14 @@ func (c *Client) retryCall(ctx context.Context, timeout time.Duration, attempt a
 		if hasConnected := c.recordFailure(); !hasConnected || elapsed >= timeout {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if err := sleep.For(ctx, min(elapsed, maxRetryDelay)); err != nil {
+		delay := min(elapsed, maxRetryDelay)
+		if isAtLimit {
+			delay = requestLimitDelay
+		}
+		if isAtLimit || gatewayOffset != 0 {
+			gatewayOffset++
+		}
+		if err := sleep.For(ctx, delay); err != nil {
 			return err
 		}
 	}
@@ -195,15 +211,29 @@ func (c *Client) recordFailure() bool {
 	return c.hasConnected
 }
 
-// runAttempt makes attempt fail as soon as the probes select another gateway.
-func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(context.Context) error) error {
+func (c *Client) isSelected(ctx context.Context, server *gateway) bool {
+	index, err := c.SelectGateway(ctx)
+	return err == nil && index == server.index
+}
+
+// isHealthy shares one probe among concurrent calls.
+func (c *Client) isHealthy(ctx context.Context, server *gateway) bool {
+	_, err, _ := c.probes.Do(server.Name, func() (any, error) {
+		time.Sleep(probeInterval) // More calls join meanwhile.
+		return nil, c.CheckGateway(context.WithoutCancel(ctx), server.index)
+	})
+	return err == nil
+}
+
+// runAttempt makes attempt fail as soon as isUsable returns false.
+func (c *Client) runAttempt(ctx context.Context, server *gateway, isUsable func(context.Context, *gateway) bool, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	probeCtx, stopProbes := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopProbes()
 	probeTimer := time.AfterFunc(probeInterval, func() {
 		for isRunning := true; isRunning; isRunning = sleep.For(probeCtx, probeInterval) == nil {
-			if index, err := c.SelectGateway(probeCtx); probeCtx.Err() == nil && (err != nil || index != server.index) {
+			if !isUsable(probeCtx, server) && probeCtx.Err() == nil {
 				cancel(fmt.Errorf("%s stopped answering or lost quorum", server.Name))
 				server.closeSockets()
 			}

@@ -121,7 +121,7 @@ func callAfterFailure(ctx context.Context, known api.Stream, call func(context.C
 func skipSavedBytes(stream api.Stream, source io.Reader) error {
 	var hash api.ContentHash
 	_, err := io.CopyN(&hash, source, int64(stream.SavedBytes))
-	if errors.Is(err, io.EOF) || err == nil && stream.ContentHash != nil && hash != *stream.ContentHash {
+	if err == io.EOF || err == nil && stream.ContentHash != nil && hash != *stream.ContentHash { //nolint:errorlint // A wrapped io.EOF is a failure of source.
 		return newMismatchError(stream)
 	}
 	return err
@@ -199,7 +199,7 @@ func (u *uploader) retryUpload(ctx context.Context) error {
 }
 
 func (u *uploader) attemptUpload(ctx context.Context, server *gateway, markProgress func()) error {
-	body := &requestBody{buffer: u.buffer, offset: u.buffer.savedBytes}
+	body := &requestBody{buffer: u.buffer, offset: u.buffer.savedBytes, savedEnd: u.buffer.savedBytes}
 	// The transport does not notice that ctx has ended while it waits in body.Read.
 	defer context.AfterFunc(ctx, func() { _ = body.Close() })()
 	wasIdle, startedAt := u.buffer.isIdle(), time.Now()
@@ -213,7 +213,7 @@ func (u *uploader) attemptUpload(ctx context.Context, server *gateway, markProgr
 			if err := decoder.Decode(&progress); err != nil {
 				return fmt.Errorf("%s: read upload progress: %w", server.Name, err)
 			}
-			if progress.SavedBytes > u.buffer.savedBytes {
+			if progress.SavedBytes > body.savedEnd {
 				body.markSaved(progress.SavedBytes)
 				markProgress()
 				u.reportProgress(progress.SavedBytes)

@@ -94,7 +94,12 @@ func runSend(o *session.SendOptions, s *session.Session) (err error) {
 		}
 	}))
 	if err == nil && isWaiting && mayFree && (stream.ReplySavedBytes > maxKeptReplyBytes || stream.ReplySavedBytes > 0 && stream.IsNearStreamLimit) {
-		return freeReply(s, stream.ID, stream.ReplySavedBytes)
+		if err := syncRegularFile(s.Stdout); err != nil {
+			return err
+		}
+		if err := s.Client.AcknowledgeReply(s.Context, stream.ID, stream.ReplySavedBytes); err != nil { // A script that repeated the command would deliver it twice.
+			s.PrintNotice("stream %s is delivered, but its reply may stay in custody until its deadline: %v", stream.ID, err)
+		}
 	}
 	return err
 }

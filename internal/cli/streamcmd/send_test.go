@@ -31,6 +31,7 @@ func TestSendAndStreamCommands(t *testing.T) {
 	}...)
 	cluster.SetContact(true)
 	clitest.RunCases(t,
+		clitest.Case{Line: "stream read --release --offset 2 " + id, Code: session.ExitUsage, Stderr: "unprinted bytes"},
 		clitest.Case{Line: "stream read --release " + id, Stdout: "hello"},
 		clitest.Case{Line: "stream show --wait --json " + id, Stdout: `"reply_delivered_bytes": 5`})
 }

@@ -22,3 +22,18 @@ func TestSendOfALostStreamHasAnUnknownOutcome(t *testing.T) {
 		clitest.RunCases(t, clitest.Case{Line: line, Stdin: "burn", Code: session.ExitFailure, Stdout: "outcome_unknown", Stderr: "check the payload"})
 	}
 }
+
+func TestSendSucceedsAlthoughItCannotFreeTheReply(t *testing.T) {
+	cluster := clitest.StartAPICluster(t, apitest.Engineer)
+	for _, gateway := range cluster.Gateways {
+		handler := gateway.Config.Handler
+		gateway.Config.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/acknowledge") {
+				request.URL.Path = strings.Replace(request.URL.Path, "/streams/1-", "/streams/1-ff", 1)
+			}
+			handler.ServeHTTP(response, request)
+		})
+	}
+	cluster.SetContact(true)
+	clitest.RunCases(t, clitest.Case{Line: "send sat-001:7 --wait", Stdin: strings.Repeat("x", 1<<20+1), Stderr: "its reply may stay in custody"})
+}

@@ -201,6 +201,9 @@ func (o *readOptions) runRead(s *session.Session) error {
 	if err != nil {
 		return err
 	}
+	if o.isFreeing && o.offset > int64(stream.ReplyDeliveredBytes) {
+		return session.NewUsageError("--release would also remove the unprinted bytes from offset %d to --offset %d; omit one of the two flags", stream.ReplyDeliveredBytes, o.offset)
+	}
 	offset, readBytes := stream.ReplyDeliveredBytes, func(ctx context.Context, id string, offset uint64, destination io.Writer) (uint64, error) {
 		return readReply(s, ctx, id, offset, destination, o.isFreeing)
 	}
