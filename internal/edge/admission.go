@@ -132,7 +132,9 @@ func (p *pump) admitBytes() bool {
 	}
 	verdict := p.writer.AdmitBytes(p.conn.PeekReceivedEnd())
 	windowVerdict := p.writer.GetWindowVerdict()
-	if p.setPaused(p.committed.isStalled || verdict == overload.Refused || windowVerdict == overload.Queued) && p.isPaused {
+	// The bytes of a cut stream get no ACK, and its RST can wait for a whole gap.
+	isDiscarding := p.status.IsWriteCut && !p.status.IsFINSaved && p.conn.PeekReceivedEnd() > p.status.Saved
+	if p.setPaused(isDiscarding || p.committed.isStalled || verdict == overload.Refused || windowVerdict == overload.Queued) && p.isPaused && !isDiscarding {
 		p.reportPause()
 	}
 	switch {

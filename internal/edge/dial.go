@@ -180,6 +180,11 @@ func (d *dialer) awaitCommitTurn() state {
 	case d.requeueDial():
 		return nil
 	case !d.ticket.AcquireSlot():
+		if d.ticket.AreLoginsStalled() {
+			d.conn.ResetHalfOpen()
+			d.ticket.FreeSlot()
+			return d.awaitStalledLogins
+		}
 	case d.isHalfOpenReset || d.ticket.MustRedial():
 		return d.pollAcceptQueue
 	default:

@@ -14,7 +14,7 @@ import (
 // endConnection resets the connection unless it or its peer has ended, and commits that it has ended with err.
 // onDetached, unless nil, follows that commit. Without it the connection may continue, here or on another gateway.
 func (s *stream) endConnection(err error, onDetached func()) state {
-	s.dialer, s.stop = nil, classifyEnd(err)
+	s.dialer, s.stop = nil, s.classifyStop(err)
 	s.ticket.Close()
 	s.stopRead()
 	switch {
@@ -85,6 +85,15 @@ func (s *stream) abandonStream() {
 		s.offerToOwner()
 	}
 	s.freeStream()
+}
+
+// classifyStop reports a client that has vanished after its FIN as one that has reset its connection. No RST can
+// follow that FIN to the payload, so only the limit on an abandoned reply stops it.
+func (s *stream) classifyStop(err error) custody.Stop {
+	if errors.Is(err, tcp.ErrTimeout) && s.status.IsFINSaved && !s.peer.isPayload() && !s.id.IsFromSpace() {
+		return custody.StopReset
+	}
+	return classifyEnd(err)
 }
 
 func classifyEnd(err error) custody.Stop {

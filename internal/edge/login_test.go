@@ -9,6 +9,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 func TestRestartTellsStalledLoginsFromIdleSessions(t *testing.T) {
@@ -45,5 +46,36 @@ func TestRestartTellsStalledLoginsFromIdleSessions(t *testing.T) {
 				t.Errorf("the server accepted more than %d later logins", test.expectedCount)
 			}
 		})
+	}
+}
+
+// A restart makes the logins overdue at once.
+func TestStalledLoginsDelayNoStreamToAnotherPort(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	filter := f.startFilteredPayload(func(header.TCP) bool { return false })
+	sshListener, commandListener := requireValue(f.payload.ListenTCP(22)), requireValue(f.payload.ListenTCP(9001))
+	sendText := func(port uint16, text string) *tunnel.TCPConn {
+		client := f.dialFrom(f.engineer, netip.AddrPortFrom(payloadService.Addr(), port))
+		requireValue(client.Write([]byte(text)))
+		return client
+	}
+	f.SetContact(true)
+	var servers []*tunnel.TCPConn
+	for range 8 {
+		sendText(22, "SSH-")
+		servers = append(servers, f.acceptFrom(sshListener))
+		f.expectBytes(servers[len(servers)-1], []byte("SSH-"))
+	}
+	f.restartBehindFilter(filter)
+	for _, text := range []string{"SSH-9", "SSH-10", "SSH-11"} {
+		sendText(22, text)
+	}
+	sendText(9001, "command")
+	f.expectBytes(f.acceptFrom(commandListener), []byte("command"))
+	for _, server := range servers {
+		server.Abort()
+	}
+	for _, text := range []string{"SSH-9", "SSH-10", "SSH-11"} {
+		f.expectBytes(f.acceptFrom(sshListener), []byte(text))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
@@ -59,6 +60,15 @@ func (d *dialer) pollAcceptQueue() state {
 		return d.sleepFor(timing.MinRepeatDelay, start)
 	}
 	return start
+}
+
+// awaitStalledLogins treats a port that can take no login as closed, so that dials to other targets go ahead.
+func (d *dialer) awaitStalledLogins() state {
+	if !d.ticket.AreLoginsStalled() {
+		return d.restartHandshake
+	}
+	d.order.queue.RecordRefusal(&d.order.Dial)
+	return d.sleepFor(dialorder.ProbeInterval, d.awaitStalledLogins)
 }
 
 // redialRefused ends the connection only if the stream has a live client.

@@ -21,7 +21,7 @@ func (f StreamFilter) MatchesStream(stream *custody.Stream) bool {
 		MatchesUnlessZero(f.IsPending, !stream.State.IsOutcome()) && MatchesUnlessZero(f.State, stream.State) &&
 		MatchesUnlessZero(f.Port, stream.Spec.PayloadAddress.Port()) && MatchesUnlessZero(f.IsAbandoned, stream.IsAbandoned) &&
 		MatchesUnlessZero(f.Payload, stream.Spec.PayloadAddress.Addr()) && MatchesUnlessZero(f.IsRetryable, stream.IsRetryable()) &&
-		MatchesUnlessZero(f.IsFromGround, !stream.ID.IsFromSpace()) && (f.IncludesUnused || !stream.IsUnused())
+		MatchesUnlessZero(f.IsFromGround, !stream.ID.IsFromSpace()) && (f.IncludesUnused || !stream.IsUnused() && !stream.IsRefused)
 }
 
 func (f StreamFilter) GetLimit() int { return cmp.Or(max(f.Limit, 0), DefaultListLimit) }

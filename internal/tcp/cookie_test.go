@@ -1,6 +1,11 @@
 package tcp
 
-import "testing"
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestACKIsNotMovedBeyondAnAcknowledgedFIN(t *testing.T) {
 	s := newScript(t, Config{})
@@ -24,5 +29,30 @@ func TestACKStaysNearTheNextOffsetWhileAReplyArrivesInSmallSegments(t *testing.T
 		if distance := actual - (offset + 1); actual > 10+maxACKDistance || max(distance, -distance) < cookieOffsetRange {
 			t.Fatalf("ACK %d is at offset %d, expected at most %d and no match of a cookie", offset+1, actual, 10+maxACKDistance)
 		}
+	}
+}
+
+func TestListenersResetThatItsSocketHasOvertakenEndsNothing(t *testing.T) {
+	for _, isSocketGone := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, Config{})
+			s.record.IsActive = true
+			conn, err := s.stack.Rebuild(s.record, Progress{Credit: 4096})
+			requireNoError(t, err)
+			s.sendSegments(s.buildSegment(flagSYN|flagACK, -1, 0, ""))
+			acceptance, reset := s.buildSegment(flagACK, 0, 0, ""), s.buildSegment(flagRST, 0, 0, "")
+			acceptance.sack.addBlock(sackBlock{s.record.LocalISN, s.record.LocalISN + 1})
+			s.sendSegments(acceptance, reset)
+			expectEqual(t, "state after the late RST", getState(conn), State{IsAccepted: true})
+			s.discardOutput()
+			time.Sleep(maxProbeDelay + time.Millisecond)
+			expectEqual(t, "bytes of the probe", len(s.waitForSegment().data), 1)
+			if isSocketGone {
+				s.sendSegments(reset)
+			} else {
+				s.sendSegments(acceptance)
+			}
+			expectEqual(t, "reset", errors.Is(getState(conn).Err, ErrReset), isSocketGone)
+		})
 	}
 }

@@ -1,6 +1,13 @@
 package tcp
 
-import "math"
+import (
+	"math"
+	"time"
+)
+
+// maxSYNEchoDelay is the initial retransmission timeout (RFC 6298). From a later echo of its
+// SYN, a peer would take the wait for a round trip, and triple it for its own timeout.
+const maxSYNEchoDelay = time.Second
 
 // backoffUndoCount is the number of doublings of the peer's retransmission timeout that a rebuild reverts.
 const backoffUndoCount = 10
@@ -65,7 +72,9 @@ func (m *machine) sendSYN() {
 		syn.hasTimestamp, syn.isSACKPermitted = true, true
 		syn.hasWindowScale, syn.windowScale = true, localWindowScale
 	} else {
-		syn.flags, syn.timestampEcho = flagSYN|flagACK, m.receiver.recentTimestamp
+		if syn.flags, syn.timestampEcho = flagSYN|flagACK, 0; m.now < m.synEchoDeadline {
+			syn.timestampEcho = m.receiver.recentTimestamp
+		}
 		syn.isSACKPermitted = m.record.HasSACK
 		syn.hasWindowScale, syn.windowScale = m.record.HasWindowScale, m.record.LocalWindowScale
 	}
@@ -112,6 +121,7 @@ func (m *machine) handleInSYNSent(inbound *segment) {
 func (m *machine) handleRepeatedSYN(inbound *segment) {
 	if inbound.sequence == m.record.PeerISN && m.needsSYNACK() {
 		m.receiver.setTimestamp(inbound.timestamp)
+		m.synEchoDeadline = m.now + maxSYNEchoDelay
 		m.sendSYN()
 		return
 	}

@@ -148,6 +148,11 @@ func (m *machine) handleReset(inbound *segment) {
 	if m.mayCompleteHandshake() && m.isProbeAnOldByte {
 		return // A listener resets an old byte although its cookie is valid. The next probe decides.
 	}
+	isOfListener := !inbound.hasFlag(flagACK) && inbound.sequence == toSequence(m.record.PeerISN, 0)
+	if isOfListener && !m.awaitsAcceptance && m.now < m.listenerResetDeadline {
+		m.prober.deadline = min(m.prober.deadline, m.listenerResetDeadline) // That probe decides, unless the socket answers first.
+		return
+	}
 	if m.isExactReset(inbound) {
 		// Linux delays the ACK of a FIN, so the RST of a program that aborts after EOF may be its only ACK.
 		if s := &m.sender; inbound.hasFlag(flagACK) && s.peerAck == s.finOffset && toOffset(m.record.LocalISN, inbound.ack, s.peerAck) == s.finOffset+1 {

@@ -85,6 +85,8 @@ type machine struct {
 	mayBeDelivered bool
 	// isProbeAnOldByte says that the latest probe came from sendOldByte, and hasRepeatedSYNACK that a SYN-ACK followed the handshake's ACK.
 	isProbeAnOldByte, hasRepeatedSYNACK bool
+	// Until listenerResetDeadline, a listener's RST for an old byte may still arrive, after its socket has answered.
+	listenerResetDeadline time.Duration
 	// mayBeHalfOpen says that the peer may still hold the handshake that restartHandshake abandoned.
 	mayBeHalfOpen bool
 	abandonedISN  uint32
@@ -92,6 +94,8 @@ type machine struct {
 	hasConflict        bool
 	conflict           uint32
 	handshakeStartedAt time.Duration
+	// Until synEchoDeadline, a SYN-ACK echoes the timestamp of the peer's latest SYN.
+	synEchoDeadline time.Duration
 	// handshakeTimeout, unless 0, replaces Config.PeerTimeout until the peer has answered the SYN-ACK.
 	handshakeTimeout time.Duration
 	// chargedBytes is this connection's part of the budget's usedBytes.

@@ -110,6 +110,8 @@ func (m *machine) sendProbe() {
 // Linux does not reliably answer an empty segment with an old timestamp.
 func (m *machine) sendOldByte() {
 	probe := m.buildSegment(m.getPaddedOffset(m.sender.peerAck - 1))
-	probe.data, m.isProbeAnOldByte = []byte{0}, true
+	if probe.data, m.isProbeAnOldByte = []byte{0}, true; m.mayCompleteHandshake() {
+		m.listenerResetDeadline = m.now + maxProbeDelay
+	}
 	m.sendSegment(&probe)
 }

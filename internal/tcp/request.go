@@ -24,6 +24,8 @@ type Request struct {
 	stack *Stack
 	// first is the segment that raised the request, without its data.
 	first segment
+	// synEchoDeadline is that of the connection. It is 0 for an imported SYN, whose age is unknown.
+	synEchoDeadline time.Duration
 	// rejectsCopies is set by RefuseOnce.
 	rejectsCopies bool
 }
@@ -31,7 +33,12 @@ type Request struct {
 // Accept sends the SYN-ACK, with a window of at most credit bytes.
 func (r *Request) Accept(credit uint64) (*Conn, error) {
 	defer r.Ignore()
-	return r.stack.startConn(r.Record, Progress{Credit: credit}, false)
+	conn, err := r.stack.addConn(r.Record, Progress{Credit: credit}, false)
+	if err == nil {
+		conn.machine.synEchoDeadline = r.synEchoDeadline
+		conn.runStep((*machine).probePeer)
+	}
+	return conn, err
 }
 
 // Reset answers with a RST, unless the request is already resolved.
@@ -118,7 +125,7 @@ func (s *Stack) raiseRequest(inbound *segment) {
 	case inbound.hasFlag(flagACK):
 		s.handlers.OnUnknownFlow(request)
 	default:
-		request.Record = s.newRecord(request.Flow).applySYN(inbound)
+		request.Record, request.synEchoDeadline = s.newRecord(request.Flow).applySYN(inbound), s.clock.Now()+maxSYNEchoDelay
 		s.handlers.OnSYN(request)
 	}
 }

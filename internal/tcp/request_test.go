@@ -54,3 +54,25 @@ func TestHandshakeTimeoutEndsOnlyAnUnansweredHandshake(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAPromptSYNACKEchoesTheTimestamp(t *testing.T) {
+	for delay, expected := range map[time.Duration]uint32{time.Millisecond: 1000, time.Minute: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, Config{})
+			syn := s.buildSegment(flagSYN, -1, 0, "")
+			syn.hasTimestamp, syn.timestamp = true, 1000
+			s.sendSegments(syn)
+			time.Sleep(delay)
+			_, err := (<-s.requests).Accept(4096)
+			requireNoError(t, err)
+			expectEqual(t, "echo after "+delay.String(), s.waitForSegment().timestampEcho, expected)
+			syn.timestamp = 70_000
+			s.sendSegments(syn)
+			expectEqual(t, "echo of a repeat", s.waitForSegment().timestampEcho, 70_000)
+		})
+	}
+	s := newScript(t, Config{})
+	_, err := s.stack.Rebuild(s.record, Progress{})
+	requireNoError(t, err)
+	expectEqual(t, "echo after a rebuild", s.waitForFlags(flagSYN|flagACK).timestampEcho, 0)
+}

@@ -87,8 +87,11 @@ func (l *listener) hasFreeSlot() bool {
 // mayStartLogin allows one login at a time beside any number of sessions that may be idle.
 func (l *listener) mayStartLogin() bool {
 	activeCount := len(l.slots) + l.loginCount
-	isStalled := func(login *Ticket) bool { return login.exchangeCount < minLoginExchangeCount }
-	return activeCount+max(len(l.overdue)-1, 0) < maxLoginCount || activeCount == 0 && !slices.ContainsFunc(l.overdue, isStalled)
+	return activeCount+max(len(l.overdue)-1, 0) < maxLoginCount || activeCount == 0 && !l.hasStalledLogin()
+}
+
+func (l *listener) hasStalledLogin() bool {
+	return slices.ContainsFunc(l.overdue, func(login *Ticket) bool { return login.exchangeCount < minLoginExchangeCount })
 }
 
 func (l *listener) isQueueShort() bool {
@@ -224,6 +227,14 @@ func (t *Ticket) AcquireSlot() (hasSlot bool) {
 		hasSlot = t.hasSlot
 	})
 	return hasSlot
+}
+
+// AreLoginsStalled reports whether overdue logins, of which some have stalled, leave the port no slot. No timeout ends that.
+func (t *Ticket) AreLoginsStalled() (areStalled bool) {
+	t.updateListener(func(l *listener) {
+		areStalled = l.isSSH && len(l.overdue) >= maxLoginCount && l.hasStalledLogin() && !l.mayStartLogin()
+	})
+	return areStalled
 }
 
 // FreeSlot is called when the last ACK has arrived, and when the handshake is postponed.

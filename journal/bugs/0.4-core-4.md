@@ -1,0 +1,7 @@
+# core-4: a connection that was refused with `no_quorum` is listed
+
+- **Found by:** a model tester, on release 0.4.
+- **Symptom:** Once the quorum was back, the refused open was committed, and listed as `cancelled`.
+- **Cause:** The stream must exist until its RST is delivered, and the listing omitted only unused streams of the API.
+- **Fix:** Listings also omit a stream whose SYN was refused. Its `cancelled` event stays, because withholding it would change the replay of 0.4's logs.
+- **Test:** `TestRefusedConnectionIsNotListed`.
