@@ -146,10 +146,14 @@ func (u *Upload) Flush() error {
 // GetDigest returns the SHA-256 of the written bytes. It must follow Flush.
 func (u *Upload) GetDigest() fleet.Digest { return fleet.Digest(u.hash.Sum(nil)) }
 
-// Commit flushes the upload, and turns it into the blob with digest, which is then touched.
+// Commit flushes the upload, and turns it into the blob with digest, which is then touched. Success proves that this upload has the blob's bytes.
 func (u *Upload) Commit(digest fleet.Digest) error {
 	if err := u.Flush(); err != nil {
 		return err
+	}
+	// The table accepts the digest of any stored blob for an upload that another request has ended, so that a commit can be repeated.
+	if actual := u.GetDigest(); actual != digest {
+		return cmp.Or(u.Abort(), fmt.Errorf("%w: the content has SHA-256 %s, expected %s", ErrDigestMismatch, actual, digest))
 	}
 	_, err := u.store.runCommand(u.ctx, blobtable.Command{Customer: u.customer, Commit: &blobtable.Commit{UploadID: u.id, Digest: digest}})
 	return err

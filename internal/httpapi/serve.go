@@ -35,7 +35,7 @@ func runEndpoint(r *call.Request, operation endpoint, cancel context.CancelCause
 	if required := r.ResolveAccess(operation.access); required != call.AccessPublic {
 		finish, err := r.AdmitAccount(required, cancel)
 		if err != nil {
-			return err
+			return operation.confirmAnswer(r, err)
 		}
 		defer finish()
 	}
@@ -56,10 +56,18 @@ func runEndpoint(r *call.Request, operation endpoint, cancel context.CancelCause
 		}
 	}
 	response, err := operation.serve(r)
-	if err != nil || response == nil {
+	if err = operation.confirmAnswer(r, err); err != nil || response == nil {
 		return err
 	}
 	return r.WriteResponse(response)
+}
+
+// confirmAnswer exempts the endpoints that must work without a quorum.
+func (e endpoint) confirmAnswer(r *call.Request, err error) error {
+	if e.access == call.AccessDiagnostic || e.access == call.AccessRecovery || e.access == call.AccessOverride {
+		return err
+	}
+	return r.ConfirmAnswer(err)
 }
 
 // startsWork reports whether the endpoint needs AdmitRequest. A stream's open and uploads have their own admission, with an event.

@@ -11,10 +11,10 @@ import (
 // ErrRevoked reports that the leader knows the caller's token or device to be revoked.
 var ErrRevoked = errors.New("the token or device was revoked")
 
-var rejectionErrors = map[messageKind]error{
-	kindRevoked:  ErrRevoked,
-	kindOutdated: fmt.Errorf("%w: the account's grants have changed since the gateway checked them", ErrUnavailable),
-}
+// ErrOutdated reports that the leader knows a change of the caller's grants that Credential.RegistryVersion precedes. The call had no effect.
+var ErrOutdated = fmt.Errorf("%w: the account's grants have changed since the gateway checked them", ErrUnavailable)
+
+var rejectionErrors = map[messageKind]error{kindRevoked: ErrRevoked, kindOutdated: ErrOutdated}
 
 // Credential names the API token on whose behalf a call is made. The leader checks it
 // again, because a caller that was paused or partitioned may have missed its revocation, or a change of its grants.

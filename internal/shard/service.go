@@ -171,8 +171,9 @@ type Attachment interface {
 	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
 	// Those of a stream with IsHashed start at GetInfo().SavedBytes or earlier.
 	Write(offset uint64, data []byte)
-	// SetWriterDevice names the device of later writes. The default is the one that opened the stream.
-	SetWriterDevice(device fleet.DeviceID)
+	// SetWriter precedes the writes of an API request. The leader checks device, and the credential of ctx, at each of them.
+	// Without it, the writer is the device that opened the stream.
+	SetWriter(ctx context.Context, device fleet.DeviceID)
 	// ReportBlockedByte says that an API upload or a dialled host has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
 	ReportBlockedByte(offset uint64)
 	// CloseWrite queues the FIN after length bytes.

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
@@ -18,7 +19,23 @@ type localControl struct {
 	state   *control.State
 	cluster *shardtest.Cluster
 	isStale *atomic.Bool
+	// missed, unless nil, replaces the view.
+	missed atomic.Pointer[missedChanges]
 }
+
+type missedChanges struct {
+	view          control.View
+	isPartitioned bool
+}
+
+// FreezeView makes the gateways, but not the leaders, miss all later changes. A barrier ends that, unless isPartitioned makes it fail.
+func (c *Cluster) FreezeView(isPartitioned bool) {
+	group := c.Control.(*localControl)
+	group.missed.Store(&missedChanges{group.GetView(), isPartitioned})
+}
+
+// UnfreezeView undoes FreezeView.
+func (c *Cluster) UnfreezeView() { c.Control.(*localControl).missed.Store(nil) }
 
 func (*localControl) SetRecordedMembership(*control.RecordedMembership) {}
 
@@ -29,6 +46,9 @@ func (*localControl) GetStationWait() *fleet.StationWait { return nil }
 func (*localControl) EndStationWait() {}
 
 func (c *localControl) GetView() control.View {
+	if missed := c.missed.Load(); missed != nil {
+		return missed.view
+	}
 	return control.View{Registry: c.cluster.Registry.Load(), Plan: c.cluster.Plan.Load()}
 }
 
@@ -86,6 +106,10 @@ func (c *localControl) ListPlanVersions(context.Context) ([]control.PlanVersion,
 }
 
 func (c *localControl) FetchCurrentView(context.Context) (control.View, error) {
+	if missed := c.missed.Load(); missed != nil && missed.isPartitioned {
+		return missed.view, shard.ErrUnavailable
+	}
+	c.missed.Store(nil)
 	return c.GetView(), nil
 }
 

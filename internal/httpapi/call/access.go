@@ -56,9 +56,13 @@ func (r *Request) authorizeRequest(required Access) error {
 		return NewError(api.CodeUnauthenticated, "expected the header Authorization: Bearer TOKEN")
 	}
 	hash := api.HashToken(strings.TrimSpace(secret))
-	r.WaitForToken(hash)
 	now := r.Clock.Now()
-	r.Token, r.Account = findAccount(r.Registry, hash, now)
+	if r.Token, r.Account = findAccount(r.Registry, hash, now); r.Account == nil && now != 0 && r.Control.IsCurrent() {
+		if err := r.UpdateView(0); err != nil { // Another gateway may have committed the token.
+			return err
+		}
+		r.Token, r.Account = findAccount(r.Registry, hash, now)
+	}
 	switch {
 	case (now == 0 || !r.Control.IsCurrent()) && (required != AccessDiagnostic && required != AccessRecovery || r.Account == nil):
 		return r.NewNotCurrentError()
@@ -90,16 +94,6 @@ func (h *Handler) renewToken(registry *fleet.Registry, token *fleet.Token) {
 	h.tokenRenewals.DoChan(key, func() (any, error) {
 		return h.Control.ChangeRegistry(context.Background(), "", control.RegistryChange{RenewedTokenHash: token.Hash})
 	})
-}
-
-// WaitForToken lets this gateway apply a token that another one has just committed.
-// It polls the local view, so that an unauthenticated call commits no barrier.
-func (r *Request) WaitForToken(hash string) {
-	const timeout, pollInterval = 250 * time.Millisecond, 10 * time.Millisecond
-	for deadline := time.Now().Add(timeout); r.Registry.GetToken(hash) == nil && time.Now().Before(deadline) && sleep.For(r.Context, pollInterval) == nil; {
-		view := r.Control.GetView()
-		r.SetView(view)
-	}
 }
 
 // watchRevocation ends a long request once its token is no longer valid, or its grants no longer allow it.
@@ -203,18 +197,6 @@ func (r *Request) ParseSpacecraftFilter() fleet.SpacecraftID {
 		return 0
 	}
 	return spacecraft.ID
-}
-
-// RequireQuorum guards an endpoint that answers from this gateway's own registry and plan, where no leader checks the token again.
-// A gateway without a quorum may not know of a revocation, so it answers only the operators who must repair it.
-func RequireQuorum(serve func(*Request) (any, error)) func(*Request) (any, error) {
-	return func(r *Request) (any, error) {
-		if !r.IsOperator() && !r.Monitor.HasQuorum() {
-			message := r.Gateway + " has no quorum, so it cannot check the token; an operator's profile shows the cause"
-			return nil, &api.Error{Code: api.CodeUnavailable, Reason: api.ReasonNoQuorum, Message: message}
-		}
-		return serve(r)
-	}
 }
 
 // Access is the least privilege that an endpoint requires.

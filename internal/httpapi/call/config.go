@@ -115,6 +115,7 @@ type Handler struct {
 	mutex         sync.Mutex
 	requestCounts map[fleet.EngineerID]int
 	responses     responseBudget
+	barriers      viewBarriers
 }
 
 // NewHandler applies the defaults of config.

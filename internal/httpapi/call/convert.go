@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -31,7 +30,18 @@ func ConvertSelected[Input, Output any](values []Input, isSelected func(Input) b
 // The names of removed records come from their tombstones, so that events never change.
 
 func (r *Request) GetSpacecraftName(id fleet.SpacecraftID) string {
-	return cmp.Or(r.Registry.GetSpacecraft(id), &fleet.Spacecraft{Name: r.Registry.GetTombstone(fleet.TombstoneKey{Spacecraft: id}).Name}).Name
+	if spacecraft := r.Registry.GetSpacecraft(id); spacecraft != nil {
+		return spacecraft.Name
+	}
+	return r.getRemovedName(fleet.TombstoneKey{Spacecraft: id})
+}
+
+func (r *Request) getRemovedName(key fleet.TombstoneKey) string {
+	removed := r.Registry.GetTombstone(key)
+	if removed.Key != key {
+		r.hasUnknownID.Store(true)
+	}
+	return removed.Name
 }
 
 func (r *Request) GetCustomerName(id fleet.CustomerID) string {
@@ -40,7 +50,7 @@ func (r *Request) GetCustomerName(id fleet.CustomerID) string {
 	} else if customer := r.Registry.GetCustomer(id); customer != nil {
 		return customer.Name
 	}
-	name := r.Registry.GetTombstone(fleet.TombstoneKey{Customer: id}).Name
+	name := r.getRemovedName(fleet.TombstoneKey{Customer: id})
 	if name != "" && r.isCustomerNameReused(id, name) { // Webhooks select events by this name.
 		return fmt.Sprintf("%s (removed customer %d)", name, id)
 	}
@@ -61,7 +71,10 @@ func (r *Request) isCustomerNameReused(id fleet.CustomerID, name string) bool {
 }
 
 func (r *Request) GetEngineerName(id fleet.EngineerID) string {
-	return cmp.Or(r.Registry.GetEngineer(id), &fleet.Engineer{Name: r.Registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).Name}).Name
+	if account := r.Registry.GetEngineer(id); account != nil {
+		return account.Name
+	}
+	return r.getRemovedName(fleet.TombstoneKey{Engineer: id})
 }
 
 // getRecordedPayloadName also covers a removed payload, whose address a later spacecraft may have.
@@ -69,6 +82,9 @@ func (r *Request) getRecordedPayloadName(spacecraft fleet.SpacecraftID, address 
 	removed := r.Registry.GetTombstone(fleet.TombstoneKey{Spacecraft: spacecraft, PayloadAddress: address})
 	if removed.Customer != 0 && r.CanSeeCustomer(removed.Customer) {
 		return removed.Name
+	}
+	if address.IsValid() && removed.Customer == 0 && r.Registry.GetPayloadByAddress(address) == nil {
+		r.hasUnknownID.Store(true)
 	}
 	return r.GetPayloadName(address)
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -46,6 +47,8 @@ type Request struct {
 	Token         *fleet.Token
 	Account       *fleet.Engineer
 	used          *usedAccesses
+	// hasUnknownID is set once a conversion has met an ID of which Registry has neither a record nor a tombstone.
+	hasUnknownID *atomic.Bool
 	// ParameterErr is the first error of ParseBool and ParseUint.
 	ParameterErr error
 	IsStreaming  bool
@@ -59,7 +62,7 @@ func (r *Request) SetView(view control.View) {
 
 func (h *Handler) NewRequest(writer http.ResponseWriter, incoming *http.Request) (*Request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
-	r := &Request{Handler: h, Context: ctx, Writer: writer, Incoming: incoming, used: &usedAccesses{}}
+	r := &Request{Handler: h, Context: ctx, Writer: writer, Incoming: incoming, used: &usedAccesses{}, hasUnknownID: &atomic.Bool{}}
 	r.SetView(h.Control.GetView())
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -97,7 +100,7 @@ func (r *Request) AdmitAccount(required Access, cancel context.CancelCauseFunc) 
 // WithCurrentRegistry returns a copy of a long request, which has the names that were registered since its start.
 func (r *Request) WithCurrentRegistry() *Request {
 	current := *r
-	current.Registry = r.Control.GetView().Registry
+	current.Registry, current.hasUnknownID = r.Control.GetView().Registry, &atomic.Bool{}
 	return &current
 }
 

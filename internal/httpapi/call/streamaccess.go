@@ -1,11 +1,13 @@
 package call
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -53,6 +55,21 @@ func (r *Request) AuthorizeStream(action StreamAction) (custody.StreamInfo, erro
 		err = NewError(api.CodeConflict, "stream %s belongs to a TCP connection in the tunnel", id)
 	}
 	return info, err
+}
+
+// RecheckStream describes a stream that AuthorizeStream has returned earlier, if both this gateway and the leader still accept the request.
+func (r *Request) RecheckStream(id fleet.StreamID) (custody.StreamInfo, error) {
+	for {
+		info, err := r.Shards.GetStream(r.Context, id)
+		if err == nil {
+			return info, r.CheckRevocation()
+		} else if !errors.Is(err, rpc.ErrOutdated) {
+			return info, err
+		}
+		if err := cmp.Or(r.CheckRevocation(), r.ConfirmView(0)); err != nil {
+			return custody.StreamInfo{}, err
+		}
+	}
 }
 
 func (r *Request) FetchStreams(filter shard.StreamFilter) (infos []custody.StreamInfo, isTruncated bool, err error) {

@@ -69,7 +69,7 @@ func ReadmitAccount(r *call.Request) (any, error) {
 	})
 }
 
-// CreateSession is authenticated by the provider's token in its body. It commits nothing for a token that this gateway's registry refuses.
+// CreateSession is authenticated by the provider's token in its body. It commits only a shared barrier for a token that the registry refuses.
 func CreateSession(r *call.Request) (any, error) {
 	var body api.SignInRequest
 	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
@@ -85,6 +85,9 @@ func CreateSession(r *call.Request) (any, error) {
 	}
 	if len(body.TokenHash) != len(api.HashToken("")) || strings.Trim(body.TokenHash, "0123456789abcdef") != "" {
 		return nil, call.NewError(api.CodeInvalidRequest, "token_hash is %.80q, expected a SHA-256 digest in lower-case hex", body.TokenHash)
+	}
+	if err := r.UpdateView(0); err != nil {
+		return nil, err
 	}
 	signIn, err := r.Verifier.PrepareSignIn(r.Context, r.Registry, body, now)
 	if err != nil {

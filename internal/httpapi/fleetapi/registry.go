@@ -189,8 +189,10 @@ func EnrollDevice(r *call.Request) (any, error) {
 		change.Add.Tokens[0].Renew(now)
 		return nil
 	}
-	r.WaitForToken(api.HashToken(body.Invitation))
-	// The first check is local, so that an unauthenticated call commits no barrier.
+	// The first check shares its barrier, which bounds the commits that unauthenticated calls cause.
+	if err := cmp.Or(checkEnrollable(r, r.Clock.Now()), r.UpdateView(0)); err != nil {
+		return nil, err
+	}
 	if err = buildChange(&control.RegistryChange{}); err == nil {
 		var result control.Result
 		if result, err = updateRegistry(r, buildChange); err == nil {

@@ -50,11 +50,12 @@ func runOCIRequest(r *call.Request, cancel context.CancelCauseFunc) error {
 			return err
 		}
 	}
-	return server.ServeRequest(server.Caller{
+	err = server.ServeRequest(server.Caller{
 		Store: r.Blobs, Customer: r.Account.Customer, CheckGrant: r.CheckGrant,
 		ReserveBody: func() (func(), error) { return reserveJobBody(r) },
 		IsGranted:   func(access grant.Access) bool { return r.IsGranted(access) },
 	}, r.Writer, r.Incoming.WithContext(r.Context))
+	return r.ConfirmAnswer(err)
 }
 
 // convertOCIError also sets the headers that belong to the error.

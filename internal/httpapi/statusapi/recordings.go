@@ -79,8 +79,10 @@ func addRecording(recordings []api.Recording, added api.Recording) []api.Recordi
 func visitRecordings(r *call.Request, visit func(segment.Held, api.Recording)) {
 	for _, view := range listRecorderViews(r) {
 		for _, held := range view.Held {
-			hasCustomer := func(payload *fleet.Payload) bool { return payload.Customer == held.Customer }
-			if r.CanSeeCustomer(held.Customer) && slices.ContainsFunc(r.Registry.ListSpacecraftPayloads(held.Spacecraft), hasCustomer) {
+			isVisible := func(payload *fleet.Payload) bool {
+				return payload.Customer == held.Customer && r.CanSeePayload(payload)
+			}
+			if slices.ContainsFunc(r.Registry.ListSpacecraftPayloads(held.Spacecraft), isVisible) {
 				visit(held, buildRecording(r, &view, held))
 			}
 		}

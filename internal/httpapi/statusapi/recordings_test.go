@@ -27,10 +27,10 @@ func TestSegmentsThatNoLeaderFetchesHaveNoHandoverTime(t *testing.T) {
 	recorder := reachableRecorder{held: []segment.Held{{Spacecraft: 1, Customer: 1, ByteCount: 5000}, {Spacecraft: 2, Customer: 1, ByteCount: 9000, IsStalled: true}}}
 	r := &call.Request{
 		Handler: &call.Handler{Config: call.Config{Monitor: recorder, Control: recorder}},
-		Account: &fleet.Engineer{Role: fleet.AccessOperator},
+		Account: &fleet.Engineer{ID: 1, Role: fleet.AccessOperator},
 		Registry: fleet.NewRegistry(fleet.Records{
 			Spacecraft: []fleet.Spacecraft{{ID: 1, Name: "sat-001"}, {ID: 2, Name: "sat-002"}}, Recorders: []fleet.Recorder{{Name: "site"}},
-			Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1}, {Spacecraft: 2, Customer: 1}},
+			Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1}, {Spacecraft: 2, Customer: 1}}, Engineers: []fleet.Engineer{{ID: 1}},
 		}),
 	}
 	var status api.Status

@@ -42,7 +42,7 @@ func ReadReply(r *call.Request) (any, error) {
 		endOffset = info.ReplySavedBytes
 	}
 	r.Context = shard.WithReadableEnd(r.Context, info.ReplySavedBytes)
-	return nil, copyStreamBytes(r, r.Shards.ReadReply, info.ID, offset, endOffset)
+	return nil, copyStreamBytes(r, r.Shards.ReadReply, func(info *custody.StreamInfo) uint64 { return info.ReplySavedBytes }, &info, offset, endOffset)
 }
 
 func ReadUndelivered(r *call.Request) (any, error) {
@@ -54,7 +54,7 @@ func ReadUndelivered(r *call.Request) (any, error) {
 	if err := prepareHTTP10Body(r, r.ConvertStream(info).IsComplete, info.SavedBytes-offset); err != nil {
 		return nil, err
 	}
-	return nil, copyStreamBytes(r, r.Shards.ReadUndelivered, info.ID, offset, math.MaxUint64)
+	return nil, copyStreamBytes(r, r.Shards.ReadUndelivered, func(info *custody.StreamInfo) uint64 { return info.SavedBytes }, &info, offset, math.MaxUint64)
 }
 
 // prepareHTTP10Body gives an HTTP/1.0 response a length, or refuses it. That protocol has no chunks, so without a length a cut body looks complete.
@@ -76,23 +76,28 @@ func checkOffset(offset, savedBytes uint64) error {
 	return nil
 }
 
+// copyStreamBytes releases a byte only if the leader has accepted the token since that byte was saved, and within call.RevocationCheckInterval.
+// read may wait for hours, or use the local replica, on a gateway that has missed the token's revocation. The leader has returned info to this request.
 func copyStreamBytes(
-	r *call.Request, read func(context.Context, fleet.StreamID, uint64) ([]byte, error), id fleet.StreamID, offset, endOffset uint64,
+	r *call.Request, read func(context.Context, fleet.StreamID, uint64) ([]byte, error), getSavedBytes func(*custody.StreamInfo) uint64,
+	info *custody.StreamInfo, offset, endOffset uint64,
 ) error {
+	id, checkedEnd := info.ID, getSavedBytes(info)
 	for checkedAt, ctx := time.Now(), shard.WithLeaderCheck(r.Context); offset < endOffset; ctx = r.Context {
-		// read may use the local replica. The leader checks the token even if this gateway has missed its revocation.
-		if time.Since(checkedAt) >= call.RevocationCheckInterval {
-			if _, err := r.Shards.GetStream(r.Context, id); err != nil {
-				return err
-			}
-			checkedAt = time.Now()
-		}
 		data, err := read(ctx, id, offset)
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil {
 			return fmt.Errorf("stream %s at offset %d: %w", id, offset, err)
+		}
+		if offset+uint64(len(data)) > checkedEnd || time.Since(checkedAt) >= call.RevocationCheckInterval {
+			checkedAt = time.Now()
+			latest, err := r.RecheckStream(id)
+			if err != nil {
+				return err
+			}
+			checkedEnd = getSavedBytes(&latest)
 		}
 		if err := r.WriteChunk(contentTypeBytes, data); err != nil {
 			return err

@@ -42,7 +42,10 @@ func ListEvents(r *call.Request) (any, error) {
 		if err != nil && !errors.Is(err, shard.ErrUnavailable) {
 			return nil, err
 		}
-		page := api.EventPage{Events: call.ConvertAll(events, r.WithCurrentRegistry().ConvertEvent), Cursor: cursor, IsPartial: err != nil}
+		page := api.EventPage{Cursor: cursor, IsPartial: err != nil}
+		if page.Events, err = call.ConvertWithNames(r, events, (*call.Request).ConvertEvent); err != nil {
+			return nil, err
+		}
 		if !isFollowing {
 			return page, nil
 		}

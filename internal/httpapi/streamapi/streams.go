@@ -138,7 +138,9 @@ func GetStream(r *call.Request) (any, error) {
 	awaitsOutcome := r.ParseBool("wait", false)
 	info, err := r.AuthorizeStream(call.ActionView)
 	if err = cmp.Or(r.ParameterErr, err); err == nil && awaitsOutcome {
-		info, err = r.Shards.WaitForOutcome(r.Context, info.ID)
+		if info, err = r.Shards.WaitForOutcome(r.Context, info.ID); err == nil {
+			_, err = r.RecheckStream(info.ID)
+		}
 	}
 	stream := r.ConvertStream(info)
 	if err == nil && !stream.IsReplyComplete {

@@ -60,7 +60,7 @@ func SaveUpload(r *call.Request, body io.Reader) (any, error) {
 		return nil, err
 	}
 	defer u.attachment.Close()
-	u.attachment.SetWriterDevice(r.Token.Device)
+	u.attachment.SetWriter(r.Context, r.Token.Device)
 	info := u.attachment.GetInfo()
 	if info.IsHashed {
 		u.hash = prefixHash
@@ -265,6 +265,7 @@ func (u *upload) waitForInput(changed <-chan struct{}) error {
 				return call.NewError(api.CodeInvalidRequest, "read request body: %v", u.bodyErr)
 			}
 		}
+		return u.CheckRevocation() // Only the gateway checks a token's expiry.
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"errors"
+	"time"
+
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -12,6 +15,9 @@ const (
 	maxSharedCallCount   = 16
 	maxSharedAppendCount = 4 * protocol.MaxBatchLength
 )
+
+// outdatedRetryDelay lets a gateway apply the change of grants behind rpc.ErrOutdated, which renews the credential or ends the request.
+const outdatedRetryDelay = 50 * time.Millisecond
 
 // writeScheduler turns the writes of a host's handles into calls.
 type writeScheduler struct {
@@ -83,10 +89,10 @@ func (c *customerWrites) scheduleHandle(handle *Handle) {
 	}
 }
 
-// mayShareCall reports whether the next append is small, and follows no unanswered one.
+// mayShareCall reports whether the next append is small, and follows no unanswered one. A call has only one credential, so a shared call has none.
 func (h *Handle) mayShareCall() bool {
 	queue := &h.writes
-	return !queue.isBulk() && queue.pendingCount == 0 && queue.getStartOffset() <= h.status.Saved
+	return !queue.isBulk() && queue.getCredential == nil && queue.pendingCount == 0 && queue.getStartOffset() <= h.status.Saved
 }
 
 func (b *writeBatcher) scheduleCalls() {
@@ -184,8 +190,15 @@ func (h *Handle) sendAppend(request protocol.AppendRequest, body []byte) {
 	h.lastCallID++
 	callID, options, batch := h.lastCallID, buildOptions(h.info.Spec.Customer), protocol.AppendBatch{Appends: []protocol.AppendRequest{request}}
 	options.Body, options.Cost, options.IsUplink = body, 1, protocol.IsBulkBody(request.Append.Offset, len(body))
+	if h.writes.getCredential != nil {
+		options.Credential = h.writes.getCredential()
+	}
 	h.Calls[callID] = protocol.MethodAppend.Call(h.host.router, h.writes.customer.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		delete(h.Calls, callID)
+		if errors.Is(err, rpc.ErrOutdated) {
+			h.host.config.Loop.NewTimer(func() { h.sendAppend(request, body) }).Reset(outdatedRetryDelay)
+			return
+		}
 		h.finishAppend(new(replies.DecodeReply(0)), err)
 	})
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -21,6 +23,7 @@ type writeInput struct {
 	// lastTakenBytes predicts the size of the next append.
 	lastTakenBytes int
 	writerDevice   fleet.DeviceID
+	getCredential  func() rpc.Credential
 	// readableAtWrite is Status.Readable at the latest write.
 	readableAtWrite uint64
 	// wasPrompt says that the latest write could not be held.
@@ -81,10 +84,11 @@ func (h *Handle) CloseWrite(length uint64) {
 	}
 }
 
-// SetWriterDevice implements shard.Attachment.
-func (h *Handle) SetWriterDevice(device fleet.DeviceID) {
+// SetWriter implements shard.Attachment.
+func (h *Handle) SetWriter(ctx context.Context, device fleet.DeviceID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.input.getCredential = func() rpc.Credential { return rpc.GetCredential(ctx) }
 	if device != h.info.Device {
 		h.input.writerDevice = device
 	}
@@ -125,7 +129,7 @@ func (h *Handle) announceInput(mayHold bool) {
 func (h *Handle) readInput() {
 	h.mutex.Lock()
 	if queue, input := &h.writes, &h.input; !input.isClosed {
-		queue.end, queue.queuedBytes, queue.writerDevice = input.end, input.unsentBytes, input.writerDevice
+		queue.end, queue.queuedBytes, queue.writerDevice, queue.getCredential = input.end, input.unsentBytes, input.writerDevice, input.getCredential
 		queue.isFINQueued, input.hasNewFIN, input.isPrompt, input.isHeld = queue.isFINQueued || input.hasNewFIN, false, false, false
 	}
 	h.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
@@ -20,8 +21,10 @@ type writeQueue struct {
 	hash         api.ContentHash
 	isFINQueued  bool
 	writerDevice fleet.DeviceID
-	pendingCount int
-	customer     *customerWrites
+	// getCredential is nil unless the writer is an API request.
+	getCredential func() rpc.Credential
+	pendingCount  int
+	customer      *customerWrites
 	// lastTick is the latest tick in which the handle was counted as a writer.
 	lastTick int64
 	// isWaiting says that the writeScheduler will send the queued bytes.

@@ -86,7 +86,7 @@ func Start(t testing.TB, records fleet.Records) *Cluster {
 func (c *Cluster) startHost(config server.Config) *server.Host {
 	config.Loop, config.Clock = c.loop, c
 	config.Random = rand.New(rand.NewPCG(1, uint64(len(c.groups))))
-	config.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: c.loop, Random: config.Random})
+	config.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: c.loop, Random: config.Random, GetRegistry: config.GetRegistry})
 	config.GetFreeBytes = func() uint64 { return 1 << 40 }
 	host := server.NewHost(config)
 	for index := range config.GetRegistry().CountShards() {
