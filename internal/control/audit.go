@@ -74,6 +74,16 @@ func (s *State) auditRegistryChange(previous, next *fleet.Registry, change *Regi
 	auditRecords("add", next, &change.Add)
 	auditRecords("update", previous, &change.Update)
 	auditRecords("remove", previous, &change.Remove)
+	for _, row := range change.Add.Tombstones {
+		if row.Key.Device == 0 {
+			continue
+		}
+		subject := fmt.Sprintf("%d of an ended session, revoked", row.Key.Device)
+		if device := previous.GetDevice(row.Key.Device); device != nil {
+			subject = fmt.Sprintf("%d (%s) of %s, revoked", device.ID, device.Name, previous.GetTombstone(fleet.TombstoneKey{Engineer: device.Engineer}).Name)
+		}
+		s.addAuditEntry(AuditEntry{now, change.Author, row.Key.DeviceCustomer, "update device", subject})
+	}
 	for _, row := range change.Update.Tombstones {
 		s.addAuditEntry(AuditEntry{now, change.Author, row.Customer, "readmit engineer", row.Name})
 	}

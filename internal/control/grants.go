@@ -34,6 +34,21 @@ func cascadeGrants(current *fleet.Registry, change *RegistryChange) {
 	}
 }
 
+// retainGrants implements RegistryChange.RetainsGrants.
+func retainGrants(current *fleet.Registry, change *RegistryChange) {
+	for index, removed := range change.Add.Tombstones {
+		if account := current.GetEngineer(removed.Key.Engineer); change.RetainsGrants && account != nil {
+			var grants []fleet.Grant
+			for row := range current.IterateGrants(account) {
+				grants = append(grants, *row)
+			}
+			if change.Add.Tombstones[index].IsRetired = true; grants != nil {
+				change.Add.Tombstones[index].RetainedGrants = &grants
+			}
+		}
+	}
+}
+
 // restrictAccounts marks each account of next to which a grant applies that did not apply in current. It adds them to change, for the audit log.
 // A group's grant marks no administrator. A seed keeps the marks of its backup, which an administrator may have cleared.
 func restrictAccounts(current, next *fleet.Registry, change *RegistryChange) *fleet.Registry {

@@ -82,6 +82,10 @@ func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.
 // result, whose Version only Apply can give. With an error the command is a barrier.
 func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet.Time) (Command, PlanResult, error) {
 	utc := s.view.Registry.ConvertToUTC(now)
+	requestID, err := s.resolveRequestID(requestID, true)
+	if err != nil {
+		return Command{}, PlanResult{}, err
+	}
 	if first, isRepeat := s.findResult(requestID, true); isRepeat {
 		var summary plan.Summary
 		index := slices.IndexFunc(s.history.Versions, func(version PlanVersion) bool { return version.Version == first.PlanVersion })

@@ -9,7 +9,7 @@ import (
 
 // This file bounds what one customer's changes leave in the state.
 
-// maxAccountTombstoneCount applies to each customer. Only operators cause the other tombstones.
+// maxAccountTombstoneCount applies to each customer's accounts, and to its devices. Only operators cause the other tombstones.
 // One that blocks a sign-in stays. Each of those has used up an address, which checkRevocationLimit bounds.
 const maxAccountTombstoneCount = 8000
 
@@ -29,8 +29,26 @@ func trimOldest[Row any](rows []Row, maxCount int, isMatch func(*Row) bool) []Ro
 func pruneTombstones(records *fleet.Records, added []fleet.Tombstone) {
 	for _, tombstone := range added {
 		records.Tombstones = trimOldest(records.Tombstones, maxAccountTombstoneCount, func(other *fleet.Tombstone) bool {
+			if tombstone.Key.Device != 0 {
+				return other.Key.Device != 0 && other.Key.DeviceCustomer == tombstone.Key.DeviceCustomer
+			}
 			return other.Key.Engineer != 0 && other.Customer == tombstone.Customer && other.BlockedIdentity == ""
 		})
+		if tombstone.RetainedGrants != nil {
+			pruneRetainedGrants(records.Tombstones, tombstone.Customer)
+		}
+	}
+}
+
+// pruneRetainedGrants lets the latest tombstones of customer keep as many grants as it may have. It modifies tombstones, which the change has just created.
+func pruneRetainedGrants(tombstones []fleet.Tombstone, customer fleet.CustomerID) {
+	grantCount := 0
+	for index, removed := range slices.Backward(tombstones) {
+		if removed.Customer == customer {
+			if grantCount += len(removed.ListRetainedGrants()); grantCount > maxCustomerGrantCount {
+				tombstones[index].RetainedGrants = nil
+			}
+		}
 	}
 }
 

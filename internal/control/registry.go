@@ -33,6 +33,8 @@ type RegistryChange struct {
 	Remove fleet.Records
 	// CancelsStreams marks the devices that the change revokes as compromised.
 	CancelsStreams bool `cbor:",omitempty"`
+	// RetainsGrants marks the tombstone in Add of each removed account as retired, and copies its grants there, for its saved traffic.
+	RetainsGrants bool `cbor:",omitempty"`
 	// RenewedTokenHash identifies a token that has been used.
 	RenewedTokenHash string `cbor:",omitempty"`
 	// PrunesTokens deletes the expired tokens of each customer that gets a token.
@@ -51,6 +53,9 @@ func (s *State) executeRegistryChange(change RegistryChange, now fleet.Time) (ad
 		return added, s.applyRecoveryStep(*change.Recovery, change.Author, now)
 	}
 	logged := selectLoggedPart(change)
+	if change.SignIn != nil && change.SignIn.MayShareGroups {
+		logged.SignIn = shareGroups(s.view.Registry, *change.SignIn)
+	}
 	if logged != nil && s.view.Registry.Recovery.Suspension == fleet.SuspensionReplaying {
 		return added, fmt.Errorf("%w: a restore is replaying earlier changes", ErrConflict)
 	}
@@ -80,6 +85,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	}
 	cascadeChange(current, &change)
 	cascadeGrants(current, &change)
+	retainGrants(current, &change)
 	change.Remove.Devices = replaced
 	records, err := applyToTables(current.Records, &change)
 	if err != nil {
@@ -105,6 +111,9 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		s.auditRegistryChange(current, next, &change, now)
 	}
 	s.view.Registry, s.lastIDs = next, lastIDs
+	for index := range change.Add.Tombstones {
+		change.Add.Tombstones[index].RetainedGrants = nil // The recorded result would keep them after pruneRetainedGrants.
+	}
 	return change.Add, nil
 }
 

@@ -32,6 +32,9 @@ type SignIn struct {
 	// AccountName is proposed for a new account. It gets a suffix if it is taken.
 	AccountName string         `cbor:",omitempty"`
 	Groups      fleet.GroupSet `cbor:",omitempty"`
+	// MayShareGroups lets the change log replace Groups by GroupsOf, an account that has the same groups before the sign-in.
+	MayShareGroups bool             `cbor:",omitempty"`
+	GroupsOf       fleet.EngineerID `cbor:",omitempty"`
 	// TokenDigest, IssuedAt and TokenExpiry describe the provider's token, in cluster time.
 	TokenDigest           fleet.Key
 	IssuedAt, TokenExpiry fleet.Time
@@ -58,6 +61,14 @@ func refuseSignIn(format string, arguments ...any) error {
 
 // expandSignIn returns the change that signIn stands for, and the ended device, if any, that it replaces.
 func expandSignIn(current *fleet.Registry, signIn *SignIn, now fleet.Time) (change RegistryChange, replaced []fleet.Device, _ error) {
+	if signIn.GroupsOf != 0 {
+		source := current.GetEngineer(signIn.GroupsOf)
+		if source == nil {
+			return change, nil, fmt.Errorf("%w: engineer %d", ErrNotFound, signIn.GroupsOf)
+		}
+		signIn = new(*signIn)
+		signIn.Groups = source.Groups
+	}
 	provider := findProvider(current, signIn)
 	switch {
 	case provider == nil:
@@ -96,6 +107,18 @@ func expandSignIn(current *fleet.Registry, signIn *SignIn, now fleet.Time) (chan
 	return change, replaced, nil
 }
 
+// shareGroups returns signIn as the change log stores it. A replay has the same accounts as current.
+func shareGroups(current *fleet.Registry, signIn SignIn) *SignIn {
+	for index := range current.Engineers {
+		if account := &current.Engineers[index]; account.Customer == signIn.Customer && account.Groups == signIn.Groups {
+			signIn.Groups, signIn.GroupsOf = "", account.ID
+			break
+		}
+	}
+	signIn.MayShareGroups = false
+	return &signIn
+}
+
 func findProvider(registry *fleet.Registry, signIn *SignIn) *fleet.IdentityProvider {
 	if customer := registry.GetCustomer(signIn.Customer); customer != nil {
 		if index := slices.IndexFunc(customer.IdentityProviders, func(row fleet.IdentityProvider) bool { return row.ID == signIn.ProviderID }); index >= 0 {
@@ -105,7 +128,22 @@ func findProvider(registry *fleet.Registry, signIn *SignIn) *fleet.IdentityProvi
 	return nil
 }
 
-// resolveAccount adds a person's new account, or changed groups, to change. It finds a person only by issuer and subject, never by name.
+func buildIdentity(provider *fleet.IdentityProvider, signIn *SignIn) string {
+	return provider.Issuer + " " + signIn.Subject // An issuer has no space.
+}
+
+// FindPerson returns the account of signIn, or nil. It finds a person only by issuer and subject, never by name.
+func FindPerson(registry *fleet.Registry, provider *fleet.IdentityProvider, signIn *SignIn) *fleet.Engineer {
+	identity := buildIdentity(provider, signIn)
+	for index := range registry.Engineers {
+		if account := &registry.Engineers[index]; account.Customer == signIn.Customer && account.Identity == identity {
+			return account
+		}
+	}
+	return nil
+}
+
+// resolveAccount adds a person's new account, or changed groups, to change.
 func resolveAccount(current *fleet.Registry, provider *fleet.IdentityProvider, signIn *SignIn, change *RegistryChange) (fleet.Engineer, error) {
 	if provider.CIAccount != "" {
 		account := current.GetEngineerByName(provider.CIAccount)
@@ -114,16 +152,15 @@ func resolveAccount(current *fleet.Registry, provider *fleet.IdentityProvider, s
 		}
 		return *account, nil
 	}
-	identity := provider.Issuer + " " + signIn.Subject // An issuer has no space.
-	for _, account := range current.Engineers {
-		if account.Customer == signIn.Customer && account.Identity == identity {
-			if account.Groups != signIn.Groups {
-				account.Groups = signIn.Groups
-				change.Update.Engineers = []fleet.Engineer{account}
-			}
-			return account, nil
+	if existing := FindPerson(current, provider, signIn); existing != nil {
+		account := *existing
+		if account.Groups != signIn.Groups {
+			account.Groups = signIn.Groups
+			change.Update.Engineers = []fleet.Engineer{account}
 		}
+		return account, nil
 	}
+	identity := buildIdentity(provider, signIn)
 	for _, removed := range current.Tombstones {
 		if removed.Customer == signIn.Customer && removed.BlockedIdentity == identity {
 			return fleet.Engineer{}, refuseSignIn("account %q has been removed; an administrator can readmit it", removed.Name)

@@ -1,9 +1,6 @@
 package fleet
 
-import (
-	"net/netip"
-	"time"
-)
+import "time"
 
 // IdentityProvider admits the holders of an OIDC issuer's tokens to a customer. See journal/oidc.md.
 type IdentityProvider struct {
@@ -43,26 +40,6 @@ func (d *Device) HasSession() bool { return d.Session.Expiry != 0 }
 
 // RetainsAddress is false once no device can ever use the address again.
 func (d *Device) RetainsAddress() bool { return !d.IsRevoked || d.HasSession() && !d.IsCompromised }
-
-// IsDeviceReplaced reports whether a sign-in has deleted the device. It is false for a device that is later than the registry.
-func (r *Registry) IsDeviceReplaced(id DeviceID) bool {
-	return id != 0 && len(r.Devices) > 0 && id < r.Devices[len(r.Devices)-1].ID && r.GetDevice(id) == nil
-}
-
-// FindSender returns the device that saved traffic from address, or nil. An id of 0 selects the address's present holder.
-// A replaced device has no record, so it counts as retired until its account is removed with a revocation.
-func (r *Registry) FindSender(id DeviceID, address netip.Addr) *Device {
-	if id != 0 && !r.IsDeviceReplaced(id) {
-		return r.GetDevice(id)
-	}
-	holder := r.GetDeviceByAddress(address)
-	if id == 0 || holder == nil {
-		return holder
-	}
-	replaced := *holder // An address stays within one account.
-	replaced.ID, replaced.IsRevoked, replaced.IsCompromised = id, true, holder.IsCompromised && r.GetEngineer(holder.Engineer) == nil
-	return &replaced
-}
 
 // HasGroupGrant reports whether the customer has a grant for one of groups.
 func (r *Registry) HasGroupGrant(customer CustomerID, groups GroupSet) bool {

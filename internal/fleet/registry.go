@@ -32,7 +32,7 @@ type Registry struct {
 	grantRevision          GrantRevision
 	shardCount             int
 	originalShardCount     int
-	compromisedCount       int
+	deviceRevision         DeviceRevision
 }
 
 // NewRegistry indexes records and takes ownership of them. It does not validate them.
@@ -68,14 +68,7 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	next.deviceByPublicKey.updateRows(r.Devices, records.Devices, func(record *Device) Key { return record.PublicKey })
 	next.tokenByHash.updateRows(r.Tokens, records.Tokens, func(record *Token) string { return record.Hash })
 	next.tombstoneByKey.updateRows(r.Tombstones, records.Tombstones, func(record *Tombstone) TombstoneKey { return record.Key })
-	if !IsSameSlice(r.Devices, records.Devices) {
-		next.compromisedCount = 0
-		for index := range records.Devices {
-			if records.Devices[index].IsCompromised {
-				next.compromisedCount++
-			}
-		}
-	}
+	next.updateDeviceRevision(r)
 	next.shardCount, next.originalShardCount = 0, 0
 	for _, placement := range records.Groups {
 		if next.shardCount = max(next.shardCount, int(placement.Group)); !placement.IsAdded {
@@ -182,9 +175,6 @@ func (r *Registry) ListSpacecraftPayloads(id SpacecraftID) []*Payload {
 // ListCustomerPayloads returns the payloads of a customer.
 func (r *Registry) ListCustomerPayloads(id CustomerID) []*Payload { return r.payloadsByCustomer[id] }
 
-// CountCompromisedDevices returns the number of devices with IsCompromised. It never decreases.
-func (r *Registry) CountCompromisedDevices() int { return r.compromisedCount }
-
 // CountShards returns the number of custody shards.
 func (r *Registry) CountShards() int { return r.shardCount }
 
@@ -208,15 +198,15 @@ func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) 
 // the addresses are an unrevoked device and a payload of the same customer, or
 // InboxAddress and a payload, or UpdateSourceAddress and a built-in payload.
 func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
-	if flow, isAllowed := r.AuthorizeSavedFlow(0, deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
+	if flow, isAllowed := r.AuthorizeSavedFlow(0, deviceAddress, payloadAddress); isAllowed && r.AllowsTraffic(TrafficLive, flow.Device.ID, deviceAddress) {
 		return flow, true
 	}
 	return Flow{}, false
 }
 
-// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device. id is as in FindSender.
+// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device. id is as in findSender.
 func (r *Registry) AuthorizeSavedFlow(id DeviceID, deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
-	device, payload := r.FindSender(id, deviceAddress), r.GetPayloadByAddress(payloadAddress)
+	device, payload := r.findSender(id, deviceAddress), r.GetPayloadByAddress(payloadAddress)
 	if payload != nil && payload.Customer == OperatorCustomer {
 		return Flow{Device: &Device{Address: UpdateSourceAddress}, Payload: payload, Customer: &operatorCustomer}, deviceAddress == UpdateSourceAddress
 	}
@@ -224,11 +214,11 @@ func (r *Registry) AuthorizeSavedFlow(id DeviceID, deviceAddress, payloadAddress
 		customer := r.GetCustomer(payload.Customer)
 		return Flow{Device: &Device{ID: InboxDevice, Address: InboxAddress}, Payload: payload, Customer: customer}, customer != nil
 	}
-	if device == nil || device.IsCompromised || payload == nil {
+	if device == nil || payload == nil || !r.AllowsTraffic(TrafficSaved, device.ID, deviceAddress) {
 		return Flow{}, false
 	}
-	engineer, customer := r.GetEngineer(device.Engineer), r.GetCustomer(payload.Customer)
-	if engineer == nil || customer == nil || engineer.Customer != customer.ID {
+	customer := r.GetCustomer(payload.Customer)
+	if customer == nil || r.FindAccountCustomer(device.Engineer) != customer.ID {
 		return Flow{}, false
 	}
 	return Flow{Device: device, Payload: payload, Customer: customer}, true

@@ -9,6 +9,10 @@ type TombstoneKey struct {
 	Customer       CustomerID   `json:"customer,omitempty"`
 	Engineer       EngineerID   `json:"engineer,omitempty"`
 	Gateway        string       `json:"gateway,omitempty"`
+	// Device was revoked after a sign-in had replaced it, or after the removal of its account.
+	// That cancels its traffic if it belongs to DeviceCustomer, or if that is 0.
+	Device         DeviceID   `json:"device,omitempty"`
+	DeviceCustomer CustomerID `json:"device_customer,omitempty"`
 }
 
 // Tombstone is what events, streams, usage and devices still need of a removed record.
@@ -23,8 +27,20 @@ type Tombstone struct {
 	RemovedAt Time `json:"removed_at,omitempty"`
 	// IsRestricted is that of the account.
 	IsRestricted bool `json:"is_restricted,omitempty"`
+	// IsRetired says that the removal of the account has revoked no device. It is set only if the account was restricted, or from a sign-in.
+	IsRetired bool `json:"is_retired,omitempty"`
+	// RetainedGrants, unless nil, applied to a restricted account when it was retired. They allow only its saved traffic. The pointer keeps a Tombstone comparable.
+	RetainedGrants *[]Grant `json:"retained_grants,omitempty"`
 	// BlockedIdentity is the Identity of a person's account. That person cannot sign in until it is cleared.
 	BlockedIdentity string `json:"blocked_identity,omitempty"`
+}
+
+// ListRetainedGrants returns the elements of RetainedGrants.
+func (t *Tombstone) ListRetainedGrants() []Grant {
+	if t.RetainedGrants == nil {
+		return nil
+	}
+	return *t.RetainedGrants
 }
 
 // GetTombstone returns the zero Tombstone for an unknown key.

@@ -158,18 +158,22 @@ func (e *DenialError) Error() string {
 func (*DenialError) Unwrap() error { return ErrDenied }
 
 // Check returns a *DenialError unless the account is unrestricted, or its grants allow each of accesses.
-// A removed account keeps what it had if it was unrestricted, because its saved streams may still be delivered.
+// A removed account has no credential, so only its saved traffic is checked. That keeps what the account had at its retirement.
 func Check(registry *fleet.Registry, id fleet.EngineerID, accesses ...Access) error {
 	account := registry.GetEngineer(id)
 	if account != nil && !account.IsRestricted {
 		return nil
 	}
+	var retained []fleet.Grant
+	if account == nil {
+		removed := registry.GetTombstone(fleet.TombstoneKey{Engineer: id})
+		if id != 0 && removed.Key.Engineer == id && !removed.IsRestricted {
+			return nil
+		}
+		account, retained = &fleet.Engineer{Name: removed.Name}, removed.ListRetainedGrants()
+	}
 	for _, access := range accesses {
-		if account == nil {
-			if removed := registry.GetTombstone(fleet.TombstoneKey{Engineer: id}); id == 0 || removed.Key.Engineer != id || removed.IsRestricted {
-				return &DenialError{id, removed.Name, access}
-			}
-		} else if !hasGrant(registry, account, access) {
+		if !hasGrant(registry, account, retained, access) {
 			return &DenialError{id, account.Name, access}
 		}
 	}
@@ -185,15 +189,23 @@ func IsRestricted(registry *fleet.Registry, id fleet.EngineerID) bool {
 	return id != 0 && registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).IsRestricted
 }
 
-func hasGrant(registry *fleet.Registry, account *fleet.Engineer, access Access) bool {
+func hasGrant(registry *fleet.Registry, account *fleet.Engineer, retained []fleet.Grant, access Access) bool {
 	spacecraftName, address := "", make([]byte, 0, len("255.255.255.255"))
 	if payload := access.payload; payload != nil {
 		if address = payload.Address.AppendTo(address); registry.GetSpacecraft(payload.Spacecraft) != nil {
 			spacecraftName = registry.GetSpacecraft(payload.Spacecraft).Name
 		}
 	}
+	allowsAccess := func(row *fleet.Grant) bool {
+		return allowsAction(row, access) && (access.action >= actionPullImage || allowsPayload(row, access.payload, spacecraftName, address))
+	}
 	for row := range registry.IterateGrants(account) {
-		if allowsAction(row, access) && (access.action >= actionPullImage || allowsPayload(row, access.payload, spacecraftName, address)) {
+		if allowsAccess(row) {
+			return true
+		}
+	}
+	for index := range retained {
+		if allowsAccess(&retained[index]) {
 			return true
 		}
 	}

@@ -83,7 +83,7 @@ func TestRevokedTokenReadsNoLaterReplyThroughAStaleGateway(t *testing.T) {
 	c := newCaller(t)
 	c.cluster.SetContact(true)
 	stream := c.openStream(echoRequest)
-	body, _ := c.startSavedUpload(stream)
+	body, result := c.startSavedUpload(stream)
 	administrator, gateway := c.withToken(apitest.Administrator), c.cluster.Gateways[0]
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.URL+stream+"/reply", nil)
 	request.Header.Set("Authorization", "Bearer "+administrator.token)
@@ -96,6 +96,7 @@ func TestRevokedTokenReadsNoLaterReplyThroughAStaleGateway(t *testing.T) {
 	administrator.revokeOwnToken()
 	_, _ = body.Write([]byte("later"))
 	_ = body.Close()
+	<-result
 	if data, err := io.ReadAll(reply.Body); string(data) != "a" || err == nil {
 		t.Errorf("the read gave %q and %v, expected only the first byte, and an error", data, err)
 	}

@@ -71,7 +71,13 @@ func (c *localControl) getHistory() control.History {
 }
 
 func (c *localControl) ChangeRegistry(_ context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
-	return c.applyCommand(control.Command{RequestID: requestID, Registry: &change})
+	c.mutex.Lock()
+	command, err := c.state.PrepareRegistryCommand(control.Command{RequestID: requestID, Registry: &change}, false)
+	c.mutex.Unlock()
+	if err != nil {
+		return control.Result{}, err
+	}
+	return c.applyCommand(command)
 }
 
 func (c *localControl) ChangePlan(_ context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {

@@ -39,7 +39,7 @@ func (r *Request) GetSpacecraftName(id fleet.SpacecraftID) string {
 func (r *Request) getRemovedName(key fleet.TombstoneKey) string {
 	removed := r.Registry.GetTombstone(key)
 	if removed.Key != key {
-		r.hasUnknownID.Store(true)
+		r.hasUnknownID = true
 	}
 	return removed.Name
 }
@@ -84,7 +84,7 @@ func (r *Request) getRecordedPayloadName(spacecraft fleet.SpacecraftID, address 
 		return removed.Name
 	}
 	if address.IsValid() && removed.Customer == 0 && r.Registry.GetPayloadByAddress(address) == nil {
-		r.hasUnknownID.Store(true)
+		r.hasUnknownID = true
 	}
 	return r.GetPayloadName(address)
 }

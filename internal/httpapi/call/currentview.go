@@ -90,7 +90,7 @@ func (r *Request) UpdateView(maxAge time.Duration) error {
 func (r *Request) ConfirmAnswer(err error) error {
 	failure, _ := errors.AsType[*api.Error](err)
 	isRefusal := errors.Is(err, grant.ErrDenied) || failure != nil && (failure.Code == api.CodeForbidden || failure.Code == api.CodeNotFound)
-	lacksName := err == nil && r.Incoming.Method == http.MethodGet && r.hasUnknownID.Load()
+	lacksName := err == nil && r.Incoming.Method == http.MethodGet && r.hasUnknownID
 	if !isRefusal && !lacksName || r.IsStreaming || r.Context.Err() != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (r *Request) ConfirmAnswer(err error) error {
 func ConvertWithNames[Input, Output any](r *Request, values []Input, convert func(*Request, Input) Output) ([]Output, error) {
 	current := r.WithCurrentRegistry()
 	converted := ConvertAll(values, Bind(current, convert))
-	if !current.hasUnknownID.Load() {
+	if !current.hasUnknownID {
 		return converted, nil
 	}
 	if err := current.UpdateView(0); err != nil {

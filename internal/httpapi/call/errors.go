@@ -69,6 +69,7 @@ var codesByCause = []struct {
 	{plan.ErrVersionMismatch, api.CodeConflict},
 	{control.ErrInvalid, api.CodeInvalidRequest},
 	{control.ErrNotFound, api.CodeNotFound},
+	{control.ErrKeyReused, api.CodeContentMismatch},
 	{control.ErrConflict, api.CodeConflict},
 	{control.ErrVersionMismatch, api.CodeConflict},
 	{control.ErrSignInRefused, api.CodeForbidden},

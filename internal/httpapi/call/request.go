@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -48,7 +47,8 @@ type Request struct {
 	Account       *fleet.Engineer
 	used          *usedAccesses
 	// hasUnknownID is set once a conversion has met an ID of which Registry has neither a record nor a tombstone.
-	hasUnknownID *atomic.Bool
+	hasUnknownID bool
+	bodyDigest   [sha256.Size]byte
 	// ParameterErr is the first error of ParseBool and ParseUint.
 	ParameterErr error
 	IsStreaming  bool
@@ -62,7 +62,7 @@ func (r *Request) SetView(view control.View) {
 
 func (h *Handler) NewRequest(writer http.ResponseWriter, incoming *http.Request) (*Request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
-	r := &Request{Handler: h, Context: ctx, Writer: writer, Incoming: incoming, used: &usedAccesses{}, hasUnknownID: &atomic.Bool{}}
+	r := &Request{Handler: h, Context: ctx, Writer: writer, Incoming: incoming, used: &usedAccesses{}}
 	r.SetView(h.Control.GetView())
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -100,7 +100,7 @@ func (r *Request) AdmitAccount(required Access, cancel context.CancelCauseFunc) 
 // WithCurrentRegistry returns a copy of a long request, which has the names that were registered since its start.
 func (r *Request) WithCurrentRegistry() *Request {
 	current := *r
-	current.Registry, current.hasUnknownID = r.Control.GetView().Registry, &atomic.Bool{}
+	current.Registry, current.hasUnknownID = r.Control.GetView().Registry, false
 	return &current
 }
 
@@ -141,6 +141,7 @@ func (r *Request) DecodeBody(target any, maxBytes int64) error {
 	}
 	_ = controller.SetReadDeadline(time.Time{})
 	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
+	r.bodyDigest = sha256.Sum256(data)
 	if checker, hasCheck := target.(interface{ CheckEncoding([]byte) error }); hasCheck {
 		if err := checker.CheckEncoding(data); err != nil {
 			return err
@@ -214,7 +215,7 @@ func (r *Request) DecodeOptionalBody(target any, maxBytes int64) error {
 	return r.DecodeBody(target, maxBytes)
 }
 
-// BuildRequestID scopes the idempotency key to the account and the operation.
+// BuildRequestID scopes the idempotency key to the account and the operation, and adds a digest of the query and of the body that DecodeBody has read.
 func (r *Request) BuildRequestID() string {
 	key := r.Incoming.Header.Get(api.IdempotencyKeyHeader)
 	if key == "" {
@@ -225,5 +226,6 @@ func (r *Request) BuildRequestID() string {
 		scope = fmt.Sprint("operator ", r.Account.ID)
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s %q %s", r.Account.ID, r.Incoming.Method, r.Incoming.URL.Path, key))
-	return fmt.Sprintf("%x%s%s", digest, control.RequestScopeSeparator, scope)
+	content := sha256.Sum256(append(r.bodyDigest[:], r.Query.Encode()...))
+	return fmt.Sprintf("%x%s%.8x%s%s", digest, control.RequestContentSeparator, content, control.RequestScopeSeparator, scope)
 }

@@ -2,6 +2,8 @@ package fleetapi
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -40,8 +42,7 @@ func canManageAccount(r *call.Request, engineer *fleet.Engineer) bool {
 
 // canManageDevicesOf also covers a removed account, whose retired devices can still be revoked.
 func canManageDevicesOf(r *call.Request, id fleet.EngineerID) bool {
-	removed := fleet.Engineer{Customer: r.Registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).Customer}
-	return canManageAccount(r, cmp.Or(r.Registry.GetEngineer(id), &removed))
+	return canManageAccount(r, &fleet.Engineer{Customer: r.Registry.FindAccountCustomer(id)})
 }
 
 func resolveEngineer(r *call.Request, name string) (*fleet.Engineer, error) {
@@ -78,15 +79,24 @@ func AddEngineer(r *call.Request) (any, error) {
 		func(added fleet.Records) any { return convertEngineer(r, added.Engineers[0]) })
 }
 
+// RemoveEngineer revokes the account's devices, or with retire=true retires them.
 func RemoveEngineer(r *call.Request) (any, error) {
-	engineer, err := resolveEngineer(r, r.Incoming.PathValue("name"))
-	if err != nil {
-		return nil, err
+	isRetirement := r.ParseBool("retire", false)
+	if r.ParameterErr != nil {
+		return nil, r.ParameterErr
 	}
-	if engineer.ID == r.Account.ID {
-		return nil, call.NewError(api.CodeConflict, "account %q cannot remove itself", engineer.Name)
-	}
-	return revokeRecords(r, fleet.Records{Engineers: []fleet.Engineer{*engineer}})
+	result, err := updateRegistry(r, func(change *control.RegistryChange) error {
+		engineer, err := resolveEngineer(r, r.Incoming.PathValue("name"))
+		if err != nil {
+			return err
+		}
+		if engineer.ID == r.Account.ID {
+			return call.NewError(api.CodeConflict, "account %q cannot remove itself", engineer.Name)
+		}
+		change.Remove.Engineers, change.CancelsStreams, change.RetainsGrants = []fleet.Engineer{*engineer}, !isRetirement, isRetirement && (engineer.IsRestricted || engineer.Identity != "")
+		return nil
+	})
+	return describeRemoval(r, result.RegistryVersion, err)
 }
 
 func AddDevice(r *call.Request) (any, error) {
@@ -103,23 +113,44 @@ func AddDevice(r *call.Request) (any, error) {
 	return addRecords(r, records, func(added fleet.Records) any { return convertDevice(r, added.Devices[0]) })
 }
 
+// RevokeDevice ends a device's access. Unless the query has retire=true, the shards then cancel its traffic.
 func RevokeDevice(r *call.Request) (any, error) {
-	id, err := strconv.ParseUint(r.Incoming.PathValue("id"), 10, 32)
-	device := r.Registry.GetDevice(fleet.DeviceID(id))
-	if err != nil || device == nil || !canManageDevicesOf(r, device.Engineer) {
-		return nil, call.NewNotFoundError("device", r.Incoming.PathValue("id"))
-	}
-	return revokeRecords(r, fleet.Records{Devices: []fleet.Device{*device}})
-}
-
-// revokeRecords removes accounts or devices. Unless the query has retire=true, the shards then cancel the devices' traffic.
-func revokeRecords(r *call.Request, records fleet.Records) (any, error) {
 	isRetirement := r.ParseBool("retire", false)
 	if r.ParameterErr != nil {
 		return nil, r.ParameterErr
 	}
-	result, err := changeRegistry(r, r.BuildRequestID(), control.RegistryChange{Remove: records, CancelsStreams: !isRetirement})
+	result, err := updateRegistry(r, func(change *control.RegistryChange) error { return buildRevocation(r, isRetirement, change) })
+	if errors.Is(err, errUnchanged) {
+		result.RegistryVersion, err = r.Registry.GetLastChange().Version, nil
+	}
 	return describeRemoval(r, result.RegistryVersion, err)
+}
+
+// buildRevocation gives a tombstone to a device that has lost its record or its account, since its traffic may still wait.
+func buildRevocation(r *call.Request, isRetirement bool, change *control.RegistryChange) error {
+	number, err := strconv.ParseUint(r.Incoming.PathValue("id"), 10, 32)
+	key := fleet.TombstoneKey{Device: fleet.DeviceID(number), DeviceCustomer: r.Account.Customer}
+	device := r.Registry.GetDevice(key.Device)
+	isOwnSession := func(other fleet.Device) bool {
+		return other.ID > key.Device && other.HasSession() && canManageDevicesOf(r, other.Engineer)
+	}
+	switch {
+	case err == nil && device != nil && canManageDevicesOf(r, device.Engineer):
+		if r.Registry.GetEngineer(device.Engineer) != nil {
+			change.Remove.Devices, change.CancelsStreams = []fleet.Device{*device}, !isRetirement
+			return nil
+		}
+		key.DeviceCustomer = r.Registry.FindAccountCustomer(device.Engineer)
+	// The registry does not know whose session it was. The tombstone affects only the caller's customer.
+	case err == nil && r.Registry.IsDeviceReplaced(key.Device) && slices.ContainsFunc(r.Registry.Devices, isOwnSession):
+	default:
+		return call.NewNotFoundError("device", r.Incoming.PathValue("id"))
+	}
+	if isRetirement || r.Registry.HasDeviceTombstone(key.Device, key.DeviceCustomer) {
+		return errUnchanged
+	}
+	change.Add.Tombstones = []fleet.Tombstone{{Key: key}}
+	return nil
 }
 
 func AddToken(r *call.Request) (any, error) {

@@ -26,7 +26,8 @@ func refreshView(r *call.Request) error {
 
 // changeRegistry commits a change in the caller's name.
 func changeRegistry(r *call.Request, requestID string, change control.RegistryChange) (control.Result, error) {
-	change.Author, change.Add.Tombstones, change.PrunesTokens = r.Account.Name, change.Remove.BuildTombstones(r.Clock.Now()), len(change.Add.Tokens) > 0
+	change.Author, change.PrunesTokens = r.Account.Name, len(change.Add.Tokens) > 0
+	change.Add.Tombstones = append(change.Add.Tombstones, change.Remove.BuildTombstones(r.Clock.Now())...)
 	// The replay after an override or a restore adds the tombstone of a gateway without removing the gateway.
 	change.Add.Tombstones = slices.DeleteFunc(change.Add.Tombstones, func(row fleet.Tombstone) bool {
 		return row.Key.Gateway != "" && r.Registry.GetTombstone(row.Key).Key == row.Key

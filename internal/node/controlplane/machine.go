@@ -48,7 +48,7 @@ func newRemoteError(err error) *remoteError {
 	if err == nil {
 		return nil
 	}
-	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch, control.ErrForceRequired, control.ErrSignInRefused} {
+	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch, control.ErrForceRequired, control.ErrSignInRefused, control.ErrKeyReused} {
 		if errors.Is(err, cause) {
 			return &remoteError{cause.Error(), err.Error()}
 		}
@@ -262,11 +262,17 @@ func (s *Service) handlePropose(call *rpc.Incoming[proposeRequest, response]) {
 	if err == nil {
 		err = s.checkFirstMoves(command.Registry)
 	}
+	encoded := call.Body
+	if err == nil && command.Registry != nil {
+		isEarlierRelease := func(gateway fleet.Gateway) bool { return s.config.Router.GetPath(gateway.Name).IsEarlierRelease }
+		command, err = s.machine.state.PrepareRegistryCommand(command, slices.ContainsFunc(s.GetRegistry().Gateways, isEarlierRelease))
+		encoded = wire.Encode(command)
+	}
 	if err != nil {
 		call.Reply(response{Error: newRemoteError(err)}, nil)
 		return
 	}
-	s.machine.group.Propose(call.Body, nil, func(result any, err error) {
+	s.machine.group.Propose(encoded, nil, func(result any, err error) {
 		// After a loss of leadership the caller repeats the call to the next leader.
 		if err != nil {
 			return

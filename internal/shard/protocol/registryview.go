@@ -59,22 +59,9 @@ func (v RegistryView) FindDeviceCustomer(device fleet.DeviceID) (customer fleet.
 	return customer
 }
 
-// IsDatagramRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation. An ended session's datagrams are still sent.
+// IsDatagramRevoked reports whether a saved datagram must be discarded.
 func (v RegistryView) IsDatagramRevoked(datagram *custody.Datagram) bool {
-	device := v.GetRegistry().FindSender(datagram.Device, datagram.DeviceAddress.Addr())
-	return device != nil && !device.RetainsAddress()
-}
-
-// isRevoked is false for a device that is later than this registry, even if it has the address of an ended session.
-func (v RegistryView) isRevoked(id fleet.DeviceID) bool {
-	registry := v.GetRegistry()
-	device := registry.GetDevice(id)
-	return device != nil && device.IsRevoked || registry.IsDeviceReplaced(id)
-}
-
-func (v RegistryView) IsCompromised(id fleet.DeviceID) bool {
-	device := v.GetRegistry().GetDevice(id)
-	return device != nil && device.IsCompromised
+	return !v.GetRegistry().AllowsTraffic(fleet.TrafficSaved, datagram.Device, datagram.DeviceAddress.Addr())
 }
 
 func (v RegistryView) HasOtherOwner(payloadAddress netip.Addr, customer fleet.CustomerID) bool {
@@ -82,20 +69,28 @@ func (v RegistryView) HasOtherOwner(payloadAddress netip.Addr, customer fleet.Cu
 	return payload != nil && payload.Customer != customer
 }
 
-// IsStreamRevoked repeats on the leader the check of the device's gateway, for a stream with key.
-func (v RegistryView) IsStreamRevoked(device fleet.DeviceID, key string) bool {
-	return v.isRevoked(device) && (!custody.IsJobKey(key) || v.IsCompromised(device))
+// IsStreamRevoked repeats on the leader the check of the device's gateway, for an open or a write. A job was saved with its record.
+func (v RegistryView) IsStreamRevoked(device fleet.DeviceID, spec *custody.Spec, key string) bool {
+	kind := fleet.TrafficLive
+	if custody.IsJobKey(key) {
+		kind = fleet.TrafficSaved
+	}
+	return !v.GetRegistry().AllowsTraffic(kind, device, spec.DeviceAddress.Addr())
 }
 
+// HasCompromisedDevice reports whether a device that has opened, written to or retried stream is revoked, and not only retired.
 func (v RegistryView) HasCompromisedDevice(stream *custody.Stream) bool {
-	sender := v.GetRegistry().FindSender(stream.Device, stream.Spec.DeviceAddress.Addr())
-	return stream.Device != 0 && sender != nil && sender.IsCompromised || slices.ContainsFunc(stream.OtherDevices, v.IsCompromised)
+	registry := v.GetRegistry()
+	isCompromised := func(id fleet.DeviceID) bool {
+		return !registry.AllowsTraffic(fleet.TrafficSaved, id, stream.Spec.DeviceAddress.Addr())
+	}
+	return isCompromised(stream.Device) || slices.ContainsFunc(stream.OtherDevices, isCompromised)
 }
 
 // IsWriterRevoked reads a writer of 0 as the stream's own device.
 func (v RegistryView) IsWriterRevoked(stream *custody.Stream, writer fleet.DeviceID) bool {
 	if writer == 0 {
-		return v.IsStreamRevoked(stream.Device, stream.Key)
+		return v.IsStreamRevoked(stream.Device, &stream.Spec, stream.Key)
 	}
-	return v.isRevoked(writer)
+	return v.IsStreamRevoked(writer, &stream.Spec, "")
 }

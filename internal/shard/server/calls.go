@@ -119,7 +119,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 		call.Reply(protocol.ReplyNotFound, nil)
 		return
 	}
-	if r.host.IsStreamRevoked(open.Device, open.Key) {
+	if r.host.IsStreamRevoked(open.Device, &open.Spec, open.Key) {
 		call.Reply(protocol.StreamReply{Failure: protocol.FailureRevoked}, nil)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -49,6 +50,9 @@ func (r *replica) proposeDatagrams(call *datagramCall) {
 			return
 		}
 		reason, free := q.admission.findDatagramRefusalReason(spec, uint64(length), request.IsLiveOnly), func() {}
+		if !r.host.config.GetRegistry().AllowsTraffic(fleet.TrafficLive, request.Save.Datagram.Device, spec.DeviceAddress.Addr()) { // Its gateway has missed that.
+			reason = leader.ReasonDeviceRevoked
+		}
 		var refusal *shard.RefusalError
 		packet := call.packets[:length:length]
 		if call.packets = call.packets[length:]; reason == "" {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"time"
 
@@ -80,19 +81,45 @@ func (g *groundSide) isOutOfContact() bool {
 func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return grant }
 
 func (g *groundSide) FindIsolationCut(stream *custody.Stream) *custody.Command {
-	switch registry := g.host.config.GetRegistry(); {
+	registry := g.host.config.GetRegistry()
+	hasConnection := stream.IsEstablished && !stream.IsDetached
+	awaitsDevice := stream.ID.IsFromSpace() && !stream.IsEstablished && !stream.State.IsOutcome()
+	switch isTransferring := stream.Out.MaySend() || stream.In.IsReceiving(); {
 	case registry.IsSpacecraftRemoved(g.Spacecraft.ID):
 		if !stream.IsLinkDone || !stream.State.IsOutcome() {
 			return endLinkCommand
 		}
-	case !stream.Out.MaySend() && !stream.In.IsReceiving():
+		return nil
+	case !isTransferring && !hasConnection && !awaitsDevice:
+		return nil
 	case registry.Version < stream.RegistryVersion: // Only a later registry can tell.
 		g.isolation.RequireScan()
-	case g.host.HasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
+		return nil
+	case isTransferring:
+		if cut := g.findTransferCut(registry, stream); cut != nil {
+			return cut
+		}
+	}
+	// No edge adopts a device without access, so the leader ends what would wait for one.
+	switch isLive := registry.AllowsTraffic(fleet.TrafficLive, stream.Device, stream.Spec.DeviceAddress.Addr()); {
+	case hasConnection && !isLive:
+		// No owner fences the leader.
+		detach := &custody.Detach{Stop: custody.StopReset, StopDetail: custody.StopDetail{IsFINUnacked: true}, IsInContact: !g.isOutOfContact()}
+		return g.deferDuringReplay(registry, stream, &custody.Command{Operation: detach, OwnerEpoch: math.MaxUint64})
+	case awaitsDevice && (!isLive || shard.IsStreamDenied(registry, stream.Engineer, stream.ID, &stream.Spec, nil)):
+		return g.deferDuringReplay(registry, stream, forbidDeviceCommand)
+	}
+	return nil
+}
+
+// findTransferCut returns the command that stops the saved bytes of stream, or nil.
+func (g *groundSide) findTransferCut(registry *fleet.Registry, stream *custody.Stream) *custody.Command {
+	switch isCompromised := g.host.HasCompromisedDevice(stream); {
+	case isCompromised && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
 	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
 		return g.deferDuringReplay(registry, stream, forbidCommand)
-	case g.host.IsCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
+	case isCompromised && (stream.Out.IsSending() || !stream.State.IsOutcome()):
 		return forbidDeviceCommand
 	case !shard.IsStreamDenied(registry, stream.Engineer, stream.ID, &stream.Spec, stream.ReadPaths) || custody.IsJobKey(stream.Key):
 	case !stream.ID.IsFromSpace():

@@ -24,10 +24,10 @@ type Isolator struct {
 	*leader.Context
 	side Side
 	// checkedOwners has the customer of each payload address at the latest scan.
-	checkedOwners           map[netip.Addr]fleet.CustomerID
-	checkedCompromisedCount int
-	checkedGrants           fleet.GrantRevision
-	isSpacecraftRemoved     bool
+	checkedOwners       map[netip.Addr]fleet.CustomerID
+	checkedDevices      fleet.DeviceRevision
+	checkedGrants       fleet.GrantRevision
+	isSpacecraftRemoved bool
 	// deferredCuts has, by stream number, the cuts that are not yet proposed. deferredNumbers has
 	// their order, and deferredEngineers at least the engineers of their streams.
 	deferredCuts      map[uint64]*custody.Command
@@ -111,7 +111,7 @@ func (i *Isolator) CutBeforeRelease(number uint64) {
 }
 
 // StartScan reports whether the caller must check all streams: at the start of a leadership,
-// and after the spacecraft's payloads, the grants or the compromised devices have changed. It then checks the datagrams.
+// and after the spacecraft's payloads, the grants or a device's access have changed. It then checks the datagrams.
 func (i *Isolator) StartScan() bool {
 	registry, owners := i.GetRegistry(), map[netip.Addr]fleet.CustomerID{}
 	for _, payload := range registry.ListSpacecraftPayloads(i.Spacecraft.ID) {
@@ -121,10 +121,10 @@ func (i *Isolator) StartScan() bool {
 		i.isSpacecraftRemoved = true
 		i.RequireScan()
 	}
-	if i.checkedOwners != nil && maps.Equal(owners, i.checkedOwners) && i.checkedCompromisedCount == registry.CountCompromisedDevices() && i.checkedGrants == registry.GetGrantRevision() {
+	if i.checkedOwners != nil && maps.Equal(owners, i.checkedOwners) && i.checkedDevices == registry.GetDeviceRevision() && i.checkedGrants == registry.GetGrantRevision() {
 		return false
 	}
-	i.checkedOwners, i.checkedCompromisedCount, i.checkedGrants = owners, registry.CountCompromisedDevices(), registry.GetGrantRevision()
+	i.checkedOwners, i.checkedDevices, i.checkedGrants = owners, registry.GetDeviceRevision(), registry.GetGrantRevision()
 	i.cancelCompromisedDatagrams()
 	return true
 }
@@ -133,7 +133,7 @@ func (i *Isolator) cancelCompromisedDatagrams() {
 	isChecked := map[fleet.DeviceID]bool{}
 	for _, backlog := range i.Queue.ListDatagramBacklog() {
 		for _, datagram := range i.Queue.ListDatagrams(custody.Class{Customer: backlog.Customer, Priority: backlog.Priority}) {
-			if !isChecked[datagram.Device] && i.Client.IsCompromised(datagram.Device) {
+			if !isChecked[datagram.Device] && i.Client.IsDatagramRevoked(&datagram) {
 				i.ProposeCommand(0, custody.Command{Operation: &custody.CancelDatagrams{Device: datagram.Device, Reason: leader.ReasonDeviceRevoked}}, nil, nil)
 			}
 			isChecked[datagram.Device] = true

@@ -1,0 +1,75 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func proposeChange(state *State, requestID string, change RegistryChange, hasEarlierRelease bool) (Result, error) {
+	command, err := state.PrepareRegistryCommand(Command{RequestID: requestID, Time: testNow, Registry: &change}, hasEarlierRelease)
+	if err != nil {
+		return Result{}, err
+	}
+	return state.Apply(command)
+}
+
+func TestKeyOfOtherContentIsRefused(t *testing.T) {
+	state := newLoggingState(t)
+	addStation := func(requestID, name string) (Result, error) {
+		return proposeChange(state, requestID+RequestScopeSeparator+"scope", RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: name}}}}, false)
+	}
+	// The second pair starts with the ID that release 0.4 has recorded.
+	for index, ids := range [][2]string{{"new#content=a", "new#content=a"}, {"old", "old#content=a"}} {
+		first, firstErr := addStation(ids[0], fmt.Sprint("added-", index))
+		repeat, repeatErr := addStation(ids[1], fmt.Sprint("added-", index))
+		if err := errors.Join(firstErr, repeatErr); err != nil || repeat.RegistryVersion != first.RegistryVersion {
+			t.Errorf("%q gave the versions %d and %d and the error %v, expected one result", ids, first.RegistryVersion, repeat.RegistryVersion, err)
+		}
+	}
+	if _, err := addStation("new#content=b", "other"); !errors.Is(err, ErrKeyReused) {
+		t.Errorf("other content gave the error %v, expected %v", err, ErrKeyReused)
+	}
+}
+
+func TestNewFieldsWaitForTheLastGatewayOfAnEarlierRelease(t *testing.T) {
+	state := newLoggingState(t)
+	for _, change := range []RegistryChange{{RetainsGrants: true}, {Add: fleet.Records{Tombstones: []fleet.Tombstone{{Key: fleet.TombstoneKey{Device: 1}}}}}} {
+		if _, err := proposeChange(state, "", change, true); !errors.Is(err, ErrConflict) {
+			t.Errorf("%+v gave the error %v, expected %v", change, err, ErrConflict)
+		}
+	}
+	command, err := state.PrepareRegistryCommand(Command{Registry: &RegistryChange{SignIn: &SignIn{Groups: "flight"}}}, true)
+	if err != nil || command.Registry.SignIn.MayShareGroups {
+		t.Errorf("the sign-in is %+v with the error %v, expected the format of release 0.4", command.Registry.SignIn, err)
+	}
+}
+
+func TestChangeLogHasEachSetOfGroupsOnce(t *testing.T) {
+	original := newLoggingState(t)
+	addProviders(t, original)
+	var names []string
+	for index := range 150 {
+		names = append(names, fmt.Sprintf("%036d", index))
+	}
+	backup, groups := original.ExportRegistry(), fleet.NewGroupSet(names...)
+	for index, subject := range []string{"alice", "alice", "bob"} {
+		signIn := buildSignIn("people", subject, index, testNow)
+		signIn.Groups = groups
+		if _, err := proposeChange(original, "", RegistryChange{SignIn: signIn}, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if byteCount := countLogBytes(original.view.Registry.ChangeLog) - countLogBytes(backup.Records.ChangeLog); byteCount > 2*len(groups) {
+		t.Errorf("three sign-ins take %d bytes of the log, expected one copy of the groups' %d", byteCount, len(groups))
+	}
+	restored := restoreBackup(t, backup, 1)
+	reportLog(t, restored, "gs-1", original.GetView())
+	for _, name := range []string{"alice", "bob"} {
+		if account := restored.view.Registry.GetEngineerByName(name); account == nil || account.Groups != groups {
+			t.Errorf("the restored account %s lacks its groups", name)
+		}
+	}
+}
