@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,9 @@ const (
 	maxDescriptionBytes = 2048
 	idBytes             = 8
 )
+
+// targetPattern has the characters of names and addresses, and those of path.Match.
+var targetPattern = regexp.MustCompile(`^[-\w.@+*?\[\]^\\]+$`)
 
 // ParsePorts parses a port, a range such as 8000-8099, or * for all ports.
 func ParsePorts(text string) (fleet.PortRange, error) {
@@ -69,6 +73,11 @@ func Normalize(row fleet.Grant) (fleet.Grant, error) {
 	row.ReadPaths, row.WritePaths = cleanPatterns(row.ReadPaths), cleanPatterns(row.WritePaths)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %q %s", row.Customer, row.Engineer, row.Group, Describe(&row)))
 	row.ID = hex.EncodeToString(digest[:idBytes])
+	for _, pattern := range row.Targets { // Validate cannot, because logged grants may have such a pattern.
+		if !targetPattern.MatchString(pattern) {
+			return row, fmt.Errorf("targets has %.80q, which no name can match; expected a name, an address or a pattern such as sat-*, without spaces", pattern)
+		}
+	}
 	return row, Validate(&row)
 }
 

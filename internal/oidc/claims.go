@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -31,11 +32,26 @@ func (c claimSet) listValues(name string) (texts []string) {
 			texts = append(texts, strconv.FormatBool(value))
 		}
 	}
-	// Many providers let a user enter any address.
-	if name == "email" && !slices.Equal(c.listValues("email_verified"), []string{"true"}) {
+	if name == "email" && c.hasUnverifiedEmail() {
 		return nil
 	}
 	return texts
+}
+
+// hasUnverifiedEmail reports an address that does not count, because many providers let a user enter any.
+func (c claimSet) hasUnverifiedEmail() bool {
+	return c["email"] != nil && !slices.Equal(c.listValues("email_verified"), []string{"true"})
+}
+
+// lowerDomain converts only ASCII, because some other letters have an ASCII letter as their lower case.
+func lowerDomain(address string) string {
+	start := strings.LastIndexByte(address, '@') + 1
+	return address[:start] + strings.Map(func(character rune) rune {
+		if character > unicode.MaxASCII {
+			return character
+		}
+		return unicode.ToLower(character)
+	}, address[start:])
 }
 
 func groupPatterns(claims []string) map[string][]string {
@@ -68,7 +84,9 @@ func (c claimSet) findMismatch(provider *fleet.IdentityProvider) string {
 	for _, claim := range provider.Claims {
 		name, _, _ := strings.Cut(claim, "=")
 		isAdmitted := func(value string) bool {
-			return slices.ContainsFunc(patternsByName[name], func(pattern string) bool { return matchesPattern(pattern, value) })
+			return slices.ContainsFunc(patternsByName[name], func(pattern string) bool {
+				return matchesPattern(pattern, value) || name == "email" && matchesPattern(lowerDomain(pattern), lowerDomain(value))
+			})
 		}
 		if !slices.ContainsFunc(c.listValues(name), isAdmitted) {
 			return name

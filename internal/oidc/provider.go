@@ -57,7 +57,7 @@ func ParseProvider(settings api.IdentityProvider) (provider fleet.IdentityProvid
 	case isCI && (len(settings.Scopes) > 0 || settings.GroupsClaim != ""):
 		return provider, newInvalidError("scopes or groups_claim is set with ci_account %q, but they are only for people", settings.CIAccount)
 	case isCI && !bindsOwner(settings.Claims):
-		return provider, newInvalidError("a CI service signs everyone's tokens, so ci_account %q needs a claim that only your jobs have, and whose pattern does not start with *, such as repository_id=1234", settings.CIAccount)
+		return provider, newInvalidError("%s", describeUnboundProvider(settings.CIAccount))
 	}
 	for _, claim := range settings.Claims {
 		if name, pattern, _ := strings.Cut(claim, "="); name == "" || pattern == "" {
@@ -73,16 +73,6 @@ func ParseProvider(settings api.IdentityProvider) (provider fleet.IdentityProvid
 	}
 	provider.ID = fmt.Sprintf("%.16x", sha256.Sum256(wire.Encode(provider)))
 	return provider, nil
-}
-
-// bindsOwner reports whether some claim has only patterns with a literal start. The issuer and the audience do not count, because any job can get those.
-func bindsOwner(claims []string) bool {
-	for name, patterns := range groupPatterns(claims) {
-		if name != "iss" && name != "aud" && !slices.ContainsFunc(patterns, func(pattern string) bool { return strings.HasPrefix(pattern, "*") }) {
-			return true
-		}
-	}
-	return false
 }
 
 // ListProviders converts the providers of customer.

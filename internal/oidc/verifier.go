@@ -12,8 +12,11 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	gooidc "github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
@@ -129,8 +132,8 @@ func (v *Verifier) verifyToken(ctx context.Context, cache *keyCache, issuer, enc
 		return nil, nil, newTokenError("%v", err)
 	case token.IssuedAt.After(now.Add(maxClockSkew)) || token.IssuedAt.Before(now.Add(-maxTokenAge)):
 		return nil, nil, newTokenError("the token was issued at %s, expected within the last %s", token.IssuedAt.UTC().Format(time.RFC3339), maxTokenAge)
-	case token.Subject == "" || len(token.Subject) > maxSubjectBytes || !isPrintableASCII(token.Subject):
-		return nil, nil, newTokenError("the token's subject must have 1 to %d printable ASCII characters", maxSubjectBytes)
+	case token.Subject == "" || strings.ContainsFunc(token.Subject, unicode.IsControl):
+		return nil, nil, newTokenError("the token's subject is %.80q, expected printable text", token.Subject)
 	}
 	return token, payload, nil
 }
@@ -144,9 +147,14 @@ func selectProvider(providers []fleet.IdentityProvider, claims claimSet) (select
 		if !claims.isForClient(provider.ClientID) {
 			continue
 		}
-		if name := claims.findMismatch(provider); name != "" {
+		switch name := claims.findMismatch(provider); {
+		case name == "email" && claims.hasUnverifiedEmail():
+			err = newTokenError("the token's claim email does not count, because email_verified is not true; the customer can admit by another claim, such as tid")
+		case name != "":
 			err = newTokenError("the token's claim %s is %q, which the customer does not admit", name, claims.listValues(name))
-		} else if selected == nil || len(groupPatterns(provider.Claims)) > len(groupPatterns(selected.Claims)) {
+		case provider.CIAccount != "" && !bindsOwner(provider.Claims): // Release 0.4 has stored it.
+			err = newTokenError("an administrator must set the customer's provider again: %s", describeUnboundProvider(provider.CIAccount))
+		case selected == nil || len(groupPatterns(provider.Claims)) > len(groupPatterns(selected.Claims)):
 			selected = provider
 		}
 	}
@@ -196,8 +204,33 @@ func (v *Verifier) PrepareSignIn(ctx context.Context, registry *fleet.Registry, 
 		// Anyone can derive a second valid ECDSA signature, so only the payload identifies a token.
 		TokenDigest: sha256.Sum256(payload), IssuedAt: issuedAt, TokenExpiry: issuedAt.Add(min(token.Expiry.Sub(token.IssuedAt), maxTokenAge)),
 	}
-	if provider.CIAccount == "" {
-		signIn.AccountName, signIn.Groups = claims.buildAccountName(provider.Issuer, token.Subject), fleet.NewGroupSet(claims.listValues(provider.GroupsClaim)...)
+	if provider.CIAccount != "" { // The subject only labels the job's device, and may have a branch's name.
+		quoted := strconv.QuoteToASCII(token.Subject)
+		signIn.Subject = quoted[1:min(len(quoted)-1, 1+maxSubjectBytes)]
+		return signIn, nil
+	}
+	if len(token.Subject) > maxSubjectBytes || !isPrintableASCII(token.Subject) {
+		return nil, newTokenError("the token's subject must have 1 to %d printable ASCII characters", maxSubjectBytes)
+	}
+	signIn.AccountName = claims.buildAccountName(provider.Issuer, token.Subject)
+	if signIn.Groups, err = selectGroups(registry, provider, signIn, claims); err != nil {
+		return nil, err
 	}
 	return signIn, nil
+}
+
+// selectGroups reads an absent claim as unknown: it changes no group, and admits by none.
+func selectGroups(registry *fleet.Registry, provider *fleet.IdentityProvider, signIn *control.SignIn, claims claimSet) (groups fleet.GroupSet, _ error) {
+	if claims[provider.GroupsClaim] != nil {
+		return fleet.NewGroupSet(claims.listValues(provider.GroupsClaim)...), nil
+	}
+	if account := control.FindPerson(registry, provider, signIn); account != nil {
+		groups = account.Groups
+	}
+	hasOverageMarker := claims["_claim_names"] != nil || claims["hasgroups"] != nil // Microsoft Entra ID sends these instead of a long list.
+	if hasOverageMarker && len(provider.Claims) == 0 || registry.HasGroupGrant(signIn.Customer, groups) {
+		return "", &api.Error{Code: api.CodeForbidden, Message: fmt.Sprintf("the token has no claim %s, so the groups of subject %q are unknown; "+
+			"have the provider send that claim, and with Microsoft Entra ID only the groups that are assigned to the application", provider.GroupsClaim, signIn.Subject)}
+	}
+	return groups, nil
 }

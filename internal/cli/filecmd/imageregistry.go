@@ -46,7 +46,11 @@ func NewImageRegistryCommand() *cobra.Command {
 func getRegistryInfo(s *session.Session) (login.Info, error) {
 	info := login.Info{CACertificate: s.Profile.CACertificate, Username: "passvpn", Password: s.Profile.Token}
 	// The address is part of an image's name, so it stays the same for a profile while that gateway is healthy.
-	s.Client.PreferGateway(int(crc32.ChecksumIEEE([]byte(s.Profile.Token)) % uint32(len(s.Profile.Gateways))))
+	identity := s.Profile.Token
+	if s.Profile.Login != nil { // Each sign-in replaces the token.
+		identity = s.Profile.Login.Customer
+	}
+	s.Client.PreferGateway(int(crc32.ChecksumIEEE([]byte(identity)) % uint32(len(s.Profile.Gateways))))
 	if err := s.Client.CheckToken(s.Context); err != nil {
 		return info, err
 	}

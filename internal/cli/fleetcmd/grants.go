@@ -2,6 +2,7 @@ package fleetcmd
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,15 @@ import (
 )
 
 func newFleetGrantCommand() *cobra.Command {
-	joinItems := func(items []string) string { return strings.Join(items, ",") }
+	joinItems := func(items []string) string {
+		items = slices.Clone(items)
+		for index, item := range items {
+			if strings.ContainsAny(item, ", ") { // One path must not look like two.
+				items[index] = strconv.Quote(item)
+			}
+		}
+		return strings.Join(items, ",")
+	}
 	grants := collection[api.Grant]{
 		noun: "grant", name: "grants", header: []any{"ID", "ACCOUNT", "CUSTOMER", "TARGETS", "PORTS", "READ", "WRITE", "EXEC"},
 		buildRow: func(grant api.Grant) []any {

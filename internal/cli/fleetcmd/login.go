@@ -16,6 +16,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/cli/session"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
+	"github.com/kovarra-orbital/passvpn/internal/oci/login"
 	"github.com/kovarra-orbital/passvpn/internal/oidc"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
@@ -56,6 +57,9 @@ func NewLoginCommand() *cobra.Command {
 		}
 		if err := refreshNewProfile(s.Context, s.Profile, s.ProfilePath); err != nil {
 			return err
+		}
+		if login.IsConfigured(s.Profile.CACertificate) {
+			s.PrintNotice("Your container tools have an earlier token. To give them this session's, run passvpn registry login.")
 		}
 		return s.PrintResult(created, func(output *session.Table) {
 			output.AddRow(fmt.Sprintf("Signed in as %s, with device %d at %s, until %s.", created.Engineer, created.DeviceID, created.Address, created.ExpiresAt.Format(time.RFC3339)))

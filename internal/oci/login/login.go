@@ -47,7 +47,7 @@ func WriteConfiguration(ctx context.Context, info Info) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	dockerDirectory, configDirectory := cmp.Or(os.Getenv("DOCKER_CONFIG"), filepath.Join(home, ".docker")), cmp.Or(os.Getenv("XDG_CONFIG_HOME"), filepath.Join(home, ".config"))
+	dockerDirectory, configDirectory := cmp.Or(os.Getenv("DOCKER_CONFIG"), filepath.Join(home, ".docker")), getConfigDirectory(home)
 	result := Result{Address: info.Address, AuthFiles: []string{filepath.Join(dockerDirectory, "config.json")}}
 	if name := os.Getenv("REGISTRY_AUTH_FILE"); name != "" {
 		result.AuthFiles = append(result.AuthFiles, name)
@@ -72,8 +72,24 @@ func WriteConfiguration(ctx context.Context, info Info) (Result, error) {
 		}
 	}
 	// SSL_CERT_DIR is split at colons, which those directories have.
-	result.CADirectory, result.DockerCADirectory = filepath.Join(configDirectory, "passvpn", "certs"), filepath.Join(dockerDirectory, "certs.d")
-	return result, replaceFile(filepath.Join(result.CADirectory, protocol.HashNames(info.CACertificate)[:16]+".crt"), []byte(info.CACertificate))
+	certificatePath := getCertificatePath(home, info.CACertificate)
+	result.CADirectory, result.DockerCADirectory = filepath.Dir(certificatePath), filepath.Join(dockerDirectory, "certs.d")
+	return result, replaceFile(certificatePath, []byte(info.CACertificate))
+}
+
+func getConfigDirectory(home string) string {
+	return cmp.Or(os.Getenv("XDG_CONFIG_HOME"), filepath.Join(home, ".config"))
+}
+
+func getCertificatePath(home, caCertificate string) string {
+	return filepath.Join(getConfigDirectory(home), "passvpn", "certs", protocol.HashNames(caCertificate)[:16]+".crt")
+}
+
+// IsConfigured reports whether the current user has run WriteConfiguration for the cluster of caCertificate.
+func IsConfigured(caCertificate string) bool {
+	home, homeErr := os.UserHomeDir()
+	_, err := os.Stat(getCertificatePath(home, caCertificate))
+	return homeErr == nil && err == nil
 }
 
 func getCAPath(directory, address string) string {

@@ -67,3 +67,11 @@ func TestLoginUsesTheCredentialHelper(t *testing.T) {
 	requireText(t, helper+".store", `{"Secret":"secret","ServerURL":"a:1","Username":"user"}`)
 	requireText(t, name, `"a:1":{}`, `"credHelpers":{"a:1":"test","b:1":"test","other":"cloud"}`)
 }
+
+func TestIsConfiguredFollowsWriteConfiguration(t *testing.T) {
+	prepareHome(t, "")
+	wasConfigured := IsConfigured(testInfo.CACertificate)
+	if _, err := WriteConfiguration(t.Context(), testInfo); err != nil || wasConfigured || !IsConfigured(testInfo.CACertificate) || IsConfigured("other") {
+		t.Errorf("the error is %v, and IsConfigured was %t before; expected it to become true, only for this cluster", err, wasConfigured)
+	}
+}
