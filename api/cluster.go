@@ -57,8 +57,11 @@ type Drain struct {
 	IsDraining bool   `json:"is_draining"`
 }
 
-// BackupVersion is the version of the Backup format.
-const BackupVersion = 1
+// The versions of the Backup format. In SealedBackupVersion, the idempotency keys and the jobs are encrypted for the certificate authority.
+const (
+	BackupVersion       = 1
+	SealedBackupVersion = 2
+)
 
 // Backup is the registry, the audit log, the plan, the idempotency keys and the jobs. It has no traffic.
 type Backup struct {

@@ -17,8 +17,8 @@ import (
 
 // DecodeBackup returns the content of a backup, with its secrets.
 func (d *Deployment) DecodeBackup(backup api.Backup) (content control.Bootstrap, err error) {
-	if backup.Version != api.BackupVersion {
-		return content, fmt.Errorf("backup version is %d, expected %d", backup.Version, api.BackupVersion)
+	if backup.Version != api.BackupVersion && backup.Version != api.SealedBackupVersion {
+		return content, fmt.Errorf("backup version is %d, expected %d or %d", backup.Version, api.BackupVersion, api.SealedBackupVersion)
 	}
 	if err := json.Unmarshal(backup.Content, &content); err != nil {
 		return content, fmt.Errorf("backup content: %w", err)
@@ -49,7 +49,10 @@ func (d *Directory) readBackup(file *os.File) (content control.Bootstrap, keys *
 		if backup.CACertificate != d.Authority.Certificate {
 			return content, nil, fmt.Errorf("%s belongs to another cluster than %s", path, d.path)
 		}
-		if content, err = d.DecodeBackup(backup.Backup); err != nil {
+		if content, err = d.DecodeBackup(backup.Backup); err == nil && keys != nil {
+			err = d.writeOpenedKeys(io.Discard, keys) // A restore changes nothing if it cannot finish.
+		}
+		if err != nil {
 			return content, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -127,7 +130,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) (err err
 	// Overdue leases start a grace period, for stations that have expired during the outage.
 	d.ClockOffset = -d.certificateLifetime / 2
 	for _, record := range records.Gateways {
-		err = errors.Join(err, d.writeGateway(&record, func(path string) error { return writeRestoredBootstrap(path, content, keys) }))
+		err = errors.Join(err, d.writeGateway(&record, func(path string) error { return d.writeRestoredBootstrap(path, content, keys) }))
 	}
 	if gateways != nil {
 		err = errors.Join(err, d.UpdateSiteNodes())

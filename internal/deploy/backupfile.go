@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -62,7 +64,41 @@ func appendCertificate(file *os.File, caCertificate string) error {
 }
 
 func checkKeyRecord(element []byte, _ int64) error {
+	if isSealedElement(element) {
+		return json.Unmarshal(element, &[]byte{})
+	}
 	return json.Unmarshal(element, &custody.KeyRecord{})
+}
+
+// isSealedElement reports whether an element of a backup's keys is a sealed list of records. Releases up to 0.4 wrote each record as an object.
+func isSealedElement(element []byte) bool { return element[0] == '"' }
+
+// writeOpenedKeys writes the keys of decodeBackupFile as an array of plain records.
+func (d *Deployment) writeOpenedKeys(destination io.Writer, keys *io.SectionReader) error {
+	output, separator := bufio.NewWriter(destination), ""
+	_ = output.WriteByte('[') // Flush repeats an error.
+	_, _, err := jsonarray.SplitDocument(keys, nil, func(element []byte, offset int64) error {
+		if isSealedElement(element) {
+			var sealed []byte
+			if err := json.Unmarshal(element, &sealed); err != nil {
+				return err
+			}
+			list, err := d.Authority.OpenSecrets(sealed)
+			if err == nil {
+				err = json.Unmarshal(list, &[]custody.KeyRecord{})
+			}
+			if err != nil {
+				return fmt.Errorf("the sealed records at byte %d of idempotency_keys are corrupt: %w", offset, err)
+			}
+			element = bytes.TrimSuffix(bytes.TrimPrefix(list, []byte("[")), []byte("]"))
+		}
+		_, _ = output.WriteString(separator)
+		_, err := output.Write(element)
+		separator = ","
+		return err
+	})
+	_ = output.WriteByte(']')
+	return cmp.Or(err, output.Flush())
 }
 
 // decodeBackupFile returns the keys and jobs as their text, or nil if the file has no list of them.
@@ -75,7 +111,7 @@ func decodeBackupFile(file *os.File) (backup BackupFile, keys *io.SectionReader,
 }
 
 // writeRestoredBootstrap writes content with the keys of decodeBackupFile.
-func writeRestoredBootstrap(path string, content control.Bootstrap, keys *io.SectionReader) error {
+func (d *Deployment) writeRestoredBootstrap(path string, content control.Bootstrap, keys *io.SectionReader) error {
 	if content.IdempotencyKeys = nil; keys == nil {
 		return WriteJSONFile(path, content)
 	}
@@ -85,10 +121,7 @@ func writeRestoredBootstrap(path string, content control.Bootstrap, keys *io.Sec
 		return err
 	}
 	return writeLargeFile(path, func(file *os.File) error {
-		return jsonarray.WriteDocument(file, append(document, '\n'), control.BootstrapKeysPath, func() error {
-			_, err := io.CopyN(file, io.NewSectionReader(keys, 0, keys.Size()), keys.Size())
-			return err
-		})
+		return jsonarray.WriteDocument(file, append(document, '\n'), control.BootstrapKeysPath, func() error { return d.writeOpenedKeys(file, keys) })
 	})
 }
 

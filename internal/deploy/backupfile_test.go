@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
 
 func TestBackupFileIsReplacedOnlyByOneThatRestoresItsKeysUnchanged(t *testing.T) {
@@ -38,5 +39,29 @@ func TestBackupFileIsReplacedOnlyByOneThatRestoresItsKeysUnchanged(t *testing.T)
 		if requireSuccess(t, err); !json.Valid(bootstrap) || !bytes.Contains(bootstrap, keys) {
 			t.Errorf("the bootstrap file of %s is invalid or lacks %s", gateway.Name, keys)
 		}
+	}
+}
+
+func TestRestoreOpensSealedKeysAndRejectsCorruptOnes(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	keys, err := json.Marshal([]custody.KeyRecord{{Key: []byte("first")}, {Key: []byte("second")}})
+	requireSuccess(t, err)
+	sealed, err := pki.SealSecrets([]byte(directory.Authority.Certificate), keys)
+	requireSuccess(t, err)
+	restoreKeys := func(sealed []byte) error {
+		list, _ := json.Marshal([][]byte{sealed})
+		content, _ := json.Marshal(control.Bootstrap{Records: directory.Records, IdempotencyKeys: list})
+		path := filepath.Join(t.TempDir(), "backup.json")
+		requireSuccess(t, WriteJSONFile(path, BackupFile{api.Backup{Version: api.SealedBackupVersion, Content: content}, directory.Authority.Certificate}))
+		return directory.RestoreBackup(path, nil)
+	}
+	if err := restoreKeys(sealed[:len(sealed)-1]); err == nil || directory.RestoredVersion != 0 {
+		t.Errorf("corrupt keys give the error %v and the restored version %d, expected an error and no change", err, directory.RestoredVersion)
+	}
+	requireSuccess(t, restoreKeys(sealed))
+	bootstrap, err := os.ReadFile(filepath.Join(directory.GetNodePath("gateway-1"), bootstrapFile))
+	if requireSuccess(t, err); !json.Valid(bootstrap) || !bytes.Contains(bootstrap, keys) {
+		t.Errorf("the bootstrap file is invalid or lacks %s", keys)
 	}
 }

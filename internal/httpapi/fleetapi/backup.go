@@ -24,6 +24,9 @@ const (
 	backupWriteTimeout = 3 * time.Minute
 )
 
+// maxSealedRecordCount records share one key exchange, and are in memory together during a restore.
+const maxSealedRecordCount = 128
+
 // GetBackup streams the keys and jobs as it reads them, so an error after the first chunk aborts the response.
 func GetBackup(r *call.Request) (any, error) {
 	includesPlan := r.ParseBool("plan", true)
@@ -70,6 +73,7 @@ func buildBackup(r *call.Request, includesPlan bool) (backup api.Backup, records
 	}
 	backup = api.Backup{Version: api.BackupVersion, Time: r.ConvertTime(r.Clock.Now())}
 	if includesPlan {
+		backup.Version = api.SealedBackupVersion
 		registry := fleet.NewRegistry(content.Records) // It may be later than r.UTCPlan.
 		content.Horizon, content.IdempotencyKeys = r.UTCPlan.GetStatedHorizon(), json.RawMessage("[]")
 		for _, contact := range r.UTCPlan.ListContacts(fleet.FromTime(backup.Time), plan.MaxTime) {
@@ -88,13 +92,22 @@ func buildBackup(r *call.Request, includesPlan bool) (backup api.Backup, records
 	return backup, &content.Records, err
 }
 
-// writeKeys writes a JSON array. It holds one page of keys, or the jobs of one spacecraft, at a time.
+// writeKeys writes a JSON array of sealed lists of records, because jobs have customers' commands and output, and a key's CRC reveals a short stream.
+// It holds one page of keys, or the jobs of one spacecraft, at a time.
 func writeKeys(r *call.Request, records *fleet.Records, output *bufio.Writer) error {
 	encoder, separator := json.NewEncoder(output), ""
 	writePage := func(page []custody.KeyRecord) error {
-		for index := range page {
+		for part := range slices.Chunk(page, maxSealedRecordCount) {
+			plaintext, err := json.Marshal(part)
+			if err != nil {
+				return err
+			}
+			sealed, err := pki.SealSecrets(r.AuthorityCertificate, plaintext)
+			if err != nil {
+				return err
+			}
 			_, _ = output.WriteString(separator) // The next write repeats an error.
-			if err := encoder.Encode(&page[index]); err != nil {
+			if err := encoder.Encode(sealed); err != nil {
 				return err
 			}
 			separator = ","
