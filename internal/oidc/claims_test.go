@@ -57,7 +57,7 @@ func TestAbsentGroupsClaimChangesNoGroup(t *testing.T) {
 	}
 	records.Grants = []fleet.Grant{{Customer: 1, Group: "flight"}}
 	f.registry = fleet.NewRegistry(records)
-	f.requireRefusal(f.issuer.IssueToken("alice", claims{"_claim_names": claims{"groups": "src1"}}), api.CodeForbidden, "no claim groups")
+	f.requireRefusal(f.issuer.IssueToken("alice", claims{"_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{}}}), api.CodeForbidden, "no claim groups")
 	f.requireRefusal(f.issuer.IssueToken("alice", nil), api.CodeForbidden, "no claim groups")
 	if groups := f.requireSignIn(f.issuer.IssueToken("bob", nil)).Groups; groups != "sales" {
 		t.Errorf("without the claim, the groups are %q, expected the stored ones", groups)

@@ -96,8 +96,9 @@ func (m recorderMonitor) ListRecorders() map[string]backhaul.RecorderState {
 func TestPassThatARecorderStillHoldsIsNotMissed(t *testing.T) {
 	r := &call.Request{
 		Handler: &call.Handler{Config: call.Config{Monitor: recorderMonitor{held: []segment.Held{{Spacecraft: 1, Customer: 1, Contact: "recorded", ByteCount: 5000}}}}},
-		Account: &fleet.Engineer{Role: fleet.AccessOperator},
+		Account: &fleet.Engineer{ID: 1, Role: fleet.AccessOperator},
 		Registry: fleet.NewRegistry(fleet.Records{
+			Engineers:  []fleet.Engineer{{ID: 1}},
 			Spacecraft: []fleet.Spacecraft{{ID: 1, Name: "sat-001"}}, Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1}}, Recorders: []fleet.Recorder{{Name: "site"}},
 		}),
 	}
