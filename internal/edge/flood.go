@@ -48,9 +48,8 @@ func (p *peer) refuseIfFlooding(packet header.IPv4) bool {
 
 func (p *peer) endFloodInterval() {
 	for _, destination := range slices.SortedFunc(maps.Keys(p.flood.counts), netip.AddrPort.Compare) {
-		p.edge.service.ReportRefusal(shard.Refusal{
-			DeviceAddress: netip.AddrPortFrom(p.address, 0), PayloadAddress: destination, Reason: p.flood.reason, IsDatagram: true, Count: p.flood.counts[destination],
-		})
+		device, payload := p.orderAddresses(netip.AddrPortFrom(p.address, 0), destination)
+		p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: device, PayloadAddress: payload, Reason: p.flood.reason, IsDatagram: true, Count: p.flood.counts[destination]})
 	}
 	p.flood = floodState{}
 }
