@@ -219,7 +219,7 @@ func (f *fixture) expectEnd(conn io.Reader, expected error) {
 }
 
 func (f *fixture) getNewestStream() custody.StreamInfo {
-	return requireValue(f.Ground.ListStreams(f.ctx, shard.StreamFilter{}))[0]
+	return requireValue(f.Ground.ListStreams(f.ctx, shard.StreamFilter{IncludesUnused: true}))[0]
 }
 
 func (f *fixture) expectOutcome(state custody.State, deliveredBytes int) {

@@ -291,7 +291,7 @@ type StreamFilter struct {
 	// IsPending selects streams without an outcome. IsUnfinished also selects those that still hold bytes or a connection.
 	IsPending, IsUnfinished                bool
 	IsAbandoned, IsRetryable, IsFromGround bool
-	// IncludesUnused adds the streams that were opened through the API, and not used since.
+	// IncludesUnused adds the streams that were opened through the API, and not used since, and those whose SYN was refused.
 	IncludesUnused bool
 	Limit          int
 }
