@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,18 @@ func (s *simulation) startSingleSpacecraft() {
 	s.scheduleFaults()
 	s.startNodes()
 	s.runMonitor()
+}
+
+// cutBackhaul loses all messages between a station and the gateways, until restore is called.
+func (s *simulation) cutBackhaul(station *node) (restore func()) {
+	var added []*impairment
+	for _, gateway := range s.gateways {
+		added = append(added, &impairment{from: gateway, to: station, loss: 1}, &impairment{from: station, to: gateway, loss: 1})
+	}
+	s.network.impairments = append(s.network.impairments, added...)
+	return func() {
+		s.network.impairments = slices.DeleteFunc(s.network.impairments, func(other *impairment) bool { return slices.Contains(added, other) })
+	}
 }
 
 func (s *simulation) advanceTo(instant time.Duration) {

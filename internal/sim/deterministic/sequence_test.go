@@ -1,3 +1,5 @@
+//go:build !race
+
 package deterministic
 
 import (
@@ -20,6 +22,7 @@ import (
 )
 
 // This file checks each sequence of passes against its planned volume and the delivery estimates.
+// It runs without the race detector, like TestRegressionSeeds.
 // A letter is a pass: T is two-way, and U uplink-only. In lower case, its station has no backhaul. X is a two-way pass whose station is off.
 
 const (
@@ -74,18 +77,6 @@ func startSequenceRun(seed uint64, sequence string, backlog sequenceBacklog, sta
 		s.scheduler.RunFor(10 * time.Second / time.Duration(backlog.streamCount))
 	}
 	return s
-}
-
-// cutBackhaul loses all messages between a station and the gateways, until restore is called.
-func (s *simulation) cutBackhaul(station *node) (restore func()) {
-	var added []*impairment
-	for _, gateway := range s.gateways {
-		added = append(added, &impairment{from: gateway, to: station, loss: 1}, &impairment{from: station, to: gateway, loss: 1})
-	}
-	s.network.impairments = append(s.network.impairments, added...)
-	return func() {
-		s.network.impairments = slices.DeleteFunc(s.network.impairments, func(other *impairment) bool { return slices.Contains(added, other) })
-	}
 }
 
 // describeTransfers returns what `stream show` says of each.
