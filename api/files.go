@@ -88,7 +88,7 @@ type JobTarget struct {
 	Attempt           int        `json:"attempt"`
 	// Deadline ends the attempts and the command. Only a retry sets a new one.
 	Deadline time.Time `json:"deadline,omitzero"`
-	// IsInDoubt says that the payload may have finished a failed target, whose receipt was lost.
+	// IsInDoubt says that the payload may have finished a target that can be retried: its receipt was lost, or a restore or an override may have lost a retry.
 	IsInDoubt bool `json:"is_in_doubt,omitempty"`
 	// Refusal says why a failed target was not admitted.
 	Refusal *Error `json:"refusal,omitempty"`
@@ -101,7 +101,7 @@ type JobList struct {
 
 // JobMatch is the answer to a CreateJobRequest whose push may repeat an earlier one.
 type JobMatch struct {
-	// Job is an equal job that has not succeeded, and whose files no later job is known to change. It is absent if the caller can see none.
+	// Job has the push's file and command, and no later job is known to change its files. It is equal and unfinished, or in doubt since a restore or an override. It is absent if the caller can see none.
 	Job *Job `json:"job,omitempty"`
 	// IsContinuable says that a retry of Job has the effect of the push: no later job may have changed its files, and its running targets are the caller's own.
 	IsContinuable bool `json:"is_continuable"`

@@ -24,6 +24,18 @@ Only the chosen option of each row was built. The others were rejected by readin
 | Runs beyond the last 1,000 | The agent keeps an empty file for each until its deadline, so only a repeat is in doubt | Trusting `IsRepeat` alone: a delayed first attempt could follow its own retry |
 | A search of jobs | The shards filter by encoded bytes, and the gateway checks pages of candidates | Decoding transfers in the shards, which would make custody depend on jobs |
 
+## After a restore
+
+A restore or an override loses later jobs and retries, so the list of jobs proves nothing about the time since. Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who marks the doubt? | The reader: each listed record has the shard's time of loss | The backup, which leaves out overrides and the backups of 0.4. The override's command, whose replay must not change |
+| A push that equals a job from before the loss | A new job, or a refusal if it has a command | Asking the agent whether the version is still the newest: one of 0.4 answers with the old receipt. Raising the job's version: an agent that has lost its state compares its age with that version, and would repeat the command |
+| The state of a target in doubt | Unchanged, with `is_in_doubt` and a message | `failed`, which erases why every old job had ended |
+| The successes of a long rollout | A record of a new kind, which 0.4 never reads | A set in the job record, which 0.4 could not read in any rollout, and which every success would rewrite |
+| The order of updates | One at a time, by serial, checked before every attempt | `After` on the earlier stream, which orders only the first attempts, and fails an update if the one before is rolled back |
+
 ## Wrong guesses
 
 - A loop of time queries from the agent's start did not date its directory in time: the test stopped the agent within half a second of its first push. Each request now also makes a query until one is answered.
@@ -31,6 +43,4 @@ Only the chosen option of each row was built. The others were rejected by readin
 
 ## Still open
 
-- The ended targets of a running rollout can be evicted by 2 MiB of later jobs, and then count as failures. That halts the rollout, which is safe.
-- A deletion or an update whose receipt expires on board still ends `failed` in doubt. An agent of 0.4 would carry out the query of a deletion.
 - Packing an image still fails without temporary disk space.

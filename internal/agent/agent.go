@@ -188,6 +188,10 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	isDeletionQuery := request.Operation == protocol.OperationDeletionQuery
+	if isDeletionQuery {
+		request.Operation = protocol.OperationDelete
+	}
 	if err == nil {
 		err = request.Validate()
 		a.queryUnrecordedCreation() // A spacecraft that delivers a request has a clock.
@@ -197,6 +201,13 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	case err != nil:
 	case request.Operation == protocol.OperationList:
 		return a.sendListing(connection)
+	case isDeletionQuery:
+		a.installMutex.Lock()
+		receipt = a.compareVersion(request)
+		a.installMutex.Unlock()
+		if receipt.Status != protocol.StatusOK { // The record of a later deletion does not tell whether this one has arrived.
+			receipt = protocol.Receipt{Status: protocol.StatusIncomplete}
+		}
 	case request.Operation == protocol.OperationDelete:
 		receipt, err = a.deletePath(request)
 	case request.Operation == protocol.OperationRun:

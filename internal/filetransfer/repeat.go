@@ -30,7 +30,7 @@ type unreportedJob struct {
 }
 
 // findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its
-// sender's intent: the sender has not had the earlier job's result, or that job is unfinished and no later one is known to change its files.
+// sender's intent: the sender has not had the earlier job's result, or that job is unfinished or in doubt, and no later one is known to change its files.
 func (c *Client) findRepeatedJob(ctx context.Context, push *Push) (api.Job, error) {
 	request := push.buildCreateRequest()
 	if push.Image == "" {
@@ -42,6 +42,10 @@ func (c *Client) findRepeatedJob(ctx context.Context, push *Push) (api.Job, erro
 		return equal, nil
 	} else if err != nil || push.Command == nil {
 		return api.Job{}, err
+	}
+	if !hasRunningTarget(equal) && slices.ContainsFunc(equal.Targets, func(target api.JobTarget) bool { return target.IsInDoubt }) {
+		return api.Job{}, fmt.Errorf("nothing was sent: job %[1]s has the same content and command, which may have run before a restore or an override; "+
+			"to get its result or finish it, run: passvpn job retry %[1]s; before a new job that sends the command again, run: passvpn job cancel %[1]s", equal.ID)
 	}
 	job, err := c.findUnreportedJob(ctx, push)
 	if err != nil {

@@ -75,8 +75,8 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 			return err
 		}
 	}
-	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); t.isQueryingReceipt() && receipt.Status != 0 && !isOutcomeStatus(receipt.Status) {
-		return s.stopTransfer(ctx, t, api.JobExpired, "")
+	if t.Platform = cmp.Or(fmt.Sprintf("%.100s", receipt.Platform), t.Platform); t.isQueryNegative(receipt.Status) {
+		return s.finishReceiptQuery(ctx, t)
 	} else if receipt.Status == protocol.StatusArchiveRejected {
 		return s.replaceArchive(ctx, t, receipt)
 	}
@@ -99,7 +99,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	isHeld := receipt.Status == protocol.StatusIncomplete && receipt.Offset >= t.Request.BodyBytes && t.Request.After.Version != 0
 	if (isHeld || info.Reason == protocol.ReasonDependencyFailed) && !t.IsCancelled {
 		if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {
-			return s.stopTransfer(ctx, t, api.JobFailed, err.Error())
+			return s.failForDependency(ctx, t, err.Error())
 		} else if err != nil {
 			return err
 		} else if dependency != nil {
@@ -107,6 +107,8 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 				t.Request.Offset, t.ResumeOffset = t.Request.BodyBytes, t.Request.BodyBytes
 			}
 			return s.holdForDependency(ctx, t, dependency)
+		} else if !isHeld && t.mayQueryReceipt() {
+			return s.failForDependency(ctx, t, info.Reason)
 		}
 	}
 	return s.resumeTransfer(ctx, t, info, receipt)
@@ -136,6 +138,9 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 		outcome.State = api.JobRolledBack
 	case protocol.StatusSuperseded:
 		outcome.State, outcome.Message = api.JobSuperseded, "a later job for the path has reached the payload"
+		if t.isUpdate() {
+			outcome.Message = supersededUpdateMessage
+		}
 		if t.IsInDoubt && t.Request.Command.Port != 0 && !receipt.IsCommandUnsent {
 			outcome.State, outcome.Message = api.JobCommandFailed, "the receipt was lost, and a later job has replaced it on the payload; the command may have run"
 		}
@@ -237,6 +242,16 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 	t.Outcome, t.EndedAt = t.markHalt(outcome), s.Clock.Now()
 	if err := s.separateReply(ctx, t); err != nil {
 		return err
+	}
+	if isSatisfied, err := s.hasSatisfiedDependency(ctx, t); err != nil {
+		return err
+	} else if isSatisfied { // A retry can follow the expiry of the dependency's history.
+		t.Request.After = succeededJob
+	}
+	if t.hasSucceeded() {
+		if err := s.recordSuccess(ctx, t); err != nil {
+			return err
+		}
 	}
 	return s.saveTransfer(ctx, t, t.buildOutcomeEvent())
 }

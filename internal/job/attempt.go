@@ -48,21 +48,25 @@ func (s *Service) openAttempt(ctx context.Context, t *Transfer) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case failure != "":
-		return s.stopTransfer(ctx, t, api.JobFailed, failure)
+		return s.failForDependency(ctx, t, failure)
 	case refusal != nil:
 		return s.handleRefusal(ctx, t, refusal)
+	case isPending && t.isUpdate():
+		return s.holdForUpdate(ctx, t, pending.dependency)
 	case isPending:
 		t.endAttempt(0)
 		return s.holdForDependency(ctx, t, pending.dependency)
 	case waitCtx.Err() != nil && t.mayQueryReceipt() && !t.isQueryingReceipt() && !t.needsBody():
-		return s.startReceiptQuery(ctx, t)
+		return s.startReceiptQuery(ctx, t, "its lifetime has ended")
 	case waitCtx.Err() != nil:
 		return s.stopTransfer(ctx, t, api.JobExpired, t.Message)
 	case errors.Is(err, ErrContentMissing):
 		return s.stopTransfer(ctx, t, api.JobInterrupted, err.Error())
 	case errors.Is(err, shard.ErrNotFound) && t.After != 0:
-		return s.stopTransfer(ctx, t, api.JobFailed, fmt.Sprintf("%s: stream %s was not found", protocol.ReasonDependencyFailed, t.GetStreamID(t.After)))
-	case errors.Is(err, shard.ErrForbidden), errors.Is(err, errDependencyEvicted), errors.Is(err, blob.ErrDerivation), errors.Is(err, shard.ErrRevoked) && rpc.GetCredential(ctx).TokenHash == "":
+		return s.failForDependency(ctx, t, fmt.Sprintf("%s: stream %s was not found", protocol.ReasonDependencyFailed, t.GetStreamID(t.After)))
+	case errors.Is(err, errDependencyEvicted):
+		return s.failForDependency(ctx, t, err.Error())
+	case errors.Is(err, shard.ErrForbidden), errors.Is(err, blob.ErrDerivation), errors.Is(err, shard.ErrRevoked) && rpc.GetCredential(ctx).TokenHash == "":
 		return s.stopTransfer(ctx, t, api.JobFailed, err.Error())
 	default:
 		return err
@@ -79,6 +83,9 @@ func (s *Service) waitForStart(ctx context.Context, t *Transfer) (failure string
 		if failure, err = s.waitForDependency(ctx, t); err == nil && failure == "" {
 			t.IsAwaitingDependency, t.Message, t.Request.After = false, "", succeededJob
 		}
+	}
+	if err == nil && t.isUpdate() && !t.isQueryingReceipt() {
+		err = s.waitForEarlierUpdates(ctx, t)
 	}
 	return failure, err
 }
@@ -146,7 +153,7 @@ func (s *Service) fillAttempt(ctx context.Context, t *Transfer) (isQueued bool, 
 			return false, err
 		}
 	}
-	source := custody.Source{Header: protocol.EncodeMessage(t.Request)}
+	source := custody.Source{Header: t.encodeRequest()}
 	if t.needsBody() {
 		source.Digest, source.BlobStart, source.BlobEnd = t.Body.Blob, uint64(t.Request.Offset-t.Body.BodyOffset), uint64(t.Request.BodyBytes-t.Body.BodyOffset)
 	}
@@ -166,13 +173,13 @@ func findRefusal(err error) *shard.RefusalError {
 	return nil
 }
 
-// handleRefusal fails a transfer whose sender waits for its admission, or that can never fit. Others wait for space until their deadline.
+// handleRefusal fails a transfer whose sender waits for its admission, or that can never fit. Others, and all later stages, wait for space until their deadline.
 func (s *Service) handleRefusal(ctx context.Context, t *Transfer, refusal *shard.RefusalError) error {
 	message := "refused: " + refusal.Reason
-	if t.IsFirstAttempt || refusal.RetryAt == 0 {
+	if t.IsFirstAttempt && t.Stage == 0 || refusal.RetryAt == 0 {
 		return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobFailed, Message: message, ResumeOffset: t.ResumeOffset, Refusal: refusal}))
 	}
-	t.Message, t.StalledCount = message, min(t.StalledCount+1, maxStalledCount-1)
+	t.Message, t.StalledCount, t.IsFirstAttempt = message, min(t.StalledCount+1, maxStalledCount-1), false
 	return s.saveTransfer(ctx, t)
 }
 

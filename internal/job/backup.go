@@ -3,40 +3,20 @@ package job
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 const restoredMessage = "restored_from_backup; the payload may have finished since the backup, and a retry then gets its receipt"
 
-// dropSatisfiedDependency clears t.After if t may be retried and that stream is delivered or its job has succeeded, which a restored cluster cannot know.
+// dropSatisfiedDependency clears t.After if t may be retried and that dependency is satisfied, which a restored cluster cannot know.
 func (s *Service) dropSatisfiedDependency(ctx context.Context, t *Transfer) error {
-	if t.After == 0 || t.hasReachedAgent() {
-		return nil
-	}
-	if t.Request.After == succeededJob {
-		t.After = 0
-		return nil
-	}
-	if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {
-		return nil
-	} else if err != nil || dependency != nil {
-		if err == nil && dependency.hasSucceeded() {
-			t.After = 0
-		}
-		return err
-	}
-	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
-	if errors.Is(err, shard.ErrNotFound) {
-		return nil
-	}
-	if err == nil && info.State == custody.StateDelivered {
+	isSatisfied, err := s.hasSatisfiedDependency(ctx, t)
+	if isSatisfied {
 		t.After = 0
 	}
 	return err
@@ -50,12 +30,14 @@ func (s *Service) ExportJobs(ctx context.Context, spacecraft fleet.SpacecraftID)
 		if err := s.dropSatisfiedDependency(ctx, t); err != nil {
 			return nil, err
 		}
-		if t.Rollout != nil && t.isRunning() {
+		if t.Rollout != nil {
 			j, err := s.loadJobRecord(ctx, t.scope.Customer, t.JobID)
 			if err != nil {
 				return nil, err
 			}
-			t.WasPaused = j.isPaused()
+			if t.copyMaxFailures(j); j.Rollout != nil {
+				t.WasPaused = j.isPaused()
+			}
 		}
 		if t.State == "" {
 			t.Outcome, t.EndedAt, t.IsInDoubt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now(), true
@@ -66,10 +48,14 @@ func (s *Service) ExportJobs(ctx context.Context, spacecraft fleet.SpacecraftID)
 		put.Record.Version = 0
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: t.GetStreamID(0)}, Job: &put})
 	}
-	replies, replyErr := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kindReply, Spacecraft: spacecraft}})
-	for _, reply := range replies {
-		put := custody.PutRecord{Record: recordtable.Record{RecordScope: reply.RecordScope, Key: reply.Key, Value: reply.Value}, LimitBytes: limitBytesByKind[kindReply]}
-		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: reply.Spacecraft}}, Job: &put})
+	for _, kind := range []string{kindReply, kindSuccess} {
+		others, listErr := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: recordtable.RecordScope{Kind: kind, Spacecraft: spacecraft}})
+		err = cmp.Or(err, listErr)
+		slices.SortFunc(others, func(a, b recordtable.Record) int { return cmp.Compare(a.Version, b.Version) })
+		for _, other := range others {
+			put := custody.PutRecord{Record: recordtable.Record{RecordScope: other.RecordScope, Key: other.Key, Value: other.Value}, LimitBytes: limitBytesByKind[kind]}
+			records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: other.Spacecraft}}, Job: &put})
+		}
 	}
-	return records, cmp.Or(err, replyErr)
+	return records, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -28,7 +29,9 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 		return nil, nil
 	}
 	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
-	if err != nil && !errors.Is(err, shard.ErrNotFound) {
+	if errors.Is(err, shard.ErrNotFound) {
+		return s.findTransferOfStream(ctx, t.scope, t.After)
+	} else if err != nil {
 		return nil, err
 	}
 	if info.Spec.PayloadAddress.Port() != protocol.Port || info.Label == t.JobID {
@@ -46,6 +49,43 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 	default:
 		return nil, fmt.Errorf("%w %s", errDependencyEvicted, info.Label)
 	}
+}
+
+// findTransferOfStream returns the transfer whose last stream has number, or nil. A transfer can outlast the history of that stream.
+func (s *Service) findTransferOfStream(ctx context.Context, scope recordtable.RecordScope, number uint64) (*Transfer, error) {
+	scope.Kind = kindTransfer
+	transfers, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: scope})
+	if index := slices.IndexFunc(transfers, func(t *Transfer) bool { return t.Stream == number }); index >= 0 {
+		return transfers[index], nil
+	}
+	return nil, err
+}
+
+// hasSatisfiedDependency reports whether t may have a further attempt, and the stream t.After is known to be delivered, or its job to have succeeded.
+func (s *Service) hasSatisfiedDependency(ctx context.Context, t *Transfer) (bool, error) {
+	if t.After == 0 || t.hasReachedAgent() {
+		return false, nil
+	} else if t.Request.After == succeededJob {
+		return true, nil
+	}
+	if dependency, err := s.findDependencyTransfer(ctx, t); errors.Is(err, errDependencyEvicted) {
+		return false, nil
+	} else if err != nil || dependency != nil {
+		return err == nil && dependency.hasSucceeded(), err
+	}
+	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
+	if errors.Is(err, shard.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && info.State == custody.StateDelivered, err
+}
+
+// failForDependency ends t, whose dependency has failed or is unknown. If the agent may have finished t before that was lost, it asks for the receipt instead.
+func (s *Service) failForDependency(ctx context.Context, t *Transfer, message string) error {
+	if t.mayQueryReceipt() && !t.isQueryingReceipt() {
+		return s.startReceiptQuery(ctx, t, message)
+	}
+	return s.stopTransfer(ctx, t, api.JobFailed, message)
 }
 
 func (t *Transfer) hasReachedAgent() bool { return t.State.IsFinal() && !t.State.IsRetryable() }
@@ -99,7 +139,9 @@ func (t *Transfer) isHeldByAgent() bool {
 // dependencyPendingError reports an attempt that must not start before the job of dependency has succeeded.
 type dependencyPendingError struct{ dependency *Transfer }
 
-func (e dependencyPendingError) Error() string { return "waiting for job " + e.dependency.JobID }
+const dependencyPendingPrefix = "waiting for job "
+
+func (e dependencyPendingError) Error() string { return dependencyPendingPrefix + e.dependency.JobID }
 
 // holdForDependency follows the end of an attempt, and makes the next one wait for the outcome of dependency.
 func (s *Service) holdForDependency(ctx context.Context, t, dependency *Transfer) error {

@@ -3,25 +3,22 @@ package job
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file orders a push or deletion for an agent whose state directory is newer than the job, and so may lack the version of a later one.
 
 // verifyOrder follows a receipt with a StateID. It ends t, releases it, or asks again once a later job may have its outcome.
 func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.StreamInfo, receipt protocol.Receipt) error {
-	createdAt := min(t.createdAt, fleet.FromTime(time.UnixMicro(t.Request.Version)))
-	others, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, MinCreatedAt: createdAt.Add(-maxCreationDelay)})
+	others, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, MinCreatedAt: t.getCreationTime().Add(-maxCreationDelay)})
 	if err != nil {
 		return err
 	}
-	paths := &pathReader{service: s, remainingBytes: maxDirectoryReadBytes, pathsByFile: map[protocol.File]pathSet{}}
+	paths := s.newPathReader()
 	isReleased := true
 	for _, other := range others {
 		if other.PayloadAddress != t.PayloadAddress || other.Request.Version <= t.Request.Version || !other.changesFiles() || paths.findOverlap(ctx, t, other) == changeNone {

@@ -51,6 +51,10 @@ type pathReader struct {
 	pathsByFile    map[protocol.File]pathSet
 }
 
+func (s *Service) newPathReader() *pathReader {
+	return &pathReader{service: s, remainingBytes: maxDirectoryReadBytes, pathsByFile: map[protocol.File]pathSet{}}
+}
+
 // findOverlap gives changePossible if the files of a directory would decide, and are unknown.
 func (r *pathReader) findOverlap(ctx context.Context, t, other *Transfer) changeCertainty {
 	if !isAtOrBelow(t.Request.Path, other.Request.Path) && !isAtOrBelow(other.Request.Path, t.Request.Path) {

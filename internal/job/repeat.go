@@ -10,7 +10,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -23,7 +22,8 @@ const (
 	maxConcurrentScans = 8
 )
 
-// Match is a stored job that equals a push, has a target that is neither installed nor cancelled, and whose files no later job is known to change.
+// Match is a stored job with the file and command of a push, whose files no later job is known to change.
+// It equals the push and has a target that is neither installed nor cancelled, or a restore or an override has left one of its targets in doubt.
 type Match struct {
 	Transfers []*Transfer
 	// IsContinuable says that a retry of the job has the effect of the push: no later job may have changed its files,
@@ -46,9 +46,14 @@ func (s *Service) FindMatch(ctx context.Context, push []*Transfer) (Match, error
 	if err != nil || stored == nil {
 		return Match{}, err
 	}
-	match, isUnfinished := Match{Transfers: stored, IsContinuable: true}, false
+	isEqual := hasEqualIntents(stored, push) && stored[0].encodeStreamOptions() == push[0].encodeStreamOptions()
+	isInDoubt := slices.ContainsFunc(stored, (*Transfer).hasOpenDoubt)
+	if !isEqual && !isInDoubt {
+		return Match{}, nil
+	}
+	match, isUnfinished, isRunning := Match{Transfers: stored, IsContinuable: isEqual}, false, false
 	certainties, states := make([]changeCertainty, len(stored)), make([]api.JobState, len(stored))
-	paths := &pathReader{service: s, remainingBytes: maxDirectoryReadBytes, pathsByFile: map[protocol.File]pathSet{}}
+	paths := s.newPathReader()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentScans)
 	for index, t := range stored {
@@ -65,16 +70,22 @@ func (s *Service) FindMatch(ctx context.Context, push []*Transfer) (Match, error
 	}
 	for index, t := range stored {
 		isUnfinished = isUnfinished || !states[index].IsInstalled() && states[index] != api.JobCancelled
+		isRunning = isRunning || !states[index].IsFinal()
 		keepsOtherSender := !states[index].IsFinal() && states[index] != api.JobUnconfirmed && t.Sender != push[0].Sender
 		match.IsContinuable = match.IsContinuable && certainties[index] == changeNone && t.GetOwner() == push[0].Engineer && !keepsOtherSender
 	}
-	if !isUnfinished {
-		return Match{}, nil
+	if isInDoubt || isUnfinished && (match.IsContinuable || isRunning) {
+		return match, nil
 	}
-	return match, nil
+	return Match{}, nil
 }
 
-// loadLatestEqualJob returns the transfers of the latest job with the file and command of push on its first target, if that has all of the push's targets and options.
+// hasOpenDoubt reports whether t is in doubt since a restore or an override, and no later cancellation has given it up.
+func (t *Transfer) hasOpenDoubt() bool {
+	return t.IsInDoubt && t.State.IsRetryable() && t.getCreationTime() < t.lostAt && t.CancelledAt <= max(t.EndedAt, t.lostAt)
+}
+
+// loadLatestEqualJob returns the transfers of the latest job with the file and command of push on its first target, if that has as many targets.
 func (s *Service) loadLatestEqualJob(ctx context.Context, push []*Transfer) ([]*Transfer, error) {
 	first := push[0]
 	earlier, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: first.scope, Conditions: []recordtable.Condition{{Substrings: [][]byte{first.Request.Digest[:]}}}})
@@ -83,7 +94,7 @@ func (s *Service) loadLatestEqualJob(ctx context.Context, push []*Transfer) ([]*
 		return nil, err
 	}
 	stored, err := s.LoadJob(ctx, first.scope.Customer, earlier[index].JobID)
-	if err != nil || len(stored) != len(push) || !hasEqualIntents(stored, push) || stored[0].encodeStreamOptions() != first.encodeStreamOptions() {
+	if err != nil || len(stored) != len(push) {
 		return nil, err
 	}
 	return stored, nil
@@ -100,9 +111,12 @@ func (t *Transfer) encodeStreamOptions() string {
 	return string(wire.Encode(options))
 }
 
-// findLaterChange searches the jobs of all accounts on the payload of t.
+// findLaterChange searches the jobs of all accounts on the payload of t. A restore or an override since t may have lost any of them.
 func (s *Service) findLaterChange(ctx context.Context, t *Transfer, paths *pathReader) (certainty changeCertainty, _ error) {
-	createdAt := min(t.createdAt, fleet.FromTime(time.UnixMicro(t.Request.Version)))
+	createdAt := t.getCreationTime()
+	if createdAt < t.lostAt {
+		certainty = changePossible
+	}
 	others, err := s.listTransfers(ctx, recordtable.RecordFilter{RecordScope: t.scope, MinCreatedAt: createdAt.Add(-maxCreationDelay)})
 	for _, other := range others {
 		if other.PayloadAddress != t.PayloadAddress || other.JobID == t.JobID || other.Request.Version < t.Request.Version || other.Request.Operation == protocol.OperationList {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"slices"
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -45,7 +44,7 @@ type retryTarget struct {
 func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Retry) error {
 	var mutex sync.Mutex
 	var retried []*Transfer
-	pending, wasPaused := &retryChange{Retry: retry}, slices.ContainsFunc(transfers, func(t *Transfer) bool { return t.WasPaused })
+	pending, recovered := &retryChange{Retry: retry}, recoverRolloutState(transfers)
 	if err := VisitTransfers(transfers, func(t *Transfer) error {
 		target := retryTarget{t.scope.Spacecraft, t.PayloadAddress, t.Attempt}
 		isDue, err := s.prepareRetry(ctx, t, retry)
@@ -68,7 +67,7 @@ func (s *Service) RetryJob(ctx context.Context, transfers []*Transfer, retry Ret
 	if err := s.changeJob(ctx, first, func(j *jobRecord) error {
 		j.Change, j.stored.Blobs = &change{Retry: pending}, first.listBlobs()
 		if rollout := newRolloutState(first); rollout != nil {
-			previous := cmp.Or(j.Rollout, &rolloutState{MaxFailures: rollout.MaxFailures, IsPaused: wasPaused})
+			previous := cmp.Or(j.Rollout, recovered)
 			rollout.MaxFailures, rollout.IsPaused = *cmp.Or(retry.MaxFailures, &previous.MaxFailures), previous.IsPaused
 			j.Rollout = rollout
 		}
@@ -92,6 +91,7 @@ func (s *Service) retryTransfers(ctx context.Context, j *jobRecord) error {
 			if isDue, err := s.prepareRetry(ctx, t, j.Change.Retry.Retry); !isDue {
 				return err
 			}
+			t.copyMaxFailures(j)
 			if err := s.saveTransfer(ctx, t); !errors.Is(err, shard.ErrConflict) {
 				return err
 			}

@@ -10,20 +10,13 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
 func TestRetryKeepsThePause(t *testing.T) {
 	for name, endRollout := range map[string]func(*rolloutFixture){
 		"failure":      func(f *rolloutFixture) { f.endTargets(api.JobRolledBack, 0) },
 		"cancellation": func(f *rolloutFixture) { requireSuccess(f.CancelJob(f.t.Context(), f.targets[0], false)) },
-		"restore": func(f *rolloutFixture) {
-			records := requireResult(f.ExportJobs(f.t.Context(), 0))
-			f.Shards = shardtest.Start(f.t, f.cluster.Registry.Load().Records).Ground
-			for _, record := range records {
-				requireSuccess(f.Shards.PutRecord(f.t.Context(), *record.Job))
-			}
-		},
+		"restore":      func(f *rolloutFixture) { f.Shards = f.restoreJobs() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startRolloutFixture(t, 0)

@@ -61,7 +61,31 @@ func newRolloutState(t *Transfer) *rolloutState {
 	if t.Rollout == nil {
 		return nil
 	}
-	return &rolloutState{MaxFailures: t.Rollout.MaxFailures, TargetCount: t.TargetCount, Event: t.buildEvent()}
+	return &rolloutState{MaxFailures: *cmp.Or(t.MaxFailures, &t.Rollout.MaxFailures), TargetCount: t.TargetCount, Event: t.buildEvent()}
+}
+
+// recoverRolloutState is newRolloutState for a job whose record is gone. The latest retry has set the latest deadline.
+func recoverRolloutState(transfers []*Transfer) *rolloutState {
+	if len(transfers) == 0 || transfers[0].Rollout == nil {
+		return nil
+	}
+	rollout := newRolloutState(slices.MaxFunc(transfers, func(a, b *Transfer) int { return cmp.Compare(a.Deadline, b.Deadline) }))
+	for _, t := range transfers {
+		if rollout.IsPaused = rollout.IsPaused || t.WasPaused; t.State == api.JobHalted || t.IsWaiting && t.State.IsRetryable() {
+			rollout.HaltReason = cmp.Or(rollout.HaltReason, t.HaltReason, t.Message, string(t.State))
+		}
+	}
+	return rollout
+}
+
+// copyMaxFailures gives t the present limit of its job, if j has that.
+func (t *Transfer) copyMaxFailures(j *jobRecord) {
+	if j.Rollout == nil || t.Rollout == nil {
+		return
+	}
+	if t.MaxFailures = nil; j.Rollout.MaxFailures != t.Rollout.MaxFailures {
+		t.MaxFailures = new(j.Rollout.MaxFailures)
+	}
 }
 
 func (r *rolloutState) isActive() bool { return r != nil && !r.HasEnded }
@@ -91,7 +115,7 @@ func (s *Service) markHalted(j *jobRecord, reason string) {
 	}
 }
 
-// summarizeTransfers returns the first stage that has a running transfer, or -1. A target whose record or spacecraft is gone counts as a failure.
+// summarizeTransfers returns the first stage that has a running transfer, or -1. A target whose spacecraft is gone counts as a failure, and so does each of targetCount that transfers lack.
 func (s *Service) summarizeTransfers(transfers []*Transfer, targetCount int) (runningStage, failureCount int) {
 	registry := s.GetRegistry()
 	runningStage, failureCount = -1, max(targetCount-len(transfers), 0)
@@ -118,7 +142,11 @@ func (s *Service) advanceRollout(ctx context.Context, j *jobRecord) (isOutdated 
 	if err != nil {
 		return false, err
 	}
-	switch runningStage, failureCount := s.summarizeTransfers(transfers, rollout.TargetCount); {
+	evictedCount, err := s.countEvictedSuccesses(ctx, j, transfers)
+	if err != nil {
+		return false, err
+	}
+	switch runningStage, failureCount := s.summarizeTransfers(transfers, rollout.TargetCount-evictedCount); {
 	case rollout.HaltReason != "":
 		if err := s.visitUnlessOutdated(ctx, j, transfers, func(t *Transfer) error { return s.haltTransfer(ctx, t, j) }); err != nil {
 			return false, err
@@ -261,7 +289,12 @@ func (s *Service) DescribeRollout(ctx context.Context, transfers []*Transfer) (*
 	if err == nil && j.Rollout == nil && len(transfers) < first.TargetCount { // Without the record, only all transfers tell the state.
 		transfers, err = s.ListTransfers(ctx, first.scope.Customer, 0, first.JobID)
 	}
-	rollout := cmp.Or(j.Rollout, newRolloutState(first))
+	if err != nil {
+		return nil, err
+	} else if len(transfers) == 0 {
+		return nil, ErrJobNotFound
+	}
+	rollout := cmp.Or(j.Rollout, recoverRolloutState(transfers))
 	described := &api.Rollout{State: api.RolloutRunning, Reason: rollout.HaltReason, MaxFailures: rollout.MaxFailures, StageSizes: first.Rollout.StageSizes}
 	switch runningStage, failureCount := s.summarizeTransfers(transfers, len(transfers)); { // The leader's decision may be a moment away.
 	case rollout.HaltReason != "":
@@ -273,5 +306,5 @@ func (s *Service) DescribeRollout(ctx context.Context, transfers []*Transfer) (*
 	case rollout.IsPaused:
 		described.State = api.RolloutPaused
 	}
-	return described, err
+	return described, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -25,18 +26,22 @@ const (
 	kindVersion  = "version"   // PAYLOAD_ADDRESS/PATH//: an installedVersion
 	kindJob      = "job"       // JOB/, with recordtable.NoSpacecraft: a jobRecord
 	kindEvent    = "job_event" // JOB/TIME/VERSION/: empty; that version of the job record has published its event
+	kindSuccess  = "success"   // JOB/PAYLOAD_ADDRESS/: empty; that target of a rollout has succeeded
 	kindReply    = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindUpload   = "upload"    // ENGINEER/DIGEST/, with recordtable.NoSpacecraft: empty; that restricted account has uploaded the blob
 	kindListing  = "listing"   // PAYLOAD_ADDRESS/: a listing
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindJob: 4 << 20, kindEvent: 16 << 10, kindUpload: 1 << 20, kindListing: 16 << 20}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindSuccess: 2 << 20, kindReply: 4 << 20, kindVersion: 16 << 20, kindJob: 4 << 20, kindEvent: 16 << 10, kindUpload: 1 << 20, kindListing: 16 << 20}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
 
-const spacecraftRemovedMessage = "the spacecraft was removed"
+const (
+	spacecraftRemovedMessage = "the spacecraft was removed"
+	lostRetryMessage         = "a restore or an override may have lost a later retry, so the payload may have finished; a retry gets the receipt or sends the job"
+)
 
 // Sender is the engineer, and the device, whose streams a transfer uses.
 type Sender struct {
@@ -87,6 +92,8 @@ type Transfer struct {
 	Owner fleet.EngineerID `cbor:",omitempty"`
 	// WasPaused says that the rollout was paused when the transfer ended, so that the pause outlasts the job record.
 	WasPaused bool `cbor:",omitempty"`
+	// MaxFailures, unless nil, had replaced that of Rollout when the transfer was last retried, so that it outlasts the job record.
+	MaxFailures *int `cbor:",omitempty"`
 	StreamOptions
 	Outcome
 	// Content is that of a push, and zero up to release 0.3. ChosenBase, unless zero, is its only base.
@@ -138,6 +145,7 @@ type Transfer struct {
 	scope        recordtable.RecordScope
 	version      uint64
 	createdAt    fleet.Time
+	lostAt       fleet.Time
 	isOverridden bool
 }
 
@@ -169,13 +177,21 @@ func (t *Transfer) getKey() string { return t.JobID + "/" + t.PayloadAddress.Str
 func (t *Transfer) isRunning() bool { return t.State == "" }
 
 func decodeTransfer(record recordtable.Record) (*Transfer, error) {
-	transfer := &Transfer{scope: record.RecordScope, version: record.Version, createdAt: record.CreatedAt, isOverridden: record.IsOverridden}
+	transfer := &Transfer{scope: record.RecordScope, version: record.Version, createdAt: record.CreatedAt, lostAt: record.LostAt, isOverridden: record.IsOverridden}
 	_, err := wire.DecodeStored(record.Value, transfer)
 	if transfer.State == "" && transfer.Stream == 0 && !transfer.IsAutomatic { // Its sender, up to release 0.3, never began the upload.
 		transfer.State, transfer.Message = api.JobInterrupted, ErrContentMissing.Error()
 	}
 	transfer.IsInDoubt = transfer.IsInDoubt || transfer.isOverridden && transfer.isRunning()
+	if transfer.State.IsRetryable() && !transfer.IsInDoubt && cmp.Or(transfer.EndedAt, transfer.createdAt) < transfer.lostAt {
+		transfer.IsInDoubt, transfer.Message = true, strings.TrimPrefix(transfer.Message+"; "+lostRetryMessage, "; ")
+	}
 	return transfer, err
+}
+
+// getCreationTime precedes the record's if a restore has written that.
+func (t *Transfer) getCreationTime() fleet.Time {
+	return min(t.createdAt, fleet.FromTime(time.UnixMicro(t.Request.Version)))
 }
 
 func (s *Service) putRecord(ctx context.Context, record recordtable.Record, events ...custody.Event) error {

@@ -69,16 +69,27 @@ func (s *Service) recordVersions(ctx context.Context, t *Transfer) error {
 		return nil
 	}
 	records, err := s.Shards.ListRecords(ctx, filter)
+	if err != nil {
+		return err
+	}
 	if len(records) == 0 && !latest.Content.Blob.IsZero() {
 		records = []recordtable.Record{{RecordScope: scope, Key: key}}
 	}
-	return cmp.Or(err, visitConcurrently(records, func(record recordtable.Record) error {
+	if err := s.replaceVersions(ctx, records, latest); err != nil || t.Request.Operation != protocol.OperationDelete {
+		return err
+	}
+	return s.releaseRootVersion(ctx, t)
+}
+
+// replaceVersions leaves the records that have a later version.
+func (s *Service) replaceVersions(ctx context.Context, records []recordtable.Record, latest installedVersion) error {
+	return visitConcurrently(records, func(record recordtable.Record) error {
 		if stored, err := decodeVersion(record); err != nil || stored.Version >= latest.Version {
 			return err
 		}
 		record.Value, record.Blobs = wire.Encode(latest), omitZeroDigests(latest.Content.Blob)
 		return s.putRecord(ctx, record)
-	}))
+	})
 }
 
 type rankedBase struct {

@@ -134,7 +134,7 @@ func getJobError(job api.Job) error {
 	}
 	// A halt is the effect of the other failures.
 	if causes := slices.DeleteFunc(failures, func(target api.JobTarget) bool { return target.State == api.JobHalted }); len(causes) > 0 &&
-		!slices.ContainsFunc(causes, func(target api.JobTarget) bool { return target.State != api.JobExpired }) {
+		!slices.ContainsFunc(causes, func(target api.JobTarget) bool { return target.State != api.JobExpired || target.IsInDoubt }) {
 		return session.NewExitError(session.ExitExpired, err)
 	}
 	return err

@@ -33,3 +33,12 @@ func TestDependencyOfSeveralSpacecraftIsExplained(t *testing.T) {
 	first := runForJob(t, "file delete sat-001:old", "queued")
 	clitest.RunCases(t, clitest.Case{Line: "run sat-001,second --after " + first.StreamID + " -- true", Code: session.ExitFailure, Stderr: "one job for each spacecraft"})
 }
+
+func TestPullCreatesADestinationThatEndsWithASlash(t *testing.T) {
+	startTransferFixture(t).SetContact(true)
+	for _, byteCount := range []int{1000, 1009} {
+		content := writeRandomFile("payload/logs/camera.log", byteCount, 1)
+		clitest.RunCases(t, clitest.Case{Line: "pull sat-001:logs mirror/ --append"})
+		expectFileContent(t, "mirror/logs/camera.log", content)
+	}
+}

@@ -263,3 +263,24 @@ func TestRepeatedPushRevokesTheCancellationOfADeliveredDelta(t *testing.T) {
 	runForJob(t, "job show --wait "+id, "installed")
 	expectFileContent(t, "payload/firmware", content)
 }
+
+func TestPushWithACommandIsRefusedWhileARestoredJobIsInDoubt(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("table", 10, 1)
+	const push = "push table sat-001: --then 9001=run"
+	id := runForJob(t, push, "queued").ID
+	runForJob(t, "job cancel "+id, "cancelled")
+	waitForJobTarget(t, f, func(api.JobTarget) bool {
+		return !clitest.RequireResult(shard.GetRecord(t.Context(), f.Ground, "transfer", recordtable.RecordScope{Customer: 1, Spacecraft: 1}, id+"/")).IsPending
+	})
+	records := f.Registry.Load().Records
+	records.Recovery.RestoredAt = f.Now()
+	f.SetRecords(records)
+	clitest.RunCases(t,
+		clitest.Case{Line: push, Code: session.ExitFailure, Stderr: "job retry " + id},
+		clitest.Case{Line: push + " --priority expedited", Code: session.ExitFailure, Stderr: "job cancel " + id})
+	runForJob(t, "job cancel "+id, "cancelled")
+	if later := runForJob(t, push, "queued"); later.ID == id {
+		t.Errorf("the push continues %s, expected a new job", id)
+	}
+}

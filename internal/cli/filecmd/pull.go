@@ -157,7 +157,7 @@ func (o *pullOptions) pullFromTargets(s *session.Session, transfers *filetransfe
 	sources, indexes := map[pullKey][]filetransfer.PullSource{}, map[string]int{}
 	for index, request := range requests {
 		absolutePath, err := filepath.Abs(request.localPath)
-		if err == nil && request.hasOwnDirectory {
+		if err == nil && (request.hasOwnDirectory || strings.HasSuffix(filepath.ToSlash(s.Arguments[len(s.Arguments)-1]), "/")) {
 			err = os.MkdirAll(filepath.Dir(absolutePath), 0o755)
 		}
 		if err != nil {

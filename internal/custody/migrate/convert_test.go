@@ -49,6 +49,7 @@ var addedFields = map[string]string{
 	"QueueSnapshot.OneWayProgressUntil": "zero leaves the estimates to the pass records, as before",
 	"Stream.IsOrderedByFirstUse":        "false keeps the order of opening",
 	"Stream.FirstUseOffset":             "zero keeps the order of opening",
+	"Record.LostAt":                     "no stored record has it",
 	"SpoolInfo.End":                     "no stored record has a spool",
 
 	"StreamInfo.ReadPaths":        "no account was restricted",

@@ -4,6 +4,8 @@ package recordtable
 import (
 	"cmp"
 	"math"
+	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/google/btree"
@@ -57,6 +59,8 @@ type Record struct {
 	Blobs         []fleet.Digest `cbor:",omitempty"`
 	BlobsExpireAt fleet.Time     `cbor:",omitempty"`
 	Value         []byte
+	// LostAt is the time of the shard's latest restore or override, which may have lost changes of any earlier record. Only a listing has it; it is never stored.
+	LostAt fleet.Time `cbor:",omitempty" json:",omitempty"`
 }
 
 func compareScopes(a, b RecordScope) int {
@@ -97,6 +101,16 @@ func New() Table {
 
 func (r *Record) countBytes() int {
 	return RecordOverheadBytes + len(r.Key) + len(r.Value) + len(r.Blobs)*len(fleet.Digest{})
+}
+
+// findPayloadAddress returns the payload that the record belongs to, which is the first element of Key that is an address, or the zero value.
+func (r *Record) findPayloadAddress() netip.Addr {
+	for element := range strings.SplitSeq(r.Key, "/") {
+		if address, err := netip.ParseAddr(element); err == nil {
+			return address
+		}
+	}
+	return netip.Addr{}
 }
 
 func (t *Table) selectSet(record *Record) recordSet {
@@ -172,11 +186,12 @@ func (t *Table) GetView() RecordView {
 // ListAllRecords returns every record, by scope and key.
 func (v RecordView) ListAllRecords() []Record { return collectRecords(v.byKey) }
 
-// ListBlobs returns the distinct Record.Blobs of a customer, except those of settled records on removed spacecraft.
-func (v RecordView) ListBlobs(customer fleet.CustomerID, now fleet.Time, isRemoved func(fleet.SpacecraftID) bool) (digests []fleet.Digest) {
+// ListBlobs returns the distinct Record.Blobs of a customer, except those of settled records whose spacecraft or payload is removed.
+func (v RecordView) ListBlobs(customer fleet.CustomerID, now fleet.Time, isRemoved func(spacecraft fleet.SpacecraftID, payload netip.Addr) bool) (digests []fleet.Digest) {
 	isListed := map[fleet.Digest]bool{}
 	v.byKey.Ascend(func(record *Record) bool {
-		if record.Customer != customer || record.BlobsExpireAt != 0 && record.BlobsExpireAt <= now || !record.IsPending && isRemoved(record.Spacecraft) {
+		if record.Customer != customer || record.BlobsExpireAt != 0 && record.BlobsExpireAt <= now || len(record.Blobs) == 0 ||
+			!record.IsPending && isRemoved(record.Spacecraft, record.findPayloadAddress()) {
 			return true
 		}
 		for _, digest := range record.Blobs {

@@ -76,6 +76,7 @@ const (
 	OperationList
 	OperationPull
 	OperationRun
+	OperationDeletionQuery // the request of a deletion, which only gets its stored receipt; an agent of release 0.4 rejects it
 )
 
 var operationNames = map[Operation]string{

@@ -31,7 +31,7 @@ func describeTransfer(r *call.Request, t *job.Transfer) (api.JobTarget, error) {
 	progress, err := r.Jobs.GetProgress(r.Context, t)
 	target := nameTarget(r, t)
 	target.State, target.Message, target.Attempt, target.IsDelta = progress.State, progress.Message, t.Attempt, !t.Request.Base.IsZero()
-	target.IsInDoubt = t.IsInDoubt && progress.State == api.JobFailed
+	target.IsInDoubt = t.IsInDoubt && progress.State.IsRetryable()
 	if target.UplinkBytes = t.EarlierUplinkBytes; !t.IsWaiting { // The body is chosen when the stage starts.
 		target.UplinkBytes += t.Request.CountStreamBytes()
 	}

@@ -13,6 +13,7 @@ import (
 
 // PutRecord implements RecordStore.
 func (s recordService) PutRecord(ctx context.Context, put custody.PutRecord) error {
+	put.Record.LostAt = 0
 	spacecraft, group := put.Record.Spacecraft, s.FindShard(put.Record.Spacecraft)
 	if spacecraft == recordtable.NoSpacecraft {
 		spacecraft, group = 0, s.FindBlobShard(put.Record.Customer)

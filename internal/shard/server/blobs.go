@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/netip"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -149,7 +150,11 @@ func (r *replica) handleListRecordedBlobs(call *rpc.Incoming[fleet.CustomerID, [
 	view, now, registry := r.machine.GetRecordView(), r.host.config.Clock.Now(), r.host.config.GetRegistry()
 	isCustomerRemoved := registry.GetTombstone(fleet.TombstoneKey{Customer: call.Request}).Name != ""
 	call.ReplyInBackground(func() []fleet.Digest {
-		return view.ListBlobs(call.Request, now, func(id fleet.SpacecraftID) bool { return isCustomerRemoved || registry.IsSpacecraftRemoved(id) })
+		return view.ListBlobs(call.Request, now, func(id fleet.SpacecraftID, address netip.Addr) bool {
+			present := registry.GetPayloadByAddress(address) // Another payload can have got the address.
+			isPayloadRemoved := registry.GetTombstone(fleet.TombstoneKey{Spacecraft: id, PayloadAddress: address}).Name != "" && (present == nil || present.Customer != call.Request)
+			return isCustomerRemoved || registry.IsSpacecraftRemoved(id) || isPayloadRemoved
+		})
 	})
 }
 

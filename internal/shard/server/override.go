@@ -38,13 +38,18 @@ func (r *replica) recordRestarts() bool {
 	return false
 }
 
-// getKeyLossTime returns the time of the latest restore or recovery override, or 0 once the idempotency keys that it may have lost would have expired.
-// A counted epoch is from an earlier release, which recorded no time.
-func (r *replica) getKeyLossTime() fleet.Time {
+// getLossTime returns the time of the latest restore or recovery override, or 0. A counted epoch is from an earlier release, which recorded no time.
+func (r *replica) getLossTime() fleet.Time {
 	lostAt := r.host.config.GetRegistry().Recovery.RestoredAt
 	if fleet.IsClockEpoch(r.machine.GetOverrideEpoch()) {
 		lostAt = max(lostAt, r.machine.GetOverrideEvent().Time)
 	}
+	return lostAt
+}
+
+// getKeyLossTime is getLossTime, or 0 once the idempotency keys that were lost then would have expired.
+func (r *replica) getKeyLossTime() fleet.Time {
+	lostAt := r.getLossTime()
 	if r.host.config.Clock.Now().Sub(lostAt) > custody.Retention {
 		return 0
 	}

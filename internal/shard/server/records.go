@@ -10,8 +10,14 @@ import (
 )
 
 func (r *replica) handleListRecords(call *rpc.Incoming[recordtable.RecordFilter, []recordtable.Record]) {
-	view := r.machine.GetRecordView()
-	call.ReplyInBackground(func() []recordtable.Record { return view.ListRecords(call.Request) })
+	view, lostAt := r.machine.GetRecordView(), r.getLossTime()
+	call.ReplyInBackground(func() []recordtable.Record {
+		records := view.ListRecords(call.Request)
+		for index := range records {
+			records[index].LostAt = lostAt
+		}
+		return records
+	})
 }
 
 // ListLeaderWork implements RecordStore.
