@@ -18,7 +18,7 @@ The snapshot has the format of 0.4, so either release rolls back the other's. Th
 
 ## Options
 
-None of the rejected ones was built.
+Of the rejected ones, only the last was built.
 
 | Question | Rejected | Chosen |
 |---|---|---|
@@ -27,4 +27,4 @@ None of the rejected ones was built.
 | A file or link over a directory | Replacing the directory could delete the payload's data | Refuse the push before any change |
 | Empty directories | An entry in the batch: an agent of 0.4 would create a file | A second batch after the end marker, which 0.4 does not read |
 | A restored copy of a snapshot | Running the check again breaks its deadline, and a rollback could undo later pushes. A ctime changes with `chown -R`, so a real crash could pass for a copy | The birth time of the snapshot's directory. A copy is dropped. Without birth times, it is rolled back as before |
-| Versions that were lost with the state | Extended attributes are missing on many file systems. Holding every job that is older than the state costs a round trip, possibly a gap, after each first start | Hold such a job only if its path exists. The gateways then compare it with the later jobs. An earlier push can so still recreate a path that a later job has deleted |
+| Versions that were lost with the state | Extended attributes are missing on many file systems. Holding a job only if its path exists saves a round trip after a first start, but lets an earlier push recreate what a later job has deleted | Hold every job that is older than the state, until the gateways have compared it with the later jobs. That costs a round trip, possibly a gap |

@@ -83,7 +83,7 @@ func (a *agent) checkStateAge(request protocol.Request) error {
 }
 
 // findUnverifiedState returns the protocol.Receipt.StateID with which to hold a push or deletion, or 0 if the agent's own records order it.
-// Only the gateways know whether what is at the path is from a later job, whose record was lost with an earlier state directory.
+// Only the gateways know whether a later job has written or deleted the path, and its record was lost with an earlier state directory.
 func (a *agent) findUnverifiedState(request protocol.Request) int64 {
 	if request.ProtocolVersion == 0 { // The job is from release 0.3.
 		return 0
@@ -96,9 +96,6 @@ func (a *agent) findUnverifiedState(request protocol.Request) int64 {
 		stateID = undatedStateID
 	}
 	if isDated && createdAt.ToTime().UnixMicro() <= request.Version || request.VerifiedStateID == stateID {
-		return 0
-	}
-	if _, err := a.root.Lstat(request.Path); errors.Is(err, fs.ErrNotExist) {
 		return 0
 	}
 	return stateID

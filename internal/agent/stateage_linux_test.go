@@ -65,18 +65,20 @@ func TestLinuxStateIsDatedWithoutACommand(t *testing.T) {
 	expectRun(t, config, run, protocol.StatusOK, "", 1)
 }
 
-func TestLinuxNewStateChangesAnExistingPathOnlyOnTheWordOfTheGateways(t *testing.T) {
+func TestLinuxNewStateChangesAPathOnlyOnTheWordOfTheGateways(t *testing.T) {
 	t.Parallel()
 	const createdAt = runDeadline / 2
-	for _, operation := range []protocol.Operation{protocol.OperationPush, protocol.OperationDelete} {
+	for operation, before := range map[protocol.Operation]string{protocol.OperationPush: "", protocol.OperationDelete: "later"} {
 		config := newRunConfig(t, func() fleet.Time { return createdAt })
 		name := filepath.Join(config.Directory, "firmware")
-		requireSuccess(t, os.WriteFile(name, []byte("later"), 0o600))
+		if before != "" { // Otherwise a later job has deleted it.
+			requireSuccess(t, os.WriteFile(name, []byte(before), 0o600))
+		}
 		request, body := buildConfinedRequest(operation, "firmware", []byte("earlier"))
 		request = request.StampVersion()
 		for attempt, isChanged := range []bool{false, true} {
 			receipt := pushToNewAgent(t, config, request, body)
-			if actual, _ := os.ReadFile(name); (string(actual) != "later") != isChanged || (receipt.StateID == 0) != isChanged || (receipt.Status == protocol.StatusOK) != isChanged {
+			if actual, _ := os.ReadFile(name); (string(actual) != before) != isChanged || (receipt.StateID == 0) != isChanged || (receipt.Status == protocol.StatusOK) != isChanged {
 				t.Fatalf("attempt %d of the %s gave %+v and the content %q, expected isChanged %t", attempt, operation.GetName(), receipt, actual, isChanged)
 			}
 			request.VerifiedStateID, request.Offset, body = receipt.StateID, receipt.Offset, nil
