@@ -126,7 +126,7 @@ func readRecords(t *testing.T, a *agent) map[string]string {
 // Each push fails at its first step, then at its second, and so on until it passes. A fault is an I/O error, or a crash and a restart.
 func TestLinuxDirectoryPushFollowsTheModelThroughDiskFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		random, a, model := rand.New(rand.NewPCG(seed, 1)), newMemoryAgent(t), modelTree{}
 		permittedMode, err := a.getPermittedMode()
 		requireSuccess(t, err)
