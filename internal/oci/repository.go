@@ -58,8 +58,8 @@ type pinValue struct {
 	RewoundAt fleet.Time `cbor:",omitempty"`
 }
 
-// ErrTagRewound reports a tag that may not name its last acknowledged image. It is an ociregistry.ErrManifestUnknown, so that a client pushes it again.
-var ErrTagRewound = fmt.Errorf("%w: a recovery override may have moved the tag back; push it again, or name a digest", ociregistry.ErrManifestUnknown)
+// ErrTagRewound reports a tag that may not name its last acknowledged image. It comes with ociregistry.ErrManifestUnknown, so that a client pushes it again.
+var ErrTagRewound = errors.New("a recovery override may have moved the tag back; push it again, or name a digest")
 
 // GetDescriptor returns the entry as the specification describes content.
 func (e Entry) GetDescriptor() ocispec.Descriptor {
@@ -124,7 +124,7 @@ func (r Repository) FindManifest(ctx context.Context, tag string, digest fleet.D
 	if err == nil && digest.IsZero() {
 		var rewoundAt fleet.Time
 		if rewoundAt, err = r.Store.GetRewindTime(ctx, r.Customer); entry.RewoundAt < rewoundAt {
-			return Entry{}, fmt.Errorf("%w; it has %s", ErrTagRewound, manifest.FormatDigest(entry.Digest))
+			return Entry{}, fmt.Errorf("%w: %w; it has %s", ociregistry.ErrManifestUnknown, ErrTagRewound, manifest.FormatDigest(entry.Digest))
 		}
 	}
 	if err == nil {
