@@ -32,6 +32,7 @@ type Options struct {
 	Timeout time.Duration
 	// SlowLeaderTimeout, if longer, replaces Timeout while the leader and this node hear each other.
 	// It does not apply to a call with a token, for which a user waits. With IsUplink it is unlimited, because a repeat would only join the end of the same queues.
+	// The caller must then detect a leader that does not commit.
 	SlowLeaderTimeout time.Duration
 	// IsLongPoll marks a call that may wait for hours, and that needs no order relative to other calls.
 	IsLongPoll bool

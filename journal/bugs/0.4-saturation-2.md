@@ -5,4 +5,4 @@
 - **Cause:** A chunk that waited 5 s for its turn timed out, was dropped after it had crossed the network, and was sent again to the end of the queue.
 - **Fix:** A call with bulk data times out only while its gateway and the leader do not hear each other. All 30 pushes now succeed in about 70 s.
 - **Test:** `TestUploadsShareASlowPathAndAreSentOnce`.
-- **Cost:** A push waits for as long as a reachable leader does not commit.
+- **Cost:** A push waited for as long as a reachable leader did not commit, until [queries-2](0.4-queries-2.md).

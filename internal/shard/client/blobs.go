@@ -19,13 +19,52 @@ func (s *hostSet) GetBlobHost(customer fleet.CustomerID) *Host {
 
 // StartBlobCommand implements shard.BlobShards.
 func (s recordService) StartBlobCommand(ctx context.Context, command blobtable.Command, body []byte) (wait func() (blobtable.Result, error)) {
-	host, options := s.GetBlobHost(command.Customer), s.getCallOptions()
-	options.Credential, options.Body, options.IsUplink = rpc.GetCredential(ctx), body, len(body) > 0
+	host := s.GetBlobHost(command.Customer)
 	return loop.Start(ctx, host.config.Loop, func(done func(blobtable.Result, error)) func() {
-		return protocol.MethodChangeBlobs.Call(host.router, s.FindBlobShard(command.Customer), command, options, func(reply protocol.BlobReply, _ []byte, err error) {
-			done(reply.Result, (&protocol.StreamReply{Refusal: reply.Refusal}).GetError(err))
+		return host.StartBlobCall(command, body, rpc.GetCredential(ctx), done)
+	})
+}
+
+// StartBlobCall is StartBlobCommand for code on the loop. A body waits for its turn for as long as the shard commits.
+func (h *Host) StartBlobCall(command blobtable.Command, body []byte, credential rpc.Credential, done func(blobtable.Result, error)) (cancel func()) {
+	options := h.getCallOptions()
+	options.Credential, options.Body, options.IsUplink = credential, body, len(body) > 0
+	stopProbes := func() {}
+	cancelCall := protocol.MethodChangeBlobs.Call(h.router, h.FindBlobShard(command.Customer), command, options, func(reply protocol.BlobReply, _ []byte, err error) {
+		stopProbes()
+		done(reply.Result, (&protocol.StreamReply{Refusal: reply.Refusal}).GetError(err))
+	})
+	if options.IsUplink {
+		stopProbes = h.startCommitProbes(command.Customer, func(err error) {
+			cancelCall()
+			done(blobtable.Result{}, err)
+		})
+	}
+	return func() {
+		stopProbes()
+		cancelCall()
+	}
+}
+
+// startCommitProbes calls onStall once the shard of a customer's blobs has committed nothing for SlowLeaderTimeout.
+// The probe is a query, which waits for a commit, but not behind bodies.
+func (h *Host) startCommitProbes(customer fleet.CustomerID, onStall func(error)) (stop func()) {
+	options, cancelProbe := rpc.Options{Timeout: SlowLeaderTimeout - callTimeout}, func() {}
+	var timer loop.Timer
+	timer = h.config.Loop.NewTimer(func() {
+		cancelProbe = protocol.MethodQueryBlobs.Call(h.router, h.FindBlobShard(customer), blobtable.Query{Customer: customer}, options, func(_ blobtable.Answer, _ []byte, err error) {
+			if err != nil {
+				onStall(err)
+			} else {
+				timer.Reset(callTimeout)
+			}
 		})
 	})
+	timer.Reset(callTimeout)
+	return func() {
+		timer.Stop()
+		cancelProbe()
+	}
 }
 
 // QueryBlobs implements shard.BlobShards.
