@@ -7,3 +7,4 @@
 - **Test:** `TestOpenThatIsOlderThanItsKeyCreatesNoStream`.
 - **Cost:** An open that first reaches a busy shard's leader after over 8 s fails, and is made again. The opens of a 0.4 gateway have no start time, and are not checked.
 - **Not fixed:** A SYN that waited in a paused gateway's socket is a new call. Its stream never reaches the payload, but on a port with a short lifetime it ends `expired`, not `cancelled`.
+- **Follow-up:** The edge ignores a SYN whose open fails as unavailable, so a client that still waited got no answer to it (simulator seed 60000005013). That client is now refused with `no_quorum`. The test is `TestSYNThatIsOlderThanItsKeyIsRefusedOnlyWhileItsClientWaits`.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -35,6 +36,12 @@ func (h *Host) startOpenCall(ctx context.Context, call protocol.OpenCall, reques
 }
 
 func (o *opening) handleReply(reply protocol.StreamReply, _ []byte, err error) {
+	// A call that has outlived its key can never succeed. The edge ignores ErrUnavailable, so a client that still waits is refused.
+	if isWaiting := o.request.IsClientWaiting; errors.Is(reply.GetError(err), shard.ErrUnavailable) && !o.hasTimedOut && isWaiting != nil && isWaiting() {
+		o.timeout.stop()
+		o.handleTimeout()
+		return
+	}
 	handle, err := o.host.NewHandle(reply, reply.GetError(err), o.request.OwnerEpoch)
 	// A caller that has gone may have repeated the request elsewhere, and been refused. The owner of a SYN's device answers it.
 	if err == nil && o.ctx.Err() != nil && handle.info.IsTentative && !o.hasTimedOut && o.request.Connection == nil {

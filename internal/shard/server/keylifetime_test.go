@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -86,6 +87,22 @@ func TestOpenThatIsOlderThanItsKeyCreatesNoStream(t *testing.T) {
 		t.Errorf("the repeat gave %+v and error %v, expected ErrUnavailable", reply.Info, reply.GetError(nil))
 	}
 	g.requireOpen(key) // A new SYN may have the same key.
+}
+
+func TestSYNThatIsOlderThanItsKeyIsRefusedOnlyWhileItsClientWaits(t *testing.T) {
+	for _, isWaiting := range []bool{false, true} {
+		g := archiveOneStream(t, "\x00tcp-other")
+		g.request.Connection, g.request.IsClientWaiting = []byte("record"), func() bool { return isWaiting }
+		g.request.Key = "\x00tcp-flow"
+		var err error
+		g.clockOffset -= time.Minute // The call started before the batch.
+		g.StartOpen(g.request, func(_ *client.Handle, openErr error) { err = openErr })
+		g.clockOffset += time.Minute
+		g.RunFor(3 * time.Second)
+		if _, isRefused := errors.AsType[*shard.RefusalError](err); isRefused != isWaiting || !isRefused && !errors.Is(err, shard.ErrUnavailable) {
+			t.Errorf("with isWaiting %t, the open returned %v", isWaiting, err)
+		}
+	}
 }
 
 func TestOnlyTheKeysOfAnUnindexedBatchWaitForIt(t *testing.T) {
