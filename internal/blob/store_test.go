@@ -293,3 +293,15 @@ func TestStoreThatIsOverHalfFullKeepsARecentBlob(t *testing.T) {
 		t.Errorf("the collection gave %v, expected it to keep the blob until space is needed", err)
 	}
 }
+
+func TestLateCommitOfASharedUploadIsNoMismatch(t *testing.T) {
+	f, content := startFixture(t), generateContent(20, 1)
+	first, late := requireResult(f.StartUpload(t.Context(), 1, "test/1", 0)), requireResult(f.ResumeUpload(t.Context(), 1, "test/1"))
+	requireResult(first.Write(content))
+	requireResult(late.Write(content))
+	requireSuccess(errors.Join(late.Flush(), first.Commit(sha256.Sum256(content))))
+	requireResult(f.StartUpload(t.Context(), 1, "test/1", 0))
+	if err := late.Commit(sha256.Sum256(content)); !errors.Is(err, ErrNotFound) {
+		t.Errorf("the late commit got %v, expected ErrNotFound", err)
+	}
+}

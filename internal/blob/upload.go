@@ -156,6 +156,9 @@ func (u *Upload) Commit(digest fleet.Digest) error {
 		return cmp.Or(u.Abort(), fmt.Errorf("%w: the content has SHA-256 %s, expected %s", ErrDigestMismatch, actual, digest))
 	}
 	_, err := u.store.runCommand(u.ctx, blobtable.Command{Customer: u.customer, Commit: &blobtable.Commit{UploadID: u.id, Digest: digest}})
+	if errors.Is(err, ErrDigestMismatch) { // The written bytes have the digest, so another writer has replaced the upload.
+		return ErrNotFound
+	}
 	return err
 }
 

@@ -173,6 +173,23 @@ func uploadBlob(t *testing.T, engineer *client.Client, content []byte) string {
 	return digest
 }
 
+func TestConcurrentUploadsOfOneBlobSucceed(t *testing.T) {
+	engineer := startTransferFixture(t).NewClient(apitest.Engineer)
+	for round := range 100 {
+		content := fmt.Appendf(nil, "content %d", round)
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() {
+				source := io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+				if _, err := engineer.UploadBlob(t.Context(), fmt.Sprintf("%x", sha256.Sum256(content)), source, nil); err != nil {
+					t.Errorf("an upload of round %d gave %v, expected success", round, err)
+				}
+			})
+		}
+		group.Wait()
+	}
+}
+
 func TestProgramPushesAnUncompressedBlob(t *testing.T) {
 	f := startTransferFixture(t)
 	f.SetContact(true)

@@ -100,24 +100,37 @@ func UploadBlob(r *call.Request) (any, error) {
 		return nil, call.NewError(api.CodeInvalidRequest, "bytes is absent or below offset %d, expected the length of the blob, or a Content-Length", offset)
 	}
 	stored, err := findBlob(r, digest)
-	if err != nil {
-		return nil, err
-	} else if stored.IsComplete {
-		_, _ = io.CopyN(io.Discard, r.Incoming.Body, length) // Some clients take a response that precedes the end of their body for an error.
-		return stored, nil
+	if err == nil && !stored.IsComplete {
+		if stored, err = continueUpload(r, digest, offset, length); err == nil || errors.Is(err, blob.ErrDigestMismatch) {
+			return stored, err
+		}
+		// Requests for one blob share its upload, so another may have completed the blob, and so have caused err.
+		if stored, _ = findBlob(r, digest); stored.IsComplete && stored.SavedBytes == length {
+			err = nil
+		}
 	}
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, call.NewError(api.CodeConflict, "another request has ended the upload; get the blob's saved_bytes, and continue there")
+	} else if err != nil {
+		return nil, err
+	}
+	_, _ = io.CopyN(io.Discard, r.Incoming.Body, length) // Some clients take a response that precedes the end of their body for an error.
+	return stored, nil
+}
+
+// continueUpload saves the request's body, and commits the blob if that completes it.
+func continueUpload(r *call.Request, digest fleet.Digest, offset, length int64) (api.Blob, error) {
+	stored := api.Blob{SHA256: digest.String()}
 	upload, err := r.Blobs.StartUpload(r.Context, getBlobOwner(r), getUploadID(r, digest), uint64(length))
 	if err != nil {
-		return nil, err
+		return stored, err
 	}
 	if err = saveBlobBody(r, upload, offset, length); err == nil && upload.GetWrittenBytes() >= length {
 		if stored.IsComplete, err = true, upload.Commit(digest); err == nil {
 			err = r.Jobs.RecordUpload(r.Context, r.Account, digest)
 		}
 	}
-	if stored.SavedBytes = upload.GetSavedBytes(); errors.Is(err, blob.ErrNotFound) {
-		err = call.NewError(api.CodeConflict, "another request has ended the upload; get the blob's saved_bytes, and continue there")
-	}
+	stored.SavedBytes = upload.GetSavedBytes()
 	return stored, err
 }
 
