@@ -274,7 +274,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *chu
 		c.receiveReceipt(number, received.Receipt)
 	}
 	for _, datagram := range received.Datagrams {
-		c.config.Store.DeliverDatagram(datagram.Customer, slices.Clone(datagram.Packet))
+		c.config.Store.DeliverDatagram(datagram.Customer, datagram.Deadline, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
 	if receiver.ReceiveContent(c.fence, received) {

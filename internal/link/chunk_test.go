@@ -153,11 +153,11 @@ func TestUnknownChunksAndFieldsAreSkipped(t *testing.T) {
 // discardingStore accepts what a faulty peer may send.
 type discardingStore struct{ Store }
 
-func (discardingStore) SaveTallies([]passlog.Tally)                  {}
-func (discardingStore) SaveReports([]custody.Report)                 {}
-func (discardingStore) SaveDeadlines(uint64, []custody.DeadlineMark) {}
-func (discardingStore) SaveData(uint64, uint64, []byte)              {}
-func (discardingStore) DeliverDatagram(fleet.CustomerID, []byte)     {}
+func (discardingStore) SaveTallies([]passlog.Tally)                          {}
+func (discardingStore) SaveReports([]custody.Report)                         {}
+func (discardingStore) SaveDeadlines(uint64, []custody.DeadlineMark)         {}
+func (discardingStore) SaveData(uint64, uint64, []byte)                      {}
+func (discardingStore) DeliverDatagram(fleet.CustomerID, fleet.Time, []byte) {}
 
 // FuzzReceivePlaintext passes authentic segments with any content to an endpoint that has segments in flight.
 func FuzzReceivePlaintext(f *testing.F) {

@@ -58,6 +58,7 @@ func (c *channel) reportUnconfirmed() {
 // takenFragment is a datagram that fits one frame, or a fragment of a larger one.
 type takenFragment struct {
 	customer fleet.CustomerID
+	deadline fleet.Time
 	packet   []byte
 	// whole is set in a datagram's last fragment. The datagram cannot arrive without it, so until then it may be queued again.
 	whole *custody.TakenDatagram
@@ -181,7 +182,7 @@ func (q *datagramQueue) scheduleFragments(rank schedule.Rank, rate airtime.Rate,
 	fragments := q.unscheduled[class]
 	for index := range datagrams {
 		for _, packet := range ipfragment.SplitPacket(datagrams[index].Packet) {
-			fragments = append(fragments, takenFragment{customer: datagrams[index].Customer, packet: packet})
+			fragments = append(fragments, takenFragment{customer: datagrams[index].Customer, deadline: datagrams[index].Deadline, packet: packet})
 		}
 		fragments[len(fragments)-1].whole = &datagrams[index]
 	}
@@ -211,7 +212,7 @@ func (c *channel) sealDatagrams(now time.Duration, lane hop.Lane) []byte {
 	queue, builder, record := &c.datagrams, c.startSegment(), &sentSegment{}
 	for len(queue.taken) > 0 && len(builder.Plaintext) < maxSegmentBytes {
 		packet := queue.taken[0].packet
-		builder.AddDatagram(queue.taken[0].customer, packet)
+		builder.AddDatagram(queue.taken[0].customer, queue.taken[0].deadline, packet)
 		if whole := queue.taken[0].whole; whole != nil {
 			record.datagrams = append(record.datagrams, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer})
 			c.nextSyncAt = min(c.nextSyncAt, now+c.computeProgressInterval()) // Its probe asks for a receipt.

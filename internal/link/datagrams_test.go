@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +72,39 @@ func TestLargeDatagramIsPacedAndReturnsWhole(t *testing.T) {
 	}
 	if queue.setOpen(false); len(store.returned) != 1 || len(store.returned[0].Packet) != len(packet) || queue.takenBytes != 0 {
 		t.Errorf("%d datagrams were returned and %d bytes remain, expected the whole datagram and 0", len(store.returned), queue.takenBytes)
+	}
+}
+
+// deadlineStore gives each taken datagram the next of deadlines, and records those of the delivered ones.
+type deadlineStore struct {
+	Store
+	deadlines []fleet.Time
+}
+
+func (s *deadlineStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func([]custody.TakenDatagram)) {
+	s.Store.TakeDatagrams(customer, priority, maxBytes, func(taken []custody.TakenDatagram) {
+		for index := range taken {
+			taken[index].Deadline, s.deadlines = s.deadlines[0], s.deadlines[1:]
+		}
+		done(taken)
+	})
+}
+
+func (s *deadlineStore) DeliverDatagram(_ fleet.CustomerID, deadline fleet.Time, _ []byte) {
+	s.deadlines = append(s.deadlines, deadline)
+}
+
+func TestDatagramCarriesItsDeadline(t *testing.T) {
+	const second, relative = fleet.Time(1_800_000_000 * time.Second), fleet.Time(time.Hour)
+	p := newConnectedPair(t)
+	sender, receiver := &deadlineStore{p.ground.store, []fleet.Time{second - 1, second, relative, second + 1}}, &deadlineStore{Store: p.space.store}
+	p.groundLink.channel.config.Store, p.spaceLink.channel.config.Store = sender, receiver
+	for range sender.deadlines {
+		p.ground.store.QueueDatagram(10)
+	}
+	expected := []fleet.Time{second, second, 0, second.Add(time.Second)}
+	p.waitUntil(5*time.Second, "the datagrams", func() bool { return len(receiver.deadlines) == len(expected) })
+	if !slices.Equal(receiver.deadlines, expected) {
+		t.Errorf("the deadlines are %v, expected %v", receiver.deadlines, expected)
 	}
 }

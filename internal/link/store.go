@@ -66,8 +66,9 @@ type Store interface {
 	TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func([]custody.TakenDatagram))
 	// ReturnDatagrams queues taken datagrams again, whose last fragment was in no frame. It works even after the link was stopped.
 	ReturnDatagrams([]custody.TakenDatagram)
-	// DeliverDatagram hands a received IP packet to the edge, which owns it afterwards. It drops one whose payload does not belong to customer.
-	DeliverDatagram(customer fleet.CustomerID, packet []byte)
+	// DeliverDatagram hands a received IP packet to the edge, which owns it afterwards. It drops one whose payload does not belong to customer,
+	// or whose deadline, unless 0, has passed.
+	DeliverDatagram(customer fleet.CustomerID, deadline fleet.Time, packet []byte)
 }
 
 // StreamCursor examines the next streams, at most limit. It returns the numbers of some, and whether it has reached the end.

@@ -35,6 +35,8 @@ const (
 	kindClaims
 	kindVerdict
 	kindDataSalt
+	// kindDatagramDeadline gives the deadline of the datagrams that follow it in the segment.
+	kindDatagramDeadline
 )
 
 const (
@@ -93,10 +95,11 @@ type Content struct {
 type Builder struct {
 	Plaintext []byte
 	// LastOrder is shared by all segments of one sender.
-	LastOrder *uint64
-	HasOrder  bool
-	latest    reportFields
-	customer  fleet.CustomerID
+	LastOrder       *uint64
+	HasOrder        bool
+	latest          reportFields
+	customer        fleet.CustomerID
+	deadlineSeconds uint64
 	// closesStart is the index of the body of the last chunk of closes, or 0.
 	closesStart int
 }
@@ -147,8 +150,17 @@ func (b *Builder) AddDataSalt(salt uint64) {
 	b.AddChunk(kindDataSalt, wire.AppendVarints(nil, salt))
 }
 
-// AddDatagram adds an IP packet, after its customer if that differs from the last one's.
-func (b *Builder) AddDatagram(customer fleet.CustomerID, packet []byte) {
+// AddDatagram adds an IP packet, after its customer and its deadline if those differ from the last one's.
+// The deadline is rounded up to a second. That of a sender without a clock is omitted.
+func (b *Builder) AddDatagram(customer fleet.CustomerID, deadline fleet.Time, packet []byte) {
+	var deadlineSeconds uint64
+	if !custody.IsRelativeDeadline(deadline) {
+		deadlineSeconds = (uint64(deadline)-1)/uint64(time.Second) + 1
+	}
+	if deadlineSeconds != b.deadlineSeconds {
+		b.deadlineSeconds = deadlineSeconds
+		b.AddChunk(kindDatagramDeadline, wire.AppendVarints(nil, deadlineSeconds))
+	}
 	if customer != b.customer {
 		b.customer = customer
 		b.AddChunk(kindCustomer, wire.AppendVarints(nil, uint64(customer)))
@@ -214,6 +226,7 @@ func (r *chunkReader) readData() StreamData {
 func DecodeSegment(plaintext []byte) (decoded Content, err error) {
 	var latest reportFields
 	var customer fleet.CustomerID
+	var deadline fleet.Time
 	for chunks := wire.NewUnversionedReader(plaintext); chunks.CountUnreadBytes() > 0; {
 		kind, body := wire.ReadUnsigned[uint64](&chunks), chunks.ReadBytes()
 		reader := chunkReader{wire.NewUnversionedReader(body)}
@@ -230,8 +243,10 @@ func DecodeSegment(plaintext []byte) (decoded Content, err error) {
 			reader.readReport(&latest, &decoded)
 		case kindCustomer:
 			customer = fleet.CustomerID(reader.ReadVarint(math.MaxUint32))
+		case kindDatagramDeadline:
+			deadline = fleet.Time(reader.ReadVarint(maxMilliseconds/1000) * uint64(time.Second))
 		case KindDatagram:
-			decoded.Datagrams = append(decoded.Datagrams, custody.TakenDatagram{Customer: customer, Packet: body})
+			decoded.Datagrams = append(decoded.Datagrams, custody.TakenDatagram{Datagram: custody.Datagram{Deadline: deadline}, Customer: customer, Packet: body})
 		case KindData:
 			decoded.Data = append(decoded.Data, reader.readData())
 		case kindDeadlines:

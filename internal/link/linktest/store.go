@@ -387,7 +387,7 @@ func (s *Store) ReturnDatagrams(datagrams []custody.TakenDatagram) {
 }
 
 // DeliverDatagram implements link.Store.
-func (s *Store) DeliverDatagram(customer fleet.CustomerID, packet []byte) {
+func (s *Store) DeliverDatagram(customer fleet.CustomerID, _ fleet.Time, packet []byte) {
 	id := binary.BigEndian.Uint64(packet)
 	if customer != 1 {
 		s.t.Fatalf("datagram %d has customer %d, expected 1", id, customer)

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +155,21 @@ func TestBatchOfDatagramsLetsAnotherCommandIntoTheLog(t *testing.T) {
 	}
 	if l.RunFor(time.Second); savedCount != client.MaxUnsentDatagrams+1 || precedingCount < 0 || precedingCount > client.MaxUnsentDatagrams/4 {
 		t.Errorf("%d of %d datagrams preceded another customer's command, expected a few slices", precedingCount, savedCount)
+	}
+}
+
+func TestDatagramThatArrivesAfterItsDeadlineIsDropped(t *testing.T) {
+	payload, device := netip.MustParseAddr("10.128.1.2"), netip.MustParseAddr("10.144.0.1")
+	registry := fleet.NewRegistry(fleet.Records{
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Customers: []fleet.Customer{{ID: 1}},
+		Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1, Address: payload}},
+	})
+	packet := slices.Concat([]byte{0x45, 0, 0, 20}, make([]byte, 8), device.AsSlice(), payload.AsSlice())
+	for deadline, expectedCount := range map[fleet.Time]int{0: 1, 1: 0, 2: 1} { // The time is 1.
+		l := startLocalLeader(1, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+		l.group.store.DeliverDatagram(1, deadline, packet)
+		if l.RunFor(time.Second); len(l.offered) != expectedCount {
+			t.Errorf("with deadline %d, the edge got %d datagrams, expected %d", deadline, len(l.offered), expectedCount)
+		}
 	}
 }

@@ -62,7 +62,7 @@ func FuzzSpacecraftInput(f *testing.F) {
 				q.receiver.SaveData(number, view.Report.Durable, make([]byte, 1+input.ReadIndex(256)<<input.ReadIndex(9)))
 			}
 		case 3:
-			q.store.DeliverDatagram(1, input.Data)
+			q.store.DeliverDatagram(1, 0, input.Data)
 		default:
 			report := fuzzinput.ReadValue[custody.Report](input)
 			if number != 0 {

@@ -81,7 +81,7 @@ func (e *linkEnd) transferChanges(peer link.Store) {
 		e.store.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(datagrams []custody.TakenDatagram) {
 			for _, datagram := range datagrams {
 				for _, fragment := range ipfragment.SplitPacket(datagram.Packet) {
-					peer.DeliverDatagram(datagram.Customer, bytes.Clone(fragment))
+					peer.DeliverDatagram(datagram.Customer, datagram.Deadline, bytes.Clone(fragment))
 				}
 			}
 		})

@@ -201,12 +201,14 @@ func (d *Store) ReturnDatagrams(datagrams []custody.TakenDatagram) {
 }
 
 // DeliverDatagram implements link.Store.
-func (d *Store) DeliverDatagram(customer fleet.CustomerID, packet []byte) {
+func (d *Store) DeliverDatagram(customer fleet.CustomerID, deadline fleet.Time, packet []byte) {
 	var source, destination netip.Addr
 	if len(packet) >= ipv4HeaderBytes && packet[0]>>4 == 4 {
 		source, destination = netip.AddrFrom4([4]byte(packet[12:16])), netip.AddrFrom4([4]byte(packet[16:20]))
 	}
-	if device, isAllowed := d.authorize(customer, source, destination, packet); isAllowed {
+	if device, isAllowed := d.authorize(customer, source, destination, packet); isAllowed && custody.IsDue(deadline, d.GetTime()) {
+		d.Client.ReportDiscardedLinkPacket(packet, custody.ReasonLifetime)
+	} else if isAllowed {
 		d.Client.Notices.SendNotice(shard.Notice{Kind: shard.NoticeDatagram, Device: device, Packet: packet})
 	} else if payload := d.GetRegistry().GetPayloadByAddress(source); payload != nil && payload.Customer == customer && payload.Spacecraft == d.Spacecraft.ID {
 		d.Client.ReportDiscardedLinkPacket(packet, reasonForbidden)
