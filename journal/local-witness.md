@@ -15,7 +15,7 @@ Four details keep that true:
 - The slot is empty while the replica obeys a limit that only its process knows: until it has the log that recovery requires, and until an override has committed. Otherwise a second restart would make an old disk trusted.
 - The new process casts no vote in the term on its disk, since an earlier one may have forgotten a vote in it.
 - The check follows the cutting of damaged entries.
-- The witness counts only after 3 s, and the answers that have arrived still apply. So nothing changes while all gateways run, even if the witness is stale, as on a machine to which a gateway returns with its former disk.
+- The witness counts only after 3 s, and the answers that have arrived still apply. So nothing changes while all gateways run.
 
 The spacecraft keeps its counter's lineage and index there, which [reveals a counter that was restored with the disk](bugs/0.4-limit-9.md).
 
@@ -28,6 +28,24 @@ The spacecraft keeps its counter's lineage and index there, which [reveals a cou
 | A file beside `generation_file` | A restore of the machine's files would roll it back with the disk |
 | `/run` | Only root can write there, so it would need a changed service unit, and be off elsewhere |
 | The counter's whole value | A spacecraft that falls back to 0.4 does not update the witness, and its next update would look like a rollback |
+
+## A stale witness
+
+The first version took a matching disk and witness as proof. But both stay behind when a gateway moves to another machine or data directory, and [its return to them lost commits](bugs/0.4-disks-1.md).
+Only a peer can know of the process in between. That process had no valid witness, so it needed answers from enough peers to meet every majority.
+So a witness has an ID, and each peer keeps, in its own witness, the ID that the gateway last began. A gateway that hears another ID discards its witness. A peer that has rebooted learns the IDs in its own recovery.
+
+| Option | Why not |
+|---|---|
+| Name the file by the node instead of the directory | It misses another machine, another user and release 0.4 |
+| Let the witness expire after a minute | A threshold, which also blocks a slow restart |
+| Erase it at an orderly stop | It misses a move after a crash, and blocks a restart for an upgrade |
+| Rely on it only if no answer has a later commit | The peer may have lagged ever since it answered |
+
+## Removal
+
+Each node left its file until the next reboot: over 2,000 after an hour of tests. The file now has its data directory's path, and a node that starts removes those whose directory is gone, unless a process has them locked.
+If a spacecraft's directory is absent for a restore just then, its witness is lost, as in a reboot.
 
 ## Results
 

@@ -22,6 +22,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
@@ -68,6 +69,31 @@ func TestGatewaysReinstalledAfterABackupStartNoClusterWithoutAStation(t *testing
 	d.startNodes("gateway", deployedGateways...)
 	waitUntil(d.ctx, t, "a gateway logs that it needs a restore", func() bool { return strings.Contains(d.nodes["gateway-1"].stderr.String(), "passvpn cluster restore") })
 	requireText(t, d.runAsOperator(1, "status").stderr.String(), "passvpn cluster restore")
+}
+
+func TestGatewaysReinstalledFromTheFirstBootstrapFileRefuseARevokedDevice(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 3)
+	firstBootstrap := readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))
+	d.runAsOperator(0, "fleet", "device", "revoke", "2")
+	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	d.requireProfileRejection("engineer.2")
+	d.wipeNodes(deployedGateways...)
+	for _, name := range deployedGateways {
+		writeFile(t, filepath.Dir(d.getConfigPath(name)), "bootstrap.json", firstBootstrap)
+	}
+	d.startNodes("gateway", deployedGateways...)
+	profile, err := api.LoadProfile(d.getProfilePath("engineer.2"))
+	requireSuccess(t, err)
+	skiptest.ExpectFailure(t, "limit-8", func() (err error) {
+		waitUntil(d.ctx, t, "a gateway accepts the revoked device, or logs that it needs a restore", func() bool {
+			if status, _ := callGateway(d.ctx, profile, profile.Gateways[0], "POST", "/v1/streams", `{"target": "sat-001", "port": 9000}`); status/100 == 2 {
+				err = errors.New("a revoked device has opened a stream")
+			}
+			return err != nil || strings.Contains(d.nodes["gateway-1"].stderr.String(), "passvpn cluster restore")
+		})
+		return err
+	})
 }
 
 func TestReinstallationAndRestoreKeepLaterChanges(t *testing.T) {

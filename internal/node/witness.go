@@ -1,10 +1,15 @@
 package node
 
 import (
+	"io"
 	"log/slog"
+	"math"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
+
+// witnessHeaderBytes precede the slots. They have the absolute path of the data directory, padded with zeros.
+const witnessHeaderBytes = 4096
 
 // OpenWitness returns the witness of the data directory dataPath, or nil if the machine has no place for it.
 func OpenWitness(dataPath string, logger *slog.Logger) (witness replication.Witness, closeFile func()) {
@@ -13,5 +18,8 @@ func OpenWitness(dataPath string, logger *slog.Logger) (witness replication.Witn
 		logger.Warn("running without a witness in /dev/shm, so each restart of the process counts as one of the machine", "error", err)
 		return nil, func() {}
 	}
-	return file, func() { _ = file.Close() } // It is never synced.
+	return struct {
+		io.ReaderAt
+		io.WriterAt
+	}{io.NewSectionReader(file, witnessHeaderBytes, math.MaxInt32), io.NewOffsetWriter(file, witnessHeaderBytes)}, func() { _ = file.Close() } // It is never synced.
 }

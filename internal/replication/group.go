@@ -98,7 +98,7 @@ func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*peerprotocol.Answer{}},
 		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*peerprotocol.Message{},
 		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*peerprotocol.Message{}},
-		witnessed: h.loadWitnessSlot(id),
+		witnessed: h.readWitnessSlot(int64(id) * slotIndexStep),
 	}
 	g.runner, h.groups[id], h.sortedGroups = startMachineRunner(g), g, nil
 	return g

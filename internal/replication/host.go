@@ -99,8 +99,8 @@ type Host struct {
 	// sortedGroups and sortedPeers are caches, and nil after a change of their map.
 	sortedGroups []*group
 	sortedPeers  []*peer
-	// incarnation identifies this process to its peers.
-	incarnation                   uint64
+	// incarnation identifies this process to its peers. witnessID is that of the process that began Config.Witness.
+	incarnation, witnessID        uint64
 	tickCount                     int
 	isLeaving, isPlacementCurrent bool
 	// hasCreatedCluster says that this process found all replicas of the control group empty, so it has forgotten nothing.
@@ -145,6 +145,7 @@ func Open(config Config) (*Host, error) {
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
 	host.reads = host.newReadQueue()
 	host.progress.Store(&progressSummary{})
+	host.loadWitnessID()
 	if err := host.loadFromDisk(); err != nil {
 		return nil, err
 	}

@@ -1,13 +1,16 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -159,4 +162,52 @@ func TestGrantedPreVoteNeedsNoLineageCheck(t *testing.T) {
 			c.failTest("with isRejected %t, admitTerm is %[1]t", isRejected)
 		}
 	}
+}
+
+// An emptied replica takes its term from the abandoned log's answer, and passes it to the leader of the other log.
+func TestEmptyReplicaPassesOnNoAbandonedEpoch(t *testing.T) {
+	const abandonedEpoch = 1 << 27
+	c := newCluster(t, 1, 5, 5, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.commitCommands(0, 3, 1000, false)
+	c.requireConvergence()
+	common, emptied, abandoned := slices.Clone(c.histories[0]), c.nodes[3], c.nodes[4]
+	overrideFrom := func(survivor *testNode, epoch uint64) {
+		c.crashNodes(c.listRunningNodes()...)
+		c.nodes[2].disk, emptied.disk, c.histories[0], c.acknowledgedIDs[0] = vfs.NewMemory(), vfs.NewMemory(), slices.Clone(common), nil
+		c.startNodes(survivor, c.nodes[2], emptied)
+		c.requireNoLeader()
+		for _, node := range c.listRunningNodes() {
+			node.host.OverrideRecovery(epoch)
+		}
+		c.waitForLeader()
+		c.commitCommands(0, 5, 1000, false)
+		c.RunFor(time.Second)
+	}
+	overrideFrom(abandoned, abandonedEpoch)
+	abandonedHistory := c.histories[0]
+	c.fences[0] = fleet.Fence{}
+	overrideFrom(c.nodes[0], abandonedEpoch-1000)
+	c.startNodes(c.nodes[1])
+	c.RunFor(5 * time.Second)
+	history := c.histories[0]
+	c.histories[0] = abandonedHistory
+	c.startNodes(abandoned)
+	c.histories[0], c.divergedNode = history, abandoned
+	c.RunFor(5 * time.Second)
+
+	expectedEpoch := c.fences[0].Epoch
+	c.crashNodes(emptied)
+	emptied.disk = vfs.NewMemory()
+	c.startNodes(emptied)
+	c.waitUntil("the recovery", convergenceTimeout, func() bool { return emptied.host.groups[0].node != nil })
+	abandoned.isIsolated = true
+	c.RunFor(20 * time.Second)
+	skiptest.ExpectFailure(t, "D2", func() error {
+		if epoch := c.fences[0].Epoch; epoch != expectedEpoch {
+			return fmt.Errorf("the group continues in epoch %d without an override, expected %d; the abandoned log has %d", epoch, expectedEpoch, abandonedEpoch)
+		}
+		return nil
+	})
 }

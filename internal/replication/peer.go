@@ -36,6 +36,8 @@ type peer struct {
 	lastBackfillBytes uint64
 	lag               peerLag
 	isRelayed         bool
+	// witnessID is 0 before the first call of recordPeerWitness.
+	witnessID uint64
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int
 	// disk is the last report, and writingAtTick the time of the last one without IsStalled.

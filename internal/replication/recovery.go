@@ -156,6 +156,7 @@ func (g *group) tickRecovery() {
 	for _, id := range slices.Compact(ids) {
 		g.sendMessage(id, &peerprotocol.Message{Query: &peerprotocol.Query{
 			Nonce: g.recovery.nonce, HasLostEntries: g.recovery.hasLostEntries, IsLeaving: g.host.isLeaving, VoterEpoch: g.findVoterEpoch(id), Commit: g.getCommitPosition(),
+			InheritedWitnessID: g.host.getInheritedWitnessID(),
 		}})
 	}
 }
@@ -189,6 +190,8 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 		}
 	}
 	reply.Nonce, reply.PlacementEpoch, reply.PlacedIDs = request.Query.Nonce, h.placements[request.Group].Epoch, h.listPlacedIDs(request.Group)
+	h.recordPeerWitness(from, request.Query.InheritedWitnessID)
+	reply.AskerWitnessID, reply.InheritedWitnessID = from.witnessID, h.getInheritedWitnessID()
 	reply.Names = h.listNames(slices.Concat(reply.Members.ListAll(), reply.LastVoters, reply.PlacedIDs))
 	sendReply := func() {
 		from.urgent = append(from.urgent, &peerprotocol.Message{Group: request.Group, Answer: reply})
@@ -224,7 +227,8 @@ func (g *group) handleAnswer(from uint64, reply *peerprotocol.Answer) {
 	for _, name := range reply.Names {
 		g.host.addPeer(name)
 	}
-	if !g.admitAnswer(from, reply) || reply.IsLeader && !g.compareWithLeader(reply) {
+	g.host.recordPeerWitness(g.host.peers[from], reply.InheritedWitnessID)
+	if !g.host.admitWitnessID(reply.AskerWitnessID) || !g.admitAnswer(from, reply) || reply.IsLeader && !g.compareWithLeader(reply) {
 		return
 	}
 	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)

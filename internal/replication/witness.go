@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
 
@@ -25,25 +24,28 @@ const witnessSlotBytes = 64
 
 // witnessSlot is a group's part of the Witness. The zero value proves nothing.
 type witnessSlot struct {
-	// Identity is the log's storage.Writer, or on a node with a Counter its lineage.
+	// Identity is the log's storage.Writer XOR Host.witnessID, so that a new ID invalidates all slots. On a node with a Counter it is the lineage.
 	Identity, VoteTerm, LastTerm, LastIndex uint64
 }
 
-// loadWitnessSlot returns the zero value for a slot that is missing or damaged.
-func (h *Host) loadWitnessSlot(id fleet.GroupID) (slot witnessSlot) {
+// The groups have the even slots. The first odd one has the witness's own ID, and the others those of the peers' witnesses.
+const ownIDSlotIndex, slotIndexStep = 1, 2
+
+// readWitnessSlot returns the zero value for a slot that is missing or damaged.
+func (h *Host) readWitnessSlot(slotIndex int64) (slot witnessSlot) {
 	if h.config.Witness == nil {
 		return slot
 	}
 	var data [witnessSlotBytes]byte
-	if _, err := h.config.Witness.ReadAt(data[:], int64(id)*witnessSlotBytes); err == nil && binary.LittleEndian.Uint32(data[:]) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+	if _, err := h.config.Witness.ReadAt(data[:], slotIndex*witnessSlotBytes); err == nil && binary.LittleEndian.Uint32(data[:]) == crc32.ChecksumIEEE(data[crc32.Size:]) {
 		_, _ = binary.Decode(data[crc32.Size:], binary.LittleEndian, &slot) // The data is long enough.
 	}
 	return slot
 }
 
-// storeWitnessSlot reports false, and halts the node, if an outdated slot remains.
-func (g *group) storeWitnessSlot(slot witnessSlot) bool {
-	if g.host.config.Witness == nil || slot == g.witnessed {
+// writeWitnessSlot replaces previous. It reports false, and halts the node, if an outdated slot remains.
+func (h *Host) writeWitnessSlot(slotIndex int64, previous *witnessSlot, slot witnessSlot) bool {
+	if h.config.Witness == nil || slot == *previous {
 		return true
 	}
 	data := make([]byte, crc32.Size, witnessSlotBytes)
@@ -52,14 +54,20 @@ func (g *group) storeWitnessSlot(slot witnessSlot) bool {
 	}
 	data = data[:witnessSlotBytes]
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[crc32.Size:]))
-	switch _, err := g.host.config.Witness.WriteAt(data, int64(g.id)*witnessSlotBytes); {
+	switch _, err := h.config.Witness.WriteAt(data, slotIndex*witnessSlotBytes); {
 	case err == nil:
-		g.witnessed = slot
-	case g.witnessed != witnessSlot{}: // A full file system refuses only a first write.
-		g.Halt(fmt.Errorf("write the witness: %w", err))
+		*previous = slot
+	case *previous != witnessSlot{}: // A full file system refuses only a first write.
+		if !h.isHalted.Swap(true) {
+			h.config.OnFatal(fmt.Errorf("write the witness: %w", err))
+		}
 		return false
 	}
 	return true
+}
+
+func (g *group) storeWitnessSlot(slot witnessSlot) bool {
+	return g.host.writeWitnessSlot(int64(g.id)*slotIndexStep, &g.witnessed, slot)
 }
 
 // updateWitness must precede each vote and acknowledgement. It erases the slot while the replica obeys a limit that only this process knows.
@@ -72,23 +80,24 @@ func (g *group) updateWitness() bool {
 	if g.node == nil || state.hasLostEntries || last.IsBefore(state.minLog) || isOverridePending {
 		return g.storeWitnessSlot(witnessSlot{})
 	}
-	return g.storeWitnessSlot(witnessSlot{g.storage.Writer, g.storage.Vote.Term, last.Term, last.Index})
+	return g.storeWitnessSlot(witnessSlot{g.storage.Writer ^ g.host.witnessID, g.storage.Vote.Term, last.Term, last.Index})
 }
 
 // checkWitness runs at start, after damaged entries have been cut from the log.
 func (g *group) checkWitness() {
 	slot, stored := g.witnessed, g.storage
 	hasLast := slot.LastIndex < stored.Base.Index || stored.GetPosition(slot.LastIndex) == raftlog.Position{Term: slot.LastTerm, Index: slot.LastIndex}
-	if g.host.config.Network != nil && slot.LastIndex > 0 && slot.Identity == stored.Writer && slot.VoteTerm <= stored.Vote.Term && hasLast {
+	if g.host.config.Network != nil && slot.LastIndex > 0 && slot.Identity == stored.Writer^g.host.witnessID && slot.VoteTerm <= stored.Vote.Term && hasLast {
 		// The last process may have forgotten its vote in this term, and so have cast none.
 		g.recovery.isWitnessed, g.recovery.maxTerm = true, stored.Vote.Term
 	}
 }
 
-// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote.
+// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote,
+// and one of release 0.4 does not compare the witness's ID.
 func (g *group) mayRelyOnWitness(voters []uint64) bool {
 	for _, id := range voters {
-		if other := g.recovery.answers[id]; other != nil && other.Last.Index == 0 {
+		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || other.AskerWitnessID == 0) {
 			return false
 		}
 	}

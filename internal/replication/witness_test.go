@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -64,6 +66,66 @@ func TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk(t *testing.T) {
 			c.requireConvergence()
 		})
 	}
+}
+
+// The gateway has run elsewhere, and returns to a disk and a witness that match each other. The lost leader has the only other copy of the last commits.
+func TestWitnessOfAFormerMachineConfirmsNothing(t *testing.T) {
+	for _, isPeerRestarted := range []bool{false, true} {
+		c := startWitnessedCluster(t, 1)
+		leader, moved, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.crashNodes(moved)
+		formerDisk, formerWitness := moved.disk.CloneAfterCrash(c.Random), moved.witness
+		moved.witness = vfs.MemoryFile{}
+		c.startNodes(moved)
+		c.requireConvergence()
+		lagging.isIsolated = true
+		c.commitCommands(0, 3, 1000, false)
+		if c.crashNodes(leader); isPeerRestarted {
+			c.crashNodes(lagging)
+			c.startNodes(lagging)
+		}
+		c.crashNodes(moved)
+		moved.disk, moved.witness, lagging.isIsolated = formerDisk, formerWitness, false
+		c.startNodes(moved)
+		c.requireNoLeader()
+		c.crashNodes(moved)
+		c.startNodes(moved)
+		c.requireNoLeader()
+		c.startNodes(leader)
+		c.requireConvergence()
+
+		// The renewed witness counts.
+		c.crashNodes(leader, moved)
+		c.startNodes(moved)
+		c.waitForLeader()
+	}
+}
+
+// checkLeader returns an error if the running nodes elect no leader.
+func (c *testCluster) checkLeader() error {
+	if c.RunFor(2 * time.Minute); c.findLeader() == nil {
+		return errors.New("two of three gateways run on intact disks, and have no leader")
+	}
+	return nil
+}
+
+func TestRebootBesideASilentGatewayNeedsNoOverride(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	c.nodes[2].isIsolated = true
+	c.commitCommands(0, 3, 1000, false)
+	c.crashNodes(c.nodes[1])
+	c.nodes[1].witness = vfs.MemoryFile{}
+	c.startNodes(c.nodes[1])
+	skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
+}
+
+func TestLossOfAVoterBeforeAPromotionNeedsNoOverride(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	c.crashNodes(c.nodes[2])
+	c.waitUntil("the demotion", 2*time.Minute, func() bool { return isSealedPair(c.nodes[0].host.groups[0].storage.Members) })
+	c.startNodes(c.nodes[2])
+	c.crashNodes(c.nodes[1])
+	skiptest.ExpectFailure(t, "old-6", c.checkLeader)
 }
 
 // Each round has one gateway silent for longer than the others wait for it, while they restart, and one of them may have a damaged disk.

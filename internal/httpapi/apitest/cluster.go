@@ -28,6 +28,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/blob"
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -66,6 +67,8 @@ type Cluster struct {
 	OpenErrors chan error
 	// Passes, unless nil, replaces the records of the shards.
 	Passes atomic.Pointer[[]passlog.PassRecord]
+	// KeyExporter, unless nil, replaces the ExportKeys of the shards.
+	KeyExporter atomic.Pointer[func(writePage func([]custody.KeyRecord) error) error]
 	*shardtest.Cluster
 	Gateways []*Gateway
 	Blobs    *blob.Store
@@ -288,7 +291,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// failingService implements Cluster.OpenErrors and Cluster.Passes.
+// failingService implements Cluster.OpenErrors, Cluster.Passes and Cluster.KeyExporter.
 type failingService struct {
 	*server.Host
 	cluster *Cluster
@@ -308,4 +311,11 @@ func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilte
 		return slices.Clone(*passes), nil
 	}
 	return s.Host.ListPasses(ctx, filter)
+}
+
+func (s failingService) ExportKeys(ctx context.Context, writePage func([]custody.KeyRecord) error) error {
+	if exportKeys := s.cluster.KeyExporter.Load(); exportKeys != nil {
+		return (*exportKeys)(writePage)
+	}
+	return s.Host.ExportKeys(ctx, writePage)
 }

@@ -11,6 +11,8 @@ type Query struct {
 	VoterEpoch uint64 `cbor:",omitempty"`
 	// Commit is the asker's last committed entry.
 	Commit raftlog.Position `cbor:",omitzero"`
+	// InheritedWitnessID identifies the sender's witness if an earlier process began it.
+	InheritedWitnessID uint64 `cbor:",omitempty"`
 }
 
 // Answer describes a replica. It is sent once everything that it describes is durable, or the disk has stalled.
@@ -36,6 +38,8 @@ type Answer struct {
 	LacksCommit    bool             `cbor:",omitempty"`
 	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
 	HasComparedEpoch bool `cbor:",omitempty"`
+	// InheritedWitnessID is as in Query. AskerWitnessID is the asker's latest witness that the sender knows, and 0 from release 0.4.
+	InheritedWitnessID, AskerWitnessID uint64 `cbor:",omitempty"`
 }
 
 // Manifest announces the image of a snapshot.
