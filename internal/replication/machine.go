@@ -54,6 +54,8 @@ type Group interface {
 	// IsThrottled reports whether large proposals should wait, so that a follower can catch up.
 	// Propose does not enforce it. Preferred proposals tolerate more lag, and wait at most 1 s at a time for one follower.
 	IsThrottled(isPreferred bool) bool
+	// SetRebuilding says whether this replica lacks derived state that a leader needs. It then gets no transfer of the leadership, but may win an election.
+	SetRebuilding(isRebuilding bool)
 	BodyReader
 	// FreeBody frees an entry's body. Only Apply may call it.
 	FreeBody(index uint64)

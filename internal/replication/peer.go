@@ -136,7 +136,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 	part := peerprotocol.RaftMessage{
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
-		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(), RefusesLeadership: output.GetType() == raftpb.MsgHeartbeatResp && !g.mayLead(),
+		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(), RefusesLeadership: output.GetType() == raftpb.MsgHeartbeatResp && (!g.mayLead() || g.runner.isRebuilding.Load()),
 		IsComplete: g.isComplete(),
 	}
 	if part.Type == raftpb.MsgHeartbeat {

@@ -23,6 +23,7 @@ type machineRunner struct {
 	hostLoop, machineLoop             loop.Loop
 	unappliedBytes                    atomic.Int64
 	isThrottled, isPreferredThrottled atomic.Bool
+	isRebuilding                      atomic.Bool
 
 	// captures, on the host's loop, has the storage of each image whose state the machine has not yet captured.
 	captures []*raftlog.Storage
@@ -171,6 +172,9 @@ func (r *machineRunner) Propose(command, body []byte, done func(any, error)) {
 func (r *machineRunner) IsThrottled(isPreferred bool) bool {
 	return r.isPreferredThrottled.Load() || !isPreferred && r.isThrottled.Load()
 }
+
+// SetRebuilding implements Group.
+func (r *machineRunner) SetRebuilding(isRebuilding bool) { r.isRebuilding.Store(isRebuilding) }
 
 // ReadBody implements Group.
 func (r *machineRunner) ReadBody(index uint64, done func([]byte, error)) {

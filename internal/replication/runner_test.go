@@ -107,6 +107,20 @@ func TestStalledMachineIsOfferedNoLeadershipAndThrottlesNothing(t *testing.T) {
 	c.requireConvergence()
 }
 
+func TestLeadershipReturnsToARebuildingReplicaOnlyAfterItsRebuild(t *testing.T) {
+	c := startClusterWithMachineLoops(t)
+	preferred, successor := c.nodes[0], c.nodes[1]
+	preferred.machines[0].group.SetRebuilding(true)
+	preferred.host.config.IsMachineStalled = func(fleet.GroupID) bool { return true }
+	c.waitUntil("the successor's leadership", time.Second, func() bool { return successor.isLeading(0) })
+	preferred.host.config.IsMachineStalled = nil
+	if c.RunUntil(time.Minute, func() bool { return !successor.isLeading(0) }) {
+		t.Fatal("the successor handed over while the preferred replica was rebuilding")
+	}
+	preferred.machines[0].group.SetRebuilding(false)
+	c.waitUntil("the return of leadership", time.Minute, func() bool { return preferred.isLeading(0) })
+}
+
 // recordingDecoder records the order of its calls.
 type recordingDecoder struct {
 	StateMachine

@@ -22,6 +22,8 @@ const (
 	indexRetryDelay = time.Second
 	// A read that needs a batch which is not yet indexed checks again after indexPollInterval.
 	indexPollInterval = 20 * time.Millisecond
+	// An index is being rebuilt if the batches that it lacks span more than maxBacklogSpan. A busy shard archives several at once.
+	maxBacklogSpan = 15 * time.Second
 )
 
 // Config describes the replica of an indexer.
@@ -78,6 +80,7 @@ func (x *Indexer) updateIndex() {
 
 // addBatches indexes batches from indexedCount on, unless the previous step failed with err.
 func (x *Indexer) addBatches(batches []custody.HistoryBatch, indexedCount int, err error) {
+	defer x.reportBacklog()
 	if err != nil {
 		x.isRunning = false
 		loop.ArmTimer(x.timer, indexRetryDelay)
@@ -102,6 +105,14 @@ func (x *Indexer) addBatches(batches []custody.HistoryBatch, indexedCount int, e
 			x.useTable(func() error { return history.AddBatch(x.Table, batches[:indexedCount+1], body) }, addRest)
 		}
 	})
+}
+
+// reportBacklog keeps the leadership on a replica with a complete index, because every open with a key waits for the leader's.
+func (x *Indexer) reportBacklog() {
+	machine, _ := x.GetMachine()
+	indexed, _ := x.OpenIndexedReader()
+	backlog := machine.ListHistoryBatches()[len(indexed.Batches):]
+	x.Group.SetRebuilding(len(backlog) > 0 && GetLastBatch(backlog).ArchivedAt.Sub(backlog[0].ArchivedAt) > maxBacklogSpan)
 }
 
 // useTable runs use off the loop, and has a damaged table rebuilt.

@@ -31,6 +31,8 @@ func addManualShard(host *Host) (*queueLeader, *manualGroup) {
 
 func (*manualGroup) IsThrottled(bool) bool { return false }
 
+func (*manualGroup) SetRebuilding(bool) {}
+
 func (g *manualGroup) Propose(command, _ []byte, _ func(any, error)) {
 	g.proposals = append(g.proposals, command)
 }

@@ -68,8 +68,15 @@ func TestTransientKeyIsNotTakenForNewWhileTheIndexIsIncomplete(t *testing.T) {
 	g := archiveOneStream(t, key)
 	g.group.readErrors = map[uint64]error{g.replicas[1].machine.ListHistoryBatches()[0].Index: replication.ErrBodyUnavailable}
 	g.restartFromSnapshot()
-	if handle, err := g.openWithKey(key); err == nil {
-		t.Errorf("the repeat opened stream %s, expected no answer", handle.GetInfo().ID)
+	var results []*client.Handle
+	g.request.Key = key
+	g.StartOpen(g.request, func(handle *client.Handle, _ error) { results = append(results, handle) })
+	if g.RunFor(3 * time.Second); len(results) > 0 {
+		t.Fatal("the repeat was answered, expected it to wait for the index")
+	}
+	g.group.readErrors = nil
+	if g.RunFor(3 * time.Second); len(results) != 1 || results[0] == nil || results[0].GetInfo().State != custody.StateCancelled {
+		t.Errorf("the repeat returned %v after the rebuild, expected the first, cancelled stream", results)
 	}
 }
 
@@ -102,6 +109,24 @@ func TestSYNThatIsOlderThanItsKeyIsRefusedOnlyWhileItsClientWaits(t *testing.T) 
 		if _, isRefused := errors.AsType[*shard.RefusalError](err); isRefused != isWaiting || !isRefused && !errors.Is(err, shard.ErrUnavailable) {
 			t.Errorf("with isWaiting %t, the open returned %v", isWaiting, err)
 		}
+	}
+}
+
+func TestReplicaReportsTheRebuildOfItsIndex(t *testing.T) {
+	g := archiveOneStream(t, "\x00api:transient:k")
+	second := g.requireOpen("")
+	second.Close()
+	g.commitCommand(second.GetInfo().ID.Number, custody.Command{Operation: &custody.Cancel{}})
+	if g.RunUntil(time.Minute, func() bool { return g.group.isRebuilding }) {
+		t.Fatal("isRebuilding is true for a new batch")
+	}
+	g.group.readErrors = map[uint64]error{g.replicas[1].machine.ListHistoryBatches()[0].Index: replication.ErrBodyUnavailable}
+	if g.restartFromSnapshot(); !g.group.isRebuilding {
+		t.Error("isRebuilding is false without an index")
+	}
+	g.group.readErrors = nil
+	if g.RunFor(5 * time.Second); g.group.isRebuilding {
+		t.Error("isRebuilding is true after the rebuild")
 	}
 }
 

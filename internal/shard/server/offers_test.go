@@ -34,7 +34,8 @@ type localGroup struct {
 	// isDeposed keeps proposals from committing.
 	isDeposed bool
 	// postponed has the proposals made while isDeposed.
-	postponed []func()
+	postponed    []func()
+	isRebuilding bool
 }
 
 func (g *localGroup) Propose(command, body []byte, done func(any, error)) {
@@ -60,6 +61,8 @@ func (g *localGroup) ReadBody(index uint64, done func([]byte, error)) {
 func (g *localGroup) FreeBody(index uint64) { delete(g.bodies, index) }
 
 func (*localGroup) IsThrottled(bool) bool { return false }
+
+func (g *localGroup) SetRebuilding(isRebuilding bool) { g.isRebuilding = isRebuilding }
 
 func (g *localGroup) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) { g.store = store }
 func (g *localGroup) Stop(fleet.SpacecraftID)                                    {}

@@ -51,6 +51,8 @@ func (*postingGroup) FreeBody(uint64) {}
 
 func (*postingGroup) Halt(err error) { panic(err) }
 
+func (*postingGroup) SetRebuilding(bool) {}
+
 func (g *postingGroup) IsThrottled(bool) bool { return g.isThrottled }
 
 type idleLinks struct{}

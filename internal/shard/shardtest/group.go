@@ -29,6 +29,8 @@ func (g *memoryGroup) Propose(command, body []byte, done func(any, error)) {
 
 func (*memoryGroup) IsThrottled(bool) bool { return false }
 
+func (*memoryGroup) SetRebuilding(bool) {}
+
 func (g *memoryGroup) ReadBody(index uint64, done func([]byte, error)) {
 	g.loop.Post(func() {
 		if body := g.bodies[index]; body != nil {
