@@ -34,3 +34,9 @@ Five of these (1, 3, 6, 7, 8) need a damaged disk on a spacecraft, the one place
 
 A station deleted a spacecraft's held segments only once it tracked no contact of that spacecraft. One that was paused from one pass into the next therefore forwarded the first pass's segments 13 s after its LOS, against P2.
 It now deletes them when the pass that carried them ends.
+
+## A held stream that the leader never saw (seed 750000005048)
+
+A recorder altered the label of the only segment of a stream, which was then cancelled. The leader lists only streams whose labels it has read, and the recorder counted the segment as sent, so nothing released it.
+A holder now repeats the streams that the leader has never listed, after 10 s without sending. The leader could not ask for that, because a replayed segment in its place looks valid.
+`TestStreamWhoseLabelTheLeaderNeverReadIsSentAgain` shows it.

@@ -183,7 +183,11 @@ func (h *Holder) runMaintenance() {
 	now := h.config.Loop.Now()
 	h.endSubscriptions(func(current *subscription) bool { return now >= current.expiry })
 	for _, id := range slices.Sorted(maps.Keys(h.spacecraft)) {
-		if target := h.spacecraft[id]; target.leader != nil && target.hasOtherKeys && now-target.keySince >= staleKeyTimeout {
+		target := h.spacecraft[id]
+		if leader := target.leader; leader != nil && len(leader.unanswered) > 0 && now-leader.sentAt >= stallTimeout {
+			h.repeatUnanswered(leader)
+		}
+		if target.leader != nil && target.hasOtherKeys && now-target.keySince >= staleKeyTimeout {
 			h.dropOtherKeys(target)
 		} else if len(target.streams)+len(target.subscriptions) == 0 {
 			delete(h.spacecraft, id)

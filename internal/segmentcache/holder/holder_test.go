@@ -49,6 +49,8 @@ type gateway struct {
 	acceptedBytes, gapCount uint64
 	backlogBytes            int
 	inventory               segment.Inventory
+	// altersLabels replaces each segment with zeros.
+	altersLabels bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -91,6 +93,11 @@ func (f *fixture) startGateway(spacecraft fleet.SpacecraftID, term uint64, strea
 			delivery, err := segment.DecodeDelivery(message)
 			if err != nil || len(delivery.Segments) > 0 && (delivery.Station != testCarrier.Station || delivery.Contact != testCarrier.Contact) {
 				f.t.Fatalf("the delivery names %q and %q (%v), expected %v", delivery.Station, delivery.Contact, err, testCarrier)
+			}
+			for index, sealed := range delivery.Segments {
+				if g.altersLabels {
+					delivery.Segments[index] = make([]byte, len(sealed))
+				}
 			}
 			g.fetcher.ReceiveDelivery(g.loop.Now(), "holder", delivery)
 		}
@@ -338,4 +345,17 @@ func FuzzMessages(f *testing.F) {
 			t.Error("a subscription outlived its timeout")
 		}
 	})
+}
+
+func TestStreamWhoseLabelTheLeaderNeverReadIsSentAgain(t *testing.T) {
+	f := newFixture(t)
+	leader := f.startGateway(1, 1)
+	leader.altersLabels = true
+	f.addRange(1, newLabel(1, 0, segmentBytes))
+	f.scheduler.RunFor(stallTimeout / 2)
+	f.requireBetween("the bytes sent with an altered label", f.Counters.SentBytes, segmentBytes, 1.1*segmentBytes)
+	leader.altersLabels = false
+	if f.scheduler.RunFor(3 * stallTimeout); f.next[1] != segmentBytes || f.store.GetSpace().UsedBytes > 0 {
+		t.Errorf("the position is %d, with %d bytes on disk; expected %d and none", f.next[1], f.store.GetSpace().UsedBytes, segmentBytes)
+	}
 }

@@ -144,6 +144,9 @@ func (h *Holder) addNextSegment(current *subscription) bool {
 	if h.sender.roomBytes[current.gateway] -= len(found.Sealed); current.deliveryBytes >= maxMessageBytes {
 		h.flushDelivery(current)
 	}
+	if current.isLeader && state.next == 0 {
+		current.unanswered[held.Key.Number] = true
+	}
 	state.next, state.isRewound, current.sentAt = found.End, false, h.config.Loop.Now()
 	current.cursors[held.Key.Number] = state
 	current.scheduler.Charge(rank, len(found.Sealed))

@@ -26,6 +26,8 @@ type subscription struct {
 	expiry, deliveredAt, sentAt time.Duration
 	// cursors has the streams that were sent or requested, until they are finished. Those of a client's gateway are its streams.
 	cursors map[uint64]cursor
+	// unanswered has the streams that a leader was sent from their first held position, and that no request has listed since.
+	unanswered map[uint64]bool
 
 	scheduler schedule.Scheduler[*stream]
 	item      schedule.Item[*subscription]
@@ -73,7 +75,7 @@ func (h *Holder) applyRequest(gateway string, request *segment.Request) {
 		h.removeSubscriptions(target, isReplaced)
 		added := &subscription{
 			spacecraft: target, gateway: gateway, isLeader: request.IsLeader, fence: request.Fence, keyID: request.KeyID, epoch: request.Epoch,
-			cursors: map[uint64]cursor{}, deliveredAt: now - segment.RenewalInterval,
+			cursors: map[uint64]cursor{}, unanswered: map[uint64]bool{}, deliveredAt: now - segment.RenewalInterval,
 		}
 		added.item.Value, target.subscriptions = added, append(target.subscriptions, added)
 	}
@@ -107,6 +109,7 @@ func (h *Holder) applyPositions(current *subscription, request *segment.Request)
 		current.cursors = make(map[uint64]cursor, len(request.Positions))
 	}
 	for _, position := range request.Positions {
+		delete(current.unanswered, position.Stream)
 		next := previous[position.Stream]
 		if position.IsRewound || position.Next > next.next {
 			next.next, next.isRewound = position.Next, next.isRewound || position.IsRewound
@@ -134,6 +137,18 @@ func (h *Holder) followStreams(client *subscription, cursors map[uint64]cursor) 
 			h.followStream(held)
 		}
 	}
+}
+
+// repeatUnanswered sends the unanswered streams again. A leader lists only the streams whose labels it has read, so nothing else would release one that has ended.
+func (h *Holder) repeatUnanswered(leader *subscription) {
+	forgotten := make(map[uint64]cursor, len(leader.unanswered))
+	for number := range leader.unanswered {
+		forgotten[number] = leader.cursors[number]
+		delete(leader.cursors, number)
+	}
+	clear(leader.unanswered)
+	h.followStreams(leader, forgotten)
+	h.scheduleSending()
 }
 
 func (h *Holder) endSubscriptions(isEnded func(*subscription) bool) {
