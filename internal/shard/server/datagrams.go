@@ -49,7 +49,11 @@ func (r *replica) proposeDatagrams(call *datagramCall) {
 			r.host.config.Loop.NewTimer(func() { r.proposeDatagrams(call) }).Reset(0)
 			return
 		}
-		reason, free := q.admission.findDatagramRefusalReason(spec, uint64(length), request.IsLiveOnly), func() {}
+		reason, free := "", func() {}
+		// A datagram with a deadline returns from the link, and keeps its admission although new ones may have filled the queue.
+		if request.Save.Datagram.Deadline == 0 || q.admission.countFreeDiskBytes() < int64(length) {
+			reason = q.admission.findDatagramRefusalReason(spec, uint64(length), request.IsLiveOnly)
+		}
 		if !r.host.config.GetRegistry().AllowsTraffic(fleet.TrafficLive, request.Save.Datagram.Device, spec.DeviceAddress.Addr()) { // Its gateway has missed that.
 			reason = leader.ReasonDeviceRevoked
 		}

@@ -173,3 +173,30 @@ func TestDatagramThatArrivesAfterItsDeadlineIsDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestReturnedDatagramIsQueuedAlthoughNewOnesHaveFilledTheQueue(t *testing.T) {
+	const datagramBytes = 1000
+	payload, device := netip.MustParseAddrPort("10.128.1.2:7"), netip.MustParseAddrPort("10.144.0.1:7")
+	registry := fleet.NewRegistry(fleet.Records{
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Customers: []fleet.Customer{{ID: 1, Quota: fleet.Quota{QueueBytes: datagramBytes}}},
+		Engineers: []fleet.Engineer{{ID: 1, Customer: 1}}, Devices: []fleet.Device{{ID: 1, Engineer: 1, Address: device.Addr()}},
+		Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1, Address: payload.Addr()}},
+	})
+	l := startLocalLeader(0, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	sendDatagram := func() (err error) {
+		l.SendDatagram(shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: make([]byte, datagramBytes)}, func(result error) { err = result })
+		l.RunFor(time.Second)
+		return err
+	}
+	var taken []custody.TakenDatagram
+	firstErr := sendDatagram()
+	l.group.store.TakeDatagrams(1, fleet.PriorityNormal, datagramBytes, func(datagrams []custody.TakenDatagram) { taken = datagrams })
+	l.RunFor(time.Second)
+	if secondErr, thirdErr := sendDatagram(), sendDatagram(); firstErr != nil || secondErr != nil || thirdErr == nil || len(taken) != 1 {
+		t.Fatalf("%d datagrams were taken, and the errors are %v, %v and %v; expected 1, and a refusal of only the third", len(taken), firstErr, secondErr, thirdErr)
+	}
+	l.group.store.ReturnDatagrams(taken)
+	if l.RunFor(time.Second); l.group.store.ListDatagrams()[0].Bytes != 2*datagramBytes {
+		t.Errorf("the backlog is %v, expected %d bytes", l.group.store.ListDatagrams(), 2*datagramBytes)
+	}
+}
