@@ -277,6 +277,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *chu
 		c.config.Store.DeliverDatagram(datagram.Customer, datagram.Deadline, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
+	c.reporter.ReceiveReports(received.Reports)
 	if receiver.ReceiveContent(c.fence, received) {
 		c.received = c.received.AddNumber(number)
 	} else {

@@ -54,6 +54,15 @@ func (r *Reporter) MarkStale(number uint64) {
 	}
 }
 
+// ReceiveReports makes the progress of a stream due if the peer has cut it conditionally, because the peer sends no more of it until then.
+func (r *Reporter) ReceiveReports(reports []custody.Report) {
+	for index := range reports {
+		if s := r.streams[reports[index].Number]; s != nil && s.isProgressDue && reports[index].ExpiredEnd != 0 {
+			r.markDue(s)
+		}
+	}
+}
+
 // isReportable leaves the opening of a stream to an outbox, so that its first bytes arrive with it.
 func isReportable(view *custody.LinkStream) bool {
 	return view != nil && view.IsReleased && (view.Report.Spec == nil || !view.HasOutput())
