@@ -5,4 +5,4 @@
 - **Cause:** The spacecraft withheld the upload for lack of space, and the command waited for its turn.
 - **Fix:** A later stream that waits ends that delay, as it ends the wait for a trickle. Letting the command overtake would break the order of connections.
 - **Test:** `TestUploadThatTheSpacecraftDelaysHoldsUpNoCommand`.
-- **Cost:** That upload is connected while it cannot advance, so its server can time out.
+- **Cost:** That upload is connected while it cannot advance, so its server can time out. The guarantees already had that limit for a disk that fills. See also [links-8](0.4-links-8.md).

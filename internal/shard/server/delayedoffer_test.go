@@ -31,3 +31,20 @@ func TestUploadThatTheSpacecraftDelaysHoldsUpNoCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadOnAFullDiskIsNotOfferedForAnotherUploadWithItsDependency(t *testing.T) {
+	l := startLocalLeader(1, nil, func(config *Config) { config.GetTotalFreeBytes = func() uint64 { return minUploadFreeBytes - 1 } })
+	store, spec := l.group.store, &custody.Spec{Lifetime: 72 * time.Hour, ConnectDeadline: 1 << 60}
+	wait := custody.ConnectWait{Dependency: 2, IsDependencyDelivered: true}
+	store.StartSession(custody.PeerBoot{})
+	store.SaveReports([]custody.Report{{Number: 4, Spec: spec, Saved: 2 << 20, Wait: wait}, {Number: 6, Spec: spec, After: 4, Saved: 2 << 20, Wait: wait}})
+	store.SaveData(4, 0, make([]byte, custody.OpeningBytes))
+	store.SaveData(6, 0, make([]byte, custody.OpeningBytes))
+	if l.RunFor(2 * offer.RepeatInterval); len(l.offered) > 0 {
+		t.Errorf("offered streams are %v before the command, expected none", l.offered)
+	}
+	store.SaveReports([]custody.Report{{Number: 8, Spec: spec, After: 6, End: custody.EndFIN}})
+	if l.RunFor(3 * offer.RepeatInterval); len(l.offered) < 3 || !slices.Equal(l.offered[:3], []uint64{4, 6, 8}) {
+		t.Errorf("offered streams are %v, expected 4, 6 and 8 first", l.offered)
+	}
+}

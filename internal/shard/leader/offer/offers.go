@@ -238,7 +238,7 @@ func (o *Offerer) sendOffer(number uint64, isRepeat bool) {
 	if siblings := o.siblings[entry.siblingKey]; stream.Dependency != 0 || len(siblings) > 0 && siblings[0].number != number {
 		return
 	}
-	isAwaited := len(o.successors[number]) > 0 || len(o.siblings[entry.siblingKey]) > 1
+	isAwaited := o.isAwaited(number, entry)
 	isDelayed := o.side.MustDelayOffer(stream, isAwaited)
 	entry.awaitsTrickle = !isDelayed && !entry.wasSent && !isAwaited && o.lacksTrickle(stream)
 	if isDelayed = isDelayed || entry.awaitsTrickle; entry.wasSent || isDelayed {
@@ -264,6 +264,14 @@ func (o *Offerer) sendOffer(number uint64, isRepeat bool) {
 	o.repeats.Add(number)
 	o.removeSibling(number, entry)
 	o.wakeSuccessors(number)
+}
+
+// isAwaited reports whether stream number holds up a stream that could otherwise be offered.
+func (o *Offerer) isAwaited(number uint64, entry *offer) bool {
+	return len(o.successors[number]) > 0 || slices.ContainsFunc(o.siblings[entry.siblingKey], func(later sibling) bool {
+		stream := o.Queue.GetStream(later.number)
+		return later.number != number && stream != nil && !o.side.MustDelayOffer(stream, len(o.successors[later.number]) > 0)
+	})
 }
 
 // lacksTrickle reports whether a connected server could time out before the rest of an upload arrives, as after a missed pass.
