@@ -45,7 +45,7 @@ From `linkdriver`'s tests, at 2 Mbit/s unless stated.
 |---|---|---|
 | Lost commands | Never repeating them leaves one behind a bulk backlog, and its successors with it. Always repeating them starves the rest | They keep their turn for 1/64 of the pass. A few commands behave as before |
 | A skipped report | Repeating its piece costs up to 4 KiB for each stream that continues | The leader also seals the report alone. A two-way station with a gateway omits it: at 9.6 kbit/s it lowered a short pass's efficiency below its test's 0.965 |
-| A cut-off two-way pass | No presumption wastes the next pass. A presumption alone repeated its margin: the next pass delivered 0.74 to 0.78 of its volume after two such passes, and it is wrong for a dead station | A presumption, until the station gives its own account |
+| A cut-off two-way pass | No presumption wastes the next pass. A presumption alone repeated its margin: the next pass delivered 0.74 to 0.78 of its volume after two such passes, and it is wrong for a dead station | At first a presumption, until the station gives its own account. Now only that account: after a dead station, the presumption let a file expire that 0.4 delivered ([links-1](bugs/0.4-links-1.md)) |
 | When a station counts as cut off | The transport's state stayed "connected" under total loss in the simulator | 2 s without a status |
 | Estimates | The estimator's own replay of all passes | It starts from the logged table, and replays only the passes after the table's time |
 

@@ -343,12 +343,16 @@ func (g *Ground) endStager(now time.Duration, ended *stager) {
 		return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
 	})
 	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
-	if presumedBytes := ended.countPresumedBytes(now); (ended.isOneWay || presumedBytes > 0) && (!isCutShort || isExtended) {
-		g.recordProtected(ended, presumedBytes)
+	isWhole := !isCutShort || isExtended
+	if ended.isOneWay && isWhole {
+		g.recordProtected(ended, ended.countUnreportedBytes(now))
 	} else if ended.status.Hop.IsSelected {
 		g.recordInFlight(ended, ended.listUnprotected())
 	}
-	g.saveInFlight()
+	if !ended.isOneWay && isWhole && ended.countUnreportedBytes(now) > 0 {
+		g.requestDelivered(ended)
+	}
+	g.saveInFlight(false)
 }
 
 // ensureStager returns nil if the contact has no uplink, or if the spacecraft was never heard, since a permit names one of its boots.

@@ -17,9 +17,6 @@ import (
 const (
 	// Each of the two kinds of segmentcache.Grant.RepeatBytes has 1/repeatShareDivisor of a pass.
 	repeatShareDivisor = 64
-	// A two-way pass without a backhaul is presumed to spend 1/repairShareDivisor on repairs, and to leave its last lastRepairTime unrepaired.
-	repairShareDivisor = 16
-	lastRepairTime     = time.Second
 	// A station answers each update, so it has no backhaul after statusTimeout without a status.
 	statusTimeout = 2 * idleUpdateInterval
 )
@@ -33,9 +30,12 @@ type inFlightTable struct {
 // presumedPositions has, by stream, how a presumption about one contact has changed the table.
 type presumedPositions map[uint64]struct{ before, after uint64 }
 
-// clearInFlight also ends the presumptions.
+// clearInFlight also ends the presumptions, unless isProtected.
 func (g *Ground) clearInFlight(isProtected bool) {
 	g.inFlight = inFlightTable{positions: map[uint64]uint64{}, isProtected: isProtected}
+	if isProtected {
+		return
+	}
 	for _, d := range g.discards {
 		d.presumed = nil
 	}
@@ -86,12 +86,12 @@ func (g *Ground) loadInFlight() {
 	}
 }
 
-// saveInFlight lets a later leader continue after an uplink-only pass.
-func (g *Ground) saveInFlight() {
+// saveInFlight lets a later leader continue after an uplink-only pass. isCorrection also saves an unchanged table, whose time ends the estimator's presumption.
+func (g *Ground) saveInFlight(isCorrection bool) {
 	maps.DeleteFunc(g.inFlight.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
 	for _, d := range g.discards {
 		for number := range d.presumed {
-			if g.inFlight.positions[number] == 0 {
+			if !readStream(g.config.Store, number).HasOutput() {
 				delete(d.presumed, number)
 			}
 		}
@@ -102,7 +102,7 @@ func (g *Ground) saveInFlight() {
 			positions = append(positions, custody.StreamPosition{Stream: progress.Stream, Position: progress.Position})
 		}
 	}
-	if !slices.Equal(positions, g.config.Store.GetOneWayProgress()) {
+	if isCorrection || !slices.Equal(positions, g.config.Store.GetOneWayProgress()) {
 		g.config.Store.SaveOneWayProgress(positions)
 	}
 }
@@ -123,17 +123,23 @@ func (s *stager) listUnprotected() *segmentcache.InFlight {
 	return table
 }
 
-// countPresumedBytes returns how much a station without a backhaul is presumed to have delivered since its last status.
-// Too much would leave a hole. The planned volume of a one-way pass has a margin, whereas that of a two-way pass has none for repairs.
-func (s *stager) countPresumedBytes(now time.Duration) int {
-	switch {
-	case s.contact.IsConnected && now < s.statusAt+statusTimeout:
+// countUnreportedBytes returns the planned volume since the last status of a station without a backhaul, and 0 for another station.
+func (s *stager) countUnreportedBytes(now time.Duration) int {
+	if s.contact.IsConnected && now < s.statusAt+statusTimeout {
 		return 0
-	case s.isOneWay:
-		return s.unreportedBytes
-	default:
-		return s.unreportedBytes - s.unreportedBytes/repairShareDivisor - s.contact.Rates.Send.CountBytes(lastRepairTime)
 	}
+	return s.unreportedBytes
+}
+
+// requestDelivered asks the silent station of a two-way pass what the spacecraft has confirmed to it.
+// Nothing is presumed meanwhile: the station may be dead, and no one-way pass with a backlog would fill that hole.
+func (g *Ground) requestDelivered(ended *stager) {
+	unchanged := presumedPositions{}
+	for number := range ended.outbox.cursors {
+		position := g.inFlight.getProtectedPosition(number)
+		unchanged[number] = struct{ before, after uint64 }{position, position}
+	}
+	g.ensureDiscard(custody.Spool{Contact: ended.contact.ID, Station: ended.contact.Station}).presumed = unchanged
 }
 
 // recordProtected adds the result of listProtected, and asks the station for the truth if that has a presumption.
@@ -149,21 +155,21 @@ func (g *Ground) recordProtected(ended *stager, presumedBytes int) {
 
 // replacePresumed takes the station's own positions, except for a stream that a later pass has continued.
 func (g *Ground) replacePresumed(presumed presumedPositions, actual []segmentcache.Progress) {
-	corrected, table := inFlightTable{positions: map[uint64]uint64{}, isProtected: true}, g.inFlight.positions
+	corrected := inFlightTable{positions: map[uint64]uint64{}, isProtected: true}
 	for number, change := range presumed {
-		if table[number] == change.after {
+		if change.before != change.after && g.inFlight.getProtectedPosition(number) == change.after {
 			corrected.positions[number] = change.before
 		}
 	}
 	for _, progress := range actual {
 		position, isRetracted := corrected.positions[progress.Stream]
 		if !isRetracted {
-			position = table[progress.Stream]
+			position = g.inFlight.getProtectedPosition(progress.Stream)
 		}
 		corrected.positions[progress.Stream] = max(position, progress.Position)
 	}
 	g.recordInFlight(nil, corrected.buildMessage())
-	g.saveInFlight()
+	g.saveInFlight(true)
 	for _, s := range g.stagers { // A spool lacks the bytes that its stager has skipped.
 		s.skipped = slices.DeleteFunc(s.skipped, func(skipped byteRange) bool {
 			c, position := s.outbox.cursors[skipped.number], g.inFlight.positions[skipped.number]
@@ -181,10 +187,7 @@ func (s *stager) listProtected(presumedBytes int) *segmentcache.InFlight {
 	table, earlier := &segmentcache.InFlight{IsProtected: true}, &s.ground.inFlight
 	var cursors []*cursor
 	for _, number := range slices.Sorted(maps.Keys(s.outbox.cursors)) {
-		c := s.outbox.cursors[number]
-		if cursors = append(cursors, c); !s.isOneWay { // Feedback has told the station what the spacecraft has.
-			c.spooled.Departed = max(c.spooled.Departed, earlier.getProtectedPosition(number))
-		}
+		cursors = append(cursors, s.outbox.cursors[number])
 	}
 	s.replaySchedule(cursors, presumedBytes)
 	for _, c := range cursors {

@@ -1,10 +1,12 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestBroadcastWorksAfterAHandshakeThatLOSInterrupts(t *testing.T) {
@@ -37,4 +39,35 @@ func TestBroadcastWorksAfterAHandshakeThatLOSInterrupts(t *testing.T) {
 		p.startPass(4+3*round, "", true)
 		p.waitUntilDrained(5 * time.Second)
 	}
+}
+
+func TestBroadcastOfRelease04WorksAfterAHandshakeThatLOSInterrupts(t *testing.T) {
+	p := newPair(t, 1)
+	var saved SavedKey
+	p.spaceLink.config.SaveKey = func(key SavedKey) { saved = key }
+	p.startPass(1, "", true)
+	p.scheduler.RunFor(time.Second)
+	p.runGap(time.Second)
+	p.restartSpacecraft()
+	p.spaceLink.ResumeKey(p.getTime(), saved, true)
+	processSalt, secret := p.spaceLink.downlink.processSalt, p.groundLink.peer.Secret
+	p.spaceLink.downlink.processSalt = 0 // The answer then has no ResumedKeyID, like that of 0.4.
+	p.routeFrame = func(sender *side, frame []byte) []time.Duration {
+		if sender == &p.ground && session.GetKind(frame) == session.KindData {
+			return nil
+		}
+		return deliverOnce(sender, frame)
+	}
+	p.startPass(2, "", true)
+	p.waitUntil(5*time.Second, "the handshake", func() bool { return p.groundLink.peer.Secret != secret })
+	p.runGap(time.Second)
+	p.spaceLink.downlink.processSalt, p.routeFrame = processSalt, deliverOnce
+	p.openFile(3, fileBytes)
+	p.setCarrier(3, 0, testRateBPS)
+	skiptest.ExpectFailure(t, "links-6", func() error {
+		if p.scheduler.RunFor(3 * time.Second); p.ground.store.ReceivedBytes != fileBytes {
+			return fmt.Errorf("the ground has %d bytes, expected %d", p.ground.store.ReceivedBytes, fileBytes)
+		}
+		return nil
+	})
 }

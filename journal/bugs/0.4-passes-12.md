@@ -8,3 +8,4 @@ Status: open.
 - **Considered, not built:** The spacecraft hears nothing between the passes, so it sends the same bytes whether the first arrived or not. Starting again would waste the second pass at every site that works, as for [old-29](old-29.md).
   Keeping the later bytes on the ground would save airtime in the next two-way pass, and deliver nothing sooner. A code across passes would deliver, but only once a whole block has arrived, and needs a new broadcast format and storage on the ground.
 - **Workaround:** Give the site a recorder, or plan its downlink at the rate of its backhaul.
+- **Test:** `TestReceiveOnlyPassContinuesAfterOneWithASlowBackhaul` is expected to fail.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestLeaderLogsNewFieldsOnlyWithoutAGatewayOfAnEarlierRelease(t *testing.T) {
@@ -34,4 +36,17 @@ func TestLeaderLogsNewFieldsOnlyWithoutAGatewayOfAnEarlierRelease(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestLeaderLogsNoNewFieldsWhileTheReleaseOfAGatewayIsUnknown(t *testing.T) {
+	registry := fleet.NewRegistry(fleet.Records{
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Gateways: []fleet.Gateway{{Name: "node"}, {Name: "never-connected"}},
+	})
+	l := startLocalLeader(0, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	skiptest.ExpectFailure(t, "links-2", func() error {
+		if l.mayLogNewFormats() {
+			return errors.New("mayLogNewFormats is true before each gateway has told its release")
+		}
+		return nil
+	})
 }

@@ -180,17 +180,3 @@ func TestEachPassOfASequenceCarriesItsVolumeAsEstimated(t *testing.T) {
 		}
 	}
 }
-
-func TestUplinkOnlyPassContinuesAfterAStationThatStaysCutOff(t *testing.T) {
-	t.Parallel()
-	s := startSequenceRun(*firstSeed, "tU", sequenceBacklogs[2], linkdriver.DefaultStagingLead)
-	s.advanceTo(getSequencePassStart(0) - 2*time.Second)
-	s.cutBackhaul(s.stations[0])
-	s.advanceTo(getSequencePassStart(1))
-	earlierBytes := s.countBytesOnBoard()
-	s.advanceTo(getSequencePassStart(1) + sequencePassTime + time.Second)
-	// Of its 0.8, it repeats the margin for the first pass's repairs.
-	if share := float64(s.countBytesOnBoard()-earlierBytes) / (sequenceUplinkBPS / 8 * sequencePassTime.Seconds()); share < 0.68 {
-		t.Errorf("the second pass delivered %.3f of its rate, expected at least 0.68", share)
-	}
-}

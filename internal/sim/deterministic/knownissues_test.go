@@ -1,0 +1,101 @@
+//go:build !race
+
+package deterministic
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
+)
+
+// This file shows open bugs of passes without reports.
+
+// runSlowWriter writes 100 bytes a second for 20 s of an idle uplink-only pass, and returns an error unless all arrive in that pass.
+func runSlowWriter(lifetime time.Duration) error {
+	const byteCount = 2000
+	s := startSequenceRun(*firstSeed, "U", sequenceBacklog{}, linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) + time.Second)
+	records := &s.seed.Records
+	addresses := flow{netip.AddrPortFrom(records.Devices[0].Address, firstEphemeralPort), netip.AddrPortFrom(records.Payloads[0].Address, defaultPort)}
+	writer := &transfer{
+		spacecraft: s.spacecraft[0], startedAt: s.scheduler.Now(), acceptorBehavior: behavior{awaitsFIN: true},
+		request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: lifetime, Priority: new(fleet.PriorityNormal)},
+	}
+	writer.opener = s.newSocket(writer, behavior{sendLength: byteCount, sendBytesPerSecond: 100})
+	s.workload.transfers, s.workload.transfersByFlow[addresses] = append(s.workload.transfers, writer), writer
+	s.dialTransfer(writer)
+	if s.advanceTo(getSequencePassStart(0) + sequencePassTime); !writer.hasArrived() {
+		return fmt.Errorf("with a lifetime of %s, the pass did not deliver all %d bytes", lifetime, byteCount)
+	}
+	return nil
+}
+
+func TestUplinkOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) {
+	t.Parallel()
+	if err := runSlowWriter(time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	skiptest.ExpectFailure(t, "core2-1", func() error { return runSlowWriter(8 * time.Second) })
+}
+
+func TestSecondUplinkOnlyPassOfOneOutageContinuesTheFirst(t *testing.T) {
+	t.Parallel()
+	s := startSequenceRun(*firstSeed, "uu", sequenceBacklogs[2], linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) - 2*time.Second)
+	for _, station := range s.stations {
+		s.cutBackhaul(station)
+	}
+	s.advanceTo(getSequencePassStart(1))
+	firstBytes := s.countBytesOnBoard()
+	if firstBytes == 0 {
+		t.Fatal("the first pass delivered 0 bytes")
+	}
+	s.advanceTo(getSequencePassStart(1) + sequencePassTime + time.Second)
+	skiptest.ExpectFailure(t, "links-3", func() error {
+		if secondBytes := s.countBytesOnBoard() - firstBytes; secondBytes < firstBytes/2 {
+			return fmt.Errorf("two equal passes delivered %d and %d bytes", firstBytes, secondBytes)
+		}
+		return nil
+	})
+}
+
+// runDeadStation kills the first pass's station after the staging, and returns an error unless the second pass completes the oldest file.
+func runDeadStation(sequence string) error {
+	s := startSequenceRun(*firstSeed, sequence, sequenceBacklogs[2], linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) - 2*time.Second)
+	s.killNode(s.stations[0], true)
+	if s.advanceTo(getSequencePassStart(1) + sequencePassTime + time.Second); !s.workload.transfers[0].hasArrived() {
+		return fmt.Errorf("in the sequence %s, a pass with volume for two files did not complete the oldest", sequence)
+	}
+	return nil
+}
+
+func TestUplinkOnlyPassDeliversTheOldestBytesAfterThePassOfADeadStation(t *testing.T) {
+	t.Parallel()
+	if err := runDeadStation("TU"); err != nil {
+		t.Error(err)
+	}
+	skiptest.ExpectFailure(t, "links-7", func() error { return runDeadStation("UU") })
+}
+
+func TestUplinkOnlyPassContinuesAfterAStationThatStaysCutOff(t *testing.T) {
+	t.Parallel()
+	s := startSequenceRun(*firstSeed, "tU", sequenceBacklogs[2], linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) - 2*time.Second)
+	s.cutBackhaul(s.stations[0])
+	s.advanceTo(getSequencePassStart(1))
+	earlierBytes := s.countBytesOnBoard()
+	s.advanceTo(getSequencePassStart(1) + sequencePassTime + time.Second)
+	skiptest.ExpectFailure(t, "links-3", func() error {
+		if share := float64(s.countBytesOnBoard()-earlierBytes) / (sequenceUplinkBPS / 8 * sequencePassTime.Seconds()); share < 0.68 {
+			return fmt.Errorf("the second pass delivered %.3f of its rate, expected at least 0.68", share)
+		}
+		return nil
+	})
+}
