@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -34,7 +35,10 @@ func startModemDeployment(t *testing.T, configure func(d *deployment, index int,
 	if *armExecutable != "" {
 		emulated := []string{findTool(t, "qemu-arm"), *armExecutable}
 		onboard := []string{emulated[0], *armExecutable + "-spacecraft"}
-		d.programs = map[string][]string{"sat-001": onboard, "sat-001-modem": onboard, "agent": emulated}
+		// The kernel cannot execute the ARM file, so the supervisor starts its slot through this script.
+		script := writeFile(t, t.TempDir(), "installed", fmt.Appendf(nil, "#!/bin/sh\nexec '%s' '%s' \"$@\"\n", onboard[0], onboard[1]))
+		requireSuccess(t, os.Chmod(script, 0o700))
+		d.programs = map[string][]string{"sat-001": {onboard[0], onboard[1], "--installed", script}, "sat-001-modem": onboard, "agent": emulated}
 	}
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, modemFleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
