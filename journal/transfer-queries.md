@@ -36,7 +36,7 @@ Whole files need no query if their FIN is under a minute old. A restore within t
 ## Found on the way
 
 - The export's property test lost a `stored` event: its commit failed, a rule removed a part, and the rest then looked like a repeat of another transfer. Objects now name their transfer.
-- If a NAT changes the agent's source ports, the spacecraft names no stream, and every part is missing for ever. The agent would have repeated the file in a loop. It now sends it once, keeps it, and logs the cause.
+- If a NAT changes the agent's source ports, the spacecraft names no stream, and every part is missing for ever. The agent would have repeated the file in a loop. The first repair sent it once and kept it for good, which 0.4 had not done: see [files2-2](bugs/0.4-files2-2.md).
 
 ## Cost
 

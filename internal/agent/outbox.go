@@ -156,8 +156,6 @@ type outbox struct {
 	lastWritten chan struct{}
 	// unfinishedTransfers has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
 	unfinishedTransfers sync.Map
-	// keyFailedAt is the time of the latest stream that ended with errNoStreamKey.
-	keyFailedAt atomic.Pointer[time.Time]
 }
 
 func newOutbox(a *agent, priority fleet.Priority) *outbox {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,6 +33,8 @@ type simulatedGround struct {
 	isInContact, isUDPCut bool
 	// streams is indexed by the stream's number and source port, less 1.
 	streams []*simulatedStream
+	// generation changes with each loss of streams, as with a restore.
+	generation []byte
 	// completeAt has when the ground last had all of each content.
 	completeAt map[protocol.Digest]time.Time
 }
@@ -104,6 +107,7 @@ func (g *simulatedGround) recordCompleteContents() {
 
 func (s *simulatedStream) answerQuery() {
 	if !s.isReport || !protocol.IsTransferQuery(s.written.Bytes()) {
+		s.answer.Write(s.ground.generation)
 		return
 	}
 	transfers, _ := protocol.ReadTransferMessage[protocol.Transfer](&s.written) // The agent rejects an empty answer.
@@ -111,7 +115,9 @@ func (s *simulatedStream) answerQuery() {
 	for transferIndex, transfer := range transfers {
 		state := &states[transferIndex]
 		for index, key := range transfer.Streams {
-			if key.Number == 0 || s.ground.streams[key.Number-1].isLost {
+			unnamed, isUnnamed := transfer.Unnamed[index]
+			isCurrent := isUnnamed && unnamed.Generation == hex.EncodeToString(s.ground.generation)
+			if !isCurrent && (key.Number == 0 || s.ground.streams[key.Number-1].isLost) {
 				state.MissingIndexes = append(state.MissingIndexes, index)
 			}
 		}
@@ -233,6 +239,7 @@ func (g *simulatedGround) isInOutbox(name string) bool {
 // loseStreams makes the ground lose the confirmed streams for which isLost is true.
 func (g *simulatedGround) loseStreams(isLost func(*simulatedStream) bool) {
 	g.update(func() {
+		g.generation = append(g.generation, 0xff)
 		for _, stream := range g.streams {
 			stream.isLost = stream.isLost || stream.isConfirmed && isLost(stream)
 		}
@@ -338,23 +345,29 @@ func TestOnlyTheMissingPartIsSentAgain(t *testing.T) {
 	})
 }
 
-func TestPartIsNotRepeatedWhileTheSpacecraftNamesNoStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newSimulatedGround(t)
-		g.update(func() { g.isInContact, g.isUDPCut = true, true })
-		digest := g.writeFile("outbox/scene", "", partBytes+1)
-		if g.runFor(3 * keyRetryDelay); !g.isInOutbox("outbox/scene") || g.countCopies(digest) != 2 {
-			t.Errorf("the file has %d streams, expected 2 and no removal", g.countCopies(digest))
+func TestFileIsSentOnceAndRemovedWhileTheSpacecraftNamesNoStream(t *testing.T) {
+	for name, byteCount := range map[string]int{"outbox/scene": partBytes + 1, "outbox/expedited/.hidden": 1} {
+		for _, isLost := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				g := newSimulatedGround(t)
+				g.update(func() { g.isUDPCut = true })
+				digest, expectedCount := g.writeFile(name, "", byteCount), byteCount/partBytes+1
+				g.runFor(time.Minute)
+				g.setContact(true)
+				g.setContact(false)
+				g.runFor(time.Minute)
+				if g.stopAgent(); isLost {
+					g.loseStreams(func(*simulatedStream) bool { return true })
+					expectedCount *= 2
+				}
+				g.startAgent()
+				g.setContact(true)
+				if g.runFor(delayedRemovalAge + time.Minute); g.isInOutbox(name) || g.countCopies(digest) != expectedCount {
+					t.Errorf("%s has %d streams, expected %d and its removal", name, g.countCopies(digest), expectedCount)
+				}
+			})
 		}
-		g.update(func() {
-			if g.isUDPCut = false; len(g.streams) > 15 {
-				t.Errorf("the agent has opened %d streams, expected few besides its reports", len(g.streams))
-			}
-		})
-		if g.runFor(2 * keyRetryDelay); g.isInOutbox("outbox/scene") {
-			t.Error("the file stays although the spacecraft names streams again")
-		}
-	})
+	}
 }
 
 func TestEachVersionOfAGapArrives(t *testing.T) {

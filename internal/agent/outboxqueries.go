@@ -28,6 +28,27 @@ const (
 
 var errMissingOnGround = errors.New("the ground no longer has a stream that it has confirmed")
 
+// confirmedStream has a key, or else unnamed. It has neither for a part that release 0.4 has sent.
+type confirmedStream struct {
+	key     protocol.StreamKey
+	unnamed protocol.UnnamedStream
+}
+
+func (s confirmedStream) appendTo(transfer *protocol.Transfer) {
+	if s.unnamed != (protocol.UnnamedStream{}) {
+		if transfer.Unnamed == nil {
+			transfer.Unnamed = map[int]protocol.UnnamedStream{}
+		}
+		transfer.Unnamed[len(transfer.Streams)] = s.unnamed
+	}
+	transfer.Streams = append(transfer.Streams, s.key)
+}
+
+// estimateClusterTime returns the payload's own time if the spacecraft has never answered.
+func (a *agent) estimateClusterTime() fleet.Time {
+	return fleet.FromTime(time.Now()).Add(a.getClockOffset())
+}
+
 // transferQueries has the transfers that wait for the next query. One is in progress at a time, so a gap queues only one.
 type transferQueries struct {
 	mutex   sync.Mutex
@@ -90,7 +111,9 @@ func (o *outbox) sendQueries(ctx context.Context) {
 		transfers := make([]protocol.Transfer, len(batch))
 		for index, queried := range batch {
 			transfers[index] = queried.Transfer
+			transfers[index].QueriedAt = o.estimateClusterTime()
 		}
+		sentAt := time.Now()
 		states, err := o.sendQuery(ctx, transfers)
 		if err == nil && len(states) != len(batch) {
 			err = fmt.Errorf("the answer has %d states, expected %d", len(states), len(batch))
@@ -102,6 +125,9 @@ func (o *outbox) sendQueries(ctx context.Context) {
 			}
 		}
 		for index, queried := range batch {
+			if queried.Header != nil && queried.Unnamed != nil && time.Since(sentAt) > protocol.MaxUnnamedQueryDelay {
+				states[index].IsSaved = false
+			}
 			queried.result <- states[index]
 		}
 	}
@@ -129,7 +155,7 @@ func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer) (
 
 // renewConfirmations queries the files whose removal is due, and whose confirmation is too old for it. A missing one is sent again.
 func (o *outbox) renewConfirmations(ctx context.Context, scan *outboxScan) {
-	filesByStream := map[protocol.StreamKey][]*outboxFile{}
+	filesByStream := map[confirmedStream][]*outboxFile{}
 	renewFiles := func(files ...*outboxFile) {
 		o.confirmations.Go(func() {
 			_, err := o.findMissingStreams(ctx, files[0].transfer)
@@ -142,7 +168,8 @@ func (o *outbox) renewConfirmations(ctx context.Context, scan *outboxScan) {
 		switch {
 		case !file.startQuery(scan.time):
 		case len(file.transfer.Streams) == 1:
-			filesByStream[file.transfer.Streams[0]] = append(filesByStream[file.transfer.Streams[0]], file)
+			stream := confirmedStream{file.transfer.Streams[0], file.transfer.Unnamed[0]}
+			filesByStream[stream] = append(filesByStream[stream], file)
 		default:
 			renewFiles(file)
 		}
@@ -177,23 +204,28 @@ func (f *outboxFile) isConfirmationCurrent(now time.Time) bool {
 	return !f.confirmedAt.IsZero() && now.Sub(f.confirmedAt) < confirmationLifetime
 }
 
+// listStreams follows the confirmation of all parts.
+func (t *partedTransfer) listStreams() (transfer protocol.Transfer) {
+	for offset := int64(0); offset < max(t.progress.File.Bytes, 1); offset += partBytes {
+		confirmedStream{t.progress.Streams[offset], t.progress.Unnamed[offset]}.appendTo(&transfer)
+	}
+	return transfer
+}
+
 // confirmWholeFile follows the confirmation of all parts. It forgets those that the ground lacks, so that the next attempt sends them.
 func (t *partedTransfer) confirmWholeFile(ctx context.Context) error {
 	header := protocol.Receipt{File: t.progress.File, TransferID: t.progress.TransferID}
 	header.SetModificationTime(time.Unix(0, t.progress.ModifiedAt))
-	transfer := protocol.Transfer{Header: &header}
-	for offset := int64(0); offset < header.Bytes; offset += partBytes {
-		transfer.Streams = append(transfer.Streams, t.progress.Streams[offset])
-	}
+	header.ClockOffset = t.getClockOffset()
+	transfer := t.listStreams()
+	transfer.Header = &header
 	indexes, err := t.findMissingStreams(ctx, transfer)
 	if t.file.transfer = transfer; !errors.Is(err, errMissingOnGround) {
 		return err
 	}
 	t.updateProgress(func(progress *outboxProgress) {
 		progress.ConfirmedOffsets = slices.DeleteFunc(progress.ConfirmedOffsets, func(offset int64) bool {
-			isMissing := slices.Contains(indexes, int(offset/partBytes))
-			progress.RequiresKeys = progress.RequiresKeys || isMissing && progress.Streams[offset].Number == 0
-			return isMissing
+			return slices.Contains(indexes, int(offset/partBytes))
 		})
 	})
 	return fmt.Errorf("%w, so %d parts are sent again; %w", err, len(indexes), errInDoubt)

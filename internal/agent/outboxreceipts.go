@@ -29,9 +29,8 @@ const (
 )
 
 var (
-	errNoReceipt   = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
-	errInDoubt     = errors.New("the gateways may have saved the stream")
-	errNoStreamKey = fmt.Errorf("the spacecraft does not name the stream; UDP to %s must be allowed, and no NAT may change the agent's source ports", fleet.TimeAddress)
+	errNoReceipt = errors.New("the spacecraft no longer has the stream that an earlier agent sent")
+	errInDoubt   = errors.New("the gateways may have saved the stream")
 )
 
 // streamContent identifies a whole file, or with TransferID one part.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -27,8 +28,6 @@ const (
 	partBytes        = 16 << 20
 	copyBufferBytes  = 128 << 10
 	inboxRedialDelay = time.Second
-	// keyRetryDelay follows errNoStreamKey, because each attempt hashes a file, and leaves an empty stream on board.
-	keyRetryDelay = time.Minute
 	// endedLifetime is the protocol.OutboxHeader.Lifetime of an overdue file, because 0 means none.
 	endedLifetime = time.Nanosecond
 )
@@ -53,15 +52,16 @@ type outboxStream struct {
 	// onWritten, unless nil, is called once: with nil if write's bytes have left the agent, and otherwise with the cause.
 	onWritten func(error)
 	// onConfirmed, unless nil, is called after the inbox's FIN.
-	onConfirmed func(protocol.StreamKey)
-	// isPart has the key requested before the write, when the stream cannot have ended. With requiresKey, nothing is written without it.
-	isPart, requiresKey bool
+	onConfirmed func(confirmedStream)
+	// isPart has the key requested before the write, when the stream cannot have ended.
+	isPart bool
 }
 
 // sendStream returns once the stream is connected, and writes it in the background. So streams keep their order on the spacecraft.
 func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmation {
 	result := make(confirmation, 1)
 	o.writeSlots <- struct{}{} // Each write ends with ctx.
+	openedAt := o.estimateClusterTime()
 	connection, err := o.dialInbox(ctx, stream.port)
 	previous, written := o.lastWritten, make(chan struct{})
 	o.lastWritten = written
@@ -74,12 +74,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			if stream.isPart {
 				key = o.findStreamKey(connection, stream.port)
 			}
-			if stream.requiresKey && key.Number == 0 {
-				err = errNoStreamKey
-				o.keyFailedAt.Store(new(time.Now()))
-			} else {
-				err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
-			}
+			err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
 		}
 		var contents []sentContent
 		if err == nil && stream.listContents != nil {
@@ -89,7 +84,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			stream.onWritten(err)
 		}
 		if <-o.writeSlots; err == nil {
-			err = o.readConfirmation(ctx, connection, stream, key, contents)
+			err = o.readConfirmation(ctx, connection, stream, key, openedAt, contents)
 		}
 		result <- err
 	})
@@ -97,16 +92,20 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 }
 
 // readConfirmation leaves a streamRecord if ctx ends first.
-func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, contents []sentContent) error {
+func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, openedAt fleet.Time, contents []sentContent) error {
 	if len(contents) > 0 && key.Number == 0 {
 		key = o.findStreamKey(connection, stream.port)
 	}
 	if key.Number != 0 {
 		o.saveRecord(getStreamRecordName(key), streamRecord{key, contents})
 	}
-	_, err := io.Copy(io.Discard, connection)
+	answer, err := io.ReadAll(connection)
 	if err == nil && stream.onConfirmed != nil {
-		stream.onConfirmed(convertStreamKey(key))
+		confirmed := confirmedStream{key: convertStreamKey(key)}
+		if key.Number == 0 {
+			confirmed.unnamed = protocol.UnnamedStream{Generation: hex.EncodeToString(answer), OpenedAt: openedAt, ConfirmedAt: o.estimateClusterTime()}
+		}
+		stream.onConfirmed(confirmed)
 	}
 	if key.Number != 0 && (err == nil || ctx.Err() == nil) {
 		_ = o.root.Remove(getStreamRecordName(key)) // Otherwise it lasts for partialRetention.
@@ -182,7 +181,7 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	}
 	var transfer protocol.Transfer
 	var writeErr error
-	onConfirmed := func(key protocol.StreamKey) { transfer.Streams = []protocol.StreamKey{key} }
+	onConfirmed := func(stream confirmedStream) { stream.appendTo(&transfer) }
 	onWritten := func(err error) {
 		writeErr = err
 		close(written)
@@ -263,8 +262,8 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 
 // startPart sends the last of parts, which starts at header.Offset.
 func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
-	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(key protocol.StreamKey) { t.confirmPart(header.Offset, key) }}
-	stream.isPart, stream.requiresKey = header.Status == protocol.StatusPart, t.progress.RequiresKeys
+	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(stream confirmedStream) { t.confirmPart(header.Offset, stream) }}
+	stream.isPart = header.Status == protocol.StatusPart
 	content := t.file.describeContent(header.TransferID, header.Offset)
 	for _, earlier := range t.takeEarlierContents(content) {
 		if earlier.digest == header.Digest {
@@ -273,16 +272,12 @@ func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt,
 					_, err = t.findMissingStreams(ctx, protocol.Transfer{Streams: []protocol.StreamKey{key}})
 				}
 				if err == nil {
-					stream.onConfirmed(key)
+					stream.onConfirmed(confirmedStream{key: key})
 				}
 				return err
 			}))
 			return
 		}
-	}
-	if failedAt := t.keyFailedAt.Load(); stream.requiresKey && failedAt != nil && time.Since(*failedAt) < keyRetryDelay {
-		_ = t.addWriteError(errNoStreamKey)
-		return
 	}
 	stream.listContents = func() []sentContent { return []sentContent{{content, header.Digest}} }
 	if header.OutboxHeader, stream.port = t.buildHeader(t.file); header.Lifetime == endedLifetime {
@@ -309,12 +304,18 @@ func (t *partedTransfer) addWriteError(err error) error {
 	return t.writeErr
 }
 
-func (t *partedTransfer) confirmPart(offset int64, key protocol.StreamKey) {
+func (t *partedTransfer) confirmPart(offset int64, stream confirmedStream) {
 	t.updateProgress(func(progress *outboxProgress) {
 		if progress.Streams == nil {
 			progress.Streams = map[int64]protocol.StreamKey{}
 		}
-		progress.ConfirmedOffsets, progress.Streams[offset] = append(progress.ConfirmedOffsets, offset), key
+		progress.ConfirmedOffsets, progress.Streams[offset] = append(progress.ConfirmedOffsets, offset), stream.key
+		if progress.Unnamed == nil {
+			progress.Unnamed = map[int64]protocol.UnnamedStream{}
+		}
+		if delete(progress.Unnamed, offset); stream.key.Number == 0 {
+			progress.Unnamed[offset] = stream.unnamed
+		}
 	})
 }
 
@@ -354,7 +355,7 @@ func (t *partedTransfer) waitForParts(ctx context.Context, partCount int) (strea
 	case partCount > 1:
 		return t.confirmWholeFile(ctx)
 	}
-	t.file.transfer = protocol.Transfer{Streams: []protocol.StreamKey{t.progress.Streams[0]}}
+	t.file.transfer = t.listStreams()
 	return nil
 }
 

@@ -144,11 +144,7 @@ func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() 
 		confirmedAt := o.latestScan.Load().time
 		if err != nil && ctx.Err() == nil {
 			o.Logger.Warn("outbox files are not confirmed", "first_path", files[0].name, "file_count", len(files), "error", err)
-			delay := outboxRetryDelay
-			if errors.Is(err, errNoStreamKey) {
-				delay = keyRetryDelay
-			}
-			_ = sleep.For(ctx, delay)
+			_ = sleep.For(ctx, outboxRetryDelay)
 		}
 		for _, file := range files {
 			file.mutex.Lock()

@@ -46,7 +46,8 @@ func TestLinuxUndetectedWriterLosesNoByte(t *testing.T) {
 	}
 }
 
-func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
+// newSmallOutbox has a file system of 9 MiB.
+func newSmallOutbox(t *testing.T) *outbox {
 	directory := t.TempDir()
 	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=9m"); err != nil {
 		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
@@ -55,8 +56,30 @@ func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
 	o := newTestOutbox(t)
 	root, err := os.OpenRoot(directory)
 	requireSuccess(t, err, root.MkdirAll("outbox/day", 0o700), root.MkdirAll(partialDirectory, 0o700))
-	defer root.Close()
+	t.Cleanup(func() { _ = root.Close() })
 	o.root = root
+	return o
+}
+
+func TestLinuxEvictionSparesAFileWithAnUndetectedWriter(t *testing.T) {
+	o := newSmallOutbox(t)
+	file := createForeignFile(t, o, "outbox/day/.log", 6<<20)
+	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge, 2 * delayedRemovalAge} {
+		sendAt(t, o, elapsed, 9)
+	}
+	_, err := file.Write([]byte("late"))
+	requireSuccess(t, err)
+	skiptest.ExpectFailure(t, "limit-10", func() error {
+		if headers := append(sendAt(t, o, 9*time.Hour, 9), sendAt(t, o, 9*time.Hour+time.Minute, 9)...); len(headers) != 1 {
+			return fmt.Errorf("the streams are %+v, expected the file with its late bytes", headers)
+		}
+		return nil
+	})
+}
+
+func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
+	o := newSmallOutbox(t)
+	root := o.root
 	for index := range 8 {
 		name := fmt.Sprint("outbox/day/.", index)
 		requireSuccess(t, createForeignFile(t, o, name, 1<<20).Close(), root.Chtimes(name, time.Time{}, time.Unix(int64(8-index), 0)))

@@ -170,7 +170,7 @@ func (s *Service) newExporter(shared *forwarder, store *bucket.Bucket, lane inbo
 	e, parts := &exporter{exportRecorder: s.newRecorder(shared.key, lane), forwarder: shared}, openPartStore(store, shared.key.Scope)
 	e.mover = inbox.PartMover{Inbox: e, Store: parts, Lane: lane, FreeStream: e.freeMovedPart, FinishTimeout: finishTimeout}
 	e.mover.IsPartMisnamed, e.mover.OnLostPart = e.isPartMisnamed, e.reportLostPart
-	e.collector = inbox.Collector{Source: &e.mover, Destination: store, Origins: store, Joiner: parts, LoadEarlierParts: e.mover.LoadInitialParts}
+	e.collector = inbox.Collector{Source: &e.mover, Destination: store, Origins: store, Joiner: parts, PathLocks: &s.pathLocks, LoadEarlierParts: e.mover.LoadInitialParts}
 	e.collector.IsTransferStored, e.collector.OnUnusablePart = e.isTransferStored, func(name string) { shared.unusableParts.Store(name, nil) }
 	s.updateExport(e.scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export, lane) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // namedFileSource has, in each stream, a file whose path is the stream's ID.
@@ -126,4 +128,21 @@ func TestNoKeyRunsThroughAStoredFile(t *testing.T) {
 	if len(f.events) != 3 || path.Dir(f.events[1].Path) != "s3:/imagery/raw/camera" || f.events[2].Path != "s3://imagery/raw/camera/day/preview" {
 		t.Errorf("the events are %+v, expected a short name only for the second file", f.events)
 	}
+}
+
+func TestNoKeyIsTheDirectoryOfAStoredFile(t *testing.T) {
+	f := newExportFixture(t)
+	for _, name := range []string{"scene/band", "scene"} {
+		f.addStream(encodeBatch(generateFile(name, 1)), fleet.InboxPort{}, false)
+		f.exportAll()
+	}
+	if len(f.events) != 2 {
+		t.Fatalf("the events are %+v, expected 2", f.events)
+	}
+	skiptest.ExpectFailure(t, "connectors-4", func() error {
+		if path.Dir(f.events[0].Path) == path.Clean(f.events[1].Path) {
+			return fmt.Errorf("%s hides %s from the listings of MinIO", f.events[1].Path, f.events[0].Path)
+		}
+		return nil
+	})
 }

@@ -135,7 +135,7 @@ func (f *forwarder) storeStream(ctx context.Context, buffered shard.BufferedStre
 		partStore = openPartStore(store, f.key.Scope)
 	}
 	source := &bufferedSource{recorder: f.newRecorder(f.key, inbox.LaneRoutine), BufferedStream: buffered}
-	collector := inbox.Collector{Source: source, Destination: store, Origins: store, Joiner: f.parts}
+	collector := inbox.Collector{Source: source, Destination: store, Origins: store, Joiner: f.parts, PathLocks: &f.pathLocks}
 	part, err := collector.ForwardStream(ctx, convertStream(registry, buffered.Info), partStore)
 	if err != nil || part == nil {
 		return err

@@ -21,6 +21,8 @@ const (
 	kindTransfer = "export-transfer"
 	// transferLimitBytes holds about 2,700 of them.
 	transferLimitBytes = 512 << 10
+	// minEvictingTransferCount is below the number at which one is evicted.
+	minEvictingTransferCount = transferLimitBytes / 256
 	// The only record of kindMoves has a moveState.
 	kindMoves = "export-moves"
 	// fenceDuration exceeds the check and the commit of a change of bucket.
@@ -122,6 +124,30 @@ func (r exportRecorder) getTransferRecord(ctx context.Context, transferID string
 func (r exportRecorder) isTransferStored(ctx context.Context, transferID string) (bool, error) {
 	record, err := r.getTransferRecord(ctx, transferID)
 	return record.Version != 0, err
+}
+
+// recordUnrecordedFile takes an object whose transfer has no record. It publishes the object's event, unless that record may have been evicted.
+func (r exportRecorder) recordUnrecordedFile(ctx context.Context, file inbox.StoredFile) error {
+	id, err := fleet.ParseStreamID(file.OriginID)
+	if err != nil || id.Spacecraft != r.scope.Spacecraft {
+		return nil
+	}
+	origin, err := r.Shards.GetStream(ctx, id)
+	if errors.Is(err, shard.ErrNotFound) || err == nil && r.Clock.Now().Sub(origin.OpenedAt) >= fleet.InboxRetention {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	filter := recordtable.RecordFilter{RecordScope: r.scope, MinCreatedAt: origin.OpenedAt}
+	filter.Kind = kindTransfer
+	if later, err := r.Shards.ListRecords(ctx, filter); err != nil || len(later) >= minEvictingTransferCount {
+		return err
+	}
+	files := []inbox.StoredFile{file}
+	if err := r.recordFiles(ctx, origin, nil, files); err != nil {
+		return err
+	}
+	return r.recordTransfers(ctx, files)
 }
 
 // recordTransfers follows the events of files, and precedes the removal of their parts.

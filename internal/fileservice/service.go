@@ -43,6 +43,7 @@ type Service struct {
 	forwarders map[leadertask.Key]*forwarder
 	// exportSlots is a semaphore for the streams that all customers share.
 	exportSlots chan struct{}
+	pathLocks   inbox.PathLocks
 }
 
 func newService(config Config) *Service {

@@ -26,6 +26,8 @@ const (
 	maxConcurrentLookups = 16
 	// A part that is older than minRenewedAge when its file is complete gets a new retention.
 	minRenewedAge = time.Minute
+	// maxUnnamedAge is how long the confirmation of a protocol.UnnamedStream counts. Such a stream cannot be renewed.
+	maxUnnamedAge = 7 * 24 * time.Hour
 )
 
 // streamLocation says where the bytes of a confirmed stream are.
@@ -36,6 +38,7 @@ const (
 	locationInbox                          // all of them
 	locationConsumer                       // whole files in a bucket, or anything that a client has taken
 	locationBucket                         // a part that may have gone to a bucket's part directory
+	locationUnnamed                        // the same, for a part that no listing can show because its stream has no key
 )
 
 // locatedTransfer has an info and a location for each stream.
@@ -45,13 +48,18 @@ type locatedTransfer struct {
 	locations []streamLocation
 }
 
-func (t locatedTransfer) needsBucket() bool { return slices.Contains(t.locations, locationBucket) }
+func (t locatedTransfer) needsBucket() bool {
+	return slices.Contains(t.locations, locationBucket) || t.hasUnnamedPart()
+}
+
+func (t locatedTransfer) hasUnnamedPart() bool { return slices.Contains(t.locations, locationUnnamed) }
 
 // transferChecker handles one shard.TransferQuery.
 type transferChecker struct {
 	exportRecorder
-	query    custody.StreamInfo
-	registry *fleet.Registry
+	query      custody.StreamInfo
+	generation string
+	registry   *fleet.Registry
 	// forwarder is nil without a bucket. partNames is the listing of its parts, by source stream.
 	forwarder *forwarder
 	partNames map[string][]string
@@ -65,7 +73,7 @@ func (s *Service) answerQuery(ctx context.Context, query shard.TransferQuery) {
 	scope := recordtable.RecordScope{Customer: query.Info.Spec.Customer, Spacecraft: query.Info.ID.Spacecraft}
 	ctx, cancel := context.WithTimeout(rpc.WithCredential(ctx, rpc.Credential{Customer: scope.Customer}), transferQueryTimeout)
 	defer cancel()
-	states, c := make([]protocol.TransferState, len(query.Transfers)), &transferChecker{query: query.Info, registry: s.GetRegistry()}
+	states, c := make([]protocol.TransferState, len(query.Transfers)), &transferChecker{query: query.Info, generation: query.Generation, registry: s.GetRegistry()}
 	defer func() { query.Finish(states, c.renewedNumbers) }()
 	if c.registry == nil {
 		return
@@ -111,8 +119,8 @@ func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTra
 		return protocol.TransferState{MissingIndexes: missingIndexes}, nil
 	}
 	isStored, err := c.isTransferStored(ctx, transfer.Header.TransferID)
-	if err == nil && !isStored && missingIndexes != nil && c.forwarder != nil {
-		isStored, err = c.hasObject(ctx, *transfer.Header) // The record may have been evicted.
+	if err == nil && !isStored && (missingIndexes != nil || transfer.hasUnnamedPart()) && c.forwarder != nil {
+		isStored, err = c.hasObject(ctx, *transfer.Header) // The record may have been evicted, or its commit has failed.
 	}
 	if isStored || err != nil {
 		return protocol.TransferState{IsSaved: err == nil}, err
@@ -154,17 +162,34 @@ func (c *transferChecker) locateStreams(ctx context.Context, transfer protocol.T
 			return err
 		})
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil || transfer.Header == nil {
-		return located, err
+	var lastOpenedAt fleet.Time
+	err := cmp.Or(group.Wait(), ctx.Err())
+	if err == nil && transfer.Header != nil {
+		lastOpenedAt, err = c.findLastMovedPart(ctx) // This follows the lookups, because the record precedes the delivery of a part.
 	}
-	// This follows the lookups, because the record precedes the delivery of a part.
-	lastOpenedAt, err := c.findLastMovedPart(ctx)
 	for index, info := range infos {
-		if locations[index] == locationConsumer && lastOpenedAt != 0 && info.OpenedAt <= lastOpenedAt {
+		if unnamed, isUnnamed := transfer.Unnamed[index]; isUnnamed {
+			locations[index] = c.locateUnnamedStream(transfer, unnamed, lastOpenedAt)
+		} else if locations[index] == locationConsumer && lastOpenedAt != 0 && info.OpenedAt <= lastOpenedAt {
 			locations[index] = locationBucket
 		}
 	}
 	return located, err
+}
+
+// locateUnnamedStream cannot look the stream up, so it excludes each cause of a loss: a restore or override, an expiry, a bucket's rule, and a bucket's removal.
+func (c *transferChecker) locateUnnamedStream(transfer protocol.Transfer, stream protocol.UnnamedStream, lastMovedAt fleet.Time) streamLocation {
+	openedAt := c.query.OpenedAt.Add(stream.OpenedAt.Sub(transfer.QueriedAt) - protocol.MaxUnnamedQueryDelay)
+	switch {
+	case stream.Generation != c.generation || transfer.QueriedAt.Sub(stream.ConfirmedAt).Abs() > maxUnnamedAge:
+		return locationUnknown
+	case transfer.Header != nil && c.bucket.URL != "":
+		return locationUnnamed
+	case lastMovedAt != 0 && openedAt <= lastMovedAt:
+		return locationUnknown
+	default:
+		return locationConsumer
+	}
 }
 
 func locateStream(info custody.StreamInfo) streamLocation {
@@ -213,12 +238,18 @@ func (c *transferChecker) removeUnusableParts(ctx context.Context, streamID stri
 	}
 }
 
+// hasObject also publishes the object's event if that is outstanding, because no exporter does so without one of its parts.
 func (c *transferChecker) hasObject(ctx context.Context, header protocol.Receipt) (isStored bool, err error) {
 	if header.Path, err = protocol.CleanPath(header.Path); err != nil || c.storeErr != nil {
 		return false, cmp.Or(err, c.storeErr)
 	}
 	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
 	defer cancel()
-	isStored, c.storeErr = (&inbox.Collector{Destination: c.forwarder.parts.Bucket}).HasFile(ctx, convertStream(c.registry, c.query), header)
-	return isStored, c.storeErr
+	var file inbox.StoredFile
+	collector := inbox.Collector{Destination: c.forwarder.parts.Bucket, Origins: c.forwarder.parts.Bucket}
+	if file, isStored, c.storeErr = collector.FindStoredFile(ctx, convertStream(c.registry, c.query), header); !file.IsFromOwnParts {
+		return isStored, c.storeErr
+	}
+	file.TransferIDs = []string{header.TransferID}
+	return true, c.recordUnrecordedFile(ctx, file)
 }

@@ -1,6 +1,7 @@
 package fileservice
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -20,13 +22,14 @@ import (
 // testTransfer is what an agent keeps of a file with parts.
 type testTransfer struct {
 	testFile
-	parts [][]byte
-	keys  []protocol.StreamKey
+	parts   [][]byte
+	keys    []protocol.StreamKey
+	unnamed map[int]protocol.UnnamedStream
 }
 
 func newTestTransfer(name string) *testTransfer {
 	file := generateFile(name, 2*testPartBytes+100)
-	return &testTransfer{file, file.encodeParts(), make([]protocol.StreamKey, 3)}
+	return &testTransfer{file, file.encodeParts(), make([]protocol.StreamKey, 3), map[int]protocol.UnnamedStream{}}
 }
 
 func (f *exportFixture) sendPart(transfer *testTransfer, index int, isOffered bool) *testStream {
@@ -35,10 +38,19 @@ func (f *exportFixture) sendPart(transfer *testTransfer, index int, isOffered bo
 	return stream
 }
 
+// agentClockOffset is the error of the times in a query.
+const agentClockOffset = 1000 * time.Hour
+
+func (f *exportFixture) sendUnnamedPart(transfer *testTransfer, index int, isOffered bool) {
+	now := f.Now().Add(agentClockOffset)
+	f.addStream(transfer.parts[index], fleet.InboxPort{}, isOffered)
+	transfer.unnamed[index] = protocol.UnnamedStream{OpenedAt: now, ConfirmedAt: now}
+}
+
 func (f *exportFixture) queryTransfer(transfer *testTransfer) (state protocol.TransferState, renewedNumbers []uint64) {
-	info := custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}, Spec: f.streams[0].info.Spec}
+	info := custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}, Spec: f.streams[0].info.Spec, OpenedAt: f.Now()}
 	f.service.answerQuery(f.t.Context(), shard.TransferQuery{
-		Info: info, Transfers: []protocol.Transfer{{Streams: transfer.keys, Header: &transfer.Receipt}},
+		Info: info, Transfers: []protocol.Transfer{{Streams: transfer.keys, Header: &transfer.Receipt, Unnamed: transfer.unnamed, QueriedAt: info.OpenedAt.Add(agentClockOffset)}},
 		Finish: func(states []protocol.TransferState, numbers []uint64) { state, renewedNumbers = states[0], numbers },
 	})
 	return state, renewedNumbers
@@ -73,11 +85,6 @@ func (f *exportFixture) countFailureEvents() (count int) {
 		}
 	}
 	return count
-}
-
-func (f *exportFixture) lacksStoredEvent() (isLacking bool) {
-	f.update(func() { isLacking = len(f.created) > len(f.events)-f.countFailureEvents() })
-	return isLacking
 }
 
 // failRequests gives faultEarlyError to the requests to the store for which isFailed is true.
@@ -126,6 +133,77 @@ func TestPartsInTheInboxAreSavedAndRenewed(t *testing.T) {
 	transfer.keys[0].Port++
 	transfer.keys[2].Number = 99
 	f.requireState(transfer, false, 0, 2)
+}
+
+func TestUnnamedPartsCountUntilTheyMayBeLost(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.sendUnnamedPart(transfer, 0, true)
+	f.setBucket(fleet.Bucket{})
+	f.update(func() { f.now = f.now.Add(time.Hour) })
+	f.sendUnnamedPart(transfer, 1, false)
+	f.requireState(transfer, false, 0, 2) // The former bucket has the first, and release 0.4 has sent the last.
+	f.update(func() { f.now = f.now.Add(maxUnnamedAge - time.Hour) })
+	f.sendUnnamedPart(transfer, 0, false)
+	f.sendUnnamedPart(transfer, 2, false)
+	f.requireState(transfer, true)
+	f.update(func() { f.now = f.now.Add(2 * time.Hour) })
+	beforeRestore := transfer.unnamed[2]
+	beforeRestore.Generation = "01"
+	transfer.unnamed[2] = beforeRestore
+	f.requireState(transfer, false, 1, 2)
+}
+
+func TestUnnamedPartsInABucketAreSavedOnlyAsAnObject(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	for index := range 3 {
+		f.sendUnnamedPart(transfer, index, true)
+	}
+	f.removeObject(f.listParts()[1])
+	f.exportAll()
+	f.requireState(transfer, false)
+	f.update(func() { f.now = f.now.Add(maxUnnamedAge + time.Hour) })
+	f.requireState(transfer, false, 0, 1, 2)
+	for index := range 3 {
+		f.sendUnnamedPart(transfer, index, true)
+	}
+	f.exportAll()
+	f.requireFiles(transfer.testFile)
+	f.requireState(transfer, true)
+}
+
+func TestObjectWhosePartsHaveGoneGetsItsEventOnce(t *testing.T) {
+	for _, isEvicted := range []bool{false, true} {
+		f, transfer := newExportFixture(t), newTestTransfer("scene")
+		for index := range 3 {
+			f.sendPart(transfer, index, true)
+		}
+		f.setFaults(func(request *http.Request) fault {
+			if request == nil && len(f.created) > 0 && !isEvicted {
+				return faultEarlyError
+			}
+			return faultNone
+		})
+		e := f.startExporter(inbox.LaneRoutine)
+		for range 2 {
+			_ = e.exportStreams(t.Context()) // The first call only lists the parts.
+		}
+		f.setFaults(nil)
+		for _, key := range f.listParts() {
+			f.removeObject(key)
+		}
+		for index := 0; isEvicted && index < 2*minEvictingTransferCount; index++ {
+			id := fmt.Sprint(index)
+			if err := errors.Join(e.recordTransfers(t.Context(), []inbox.StoredFile{{TransferIDs: []string{id}}}), e.putRecord(t.Context(), recordtable.Record{RecordScope: e.scope, Key: id})); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if isStored, _ := e.isTransferStored(t.Context(), transfer.TransferID); isStored || len(f.created) != 1 {
+			t.Fatalf("the store has created %v, expected an object without a record", f.created)
+		}
+		f.requireState(transfer, true)
+		f.requireState(transfer, true)
+		f.requireFiles(transfer.testFile)
+	}
 }
 
 func TestArchivedPartIsReplaced(t *testing.T) {
@@ -292,7 +370,7 @@ func TestAgentThatFollowsTheAnswersLosesNoFile(t *testing.T) {
 			})
 			var onBoard []*testTransfer
 			for _, transfer := range transfers {
-				onBoard = append(onBoard, &testTransfer{transfer.testFile, transfer.parts, make([]protocol.StreamKey, len(transfer.parts))})
+				onBoard = append(onBoard, &testTransfer{transfer.testFile, transfer.parts, make([]protocol.StreamKey, len(transfer.parts)), nil})
 			}
 			f.addStream(batch, fleet.InboxPort{}, true)
 			runAgent := func() {
@@ -316,7 +394,7 @@ func TestAgentThatFollowsTheAnswersLosesNoFile(t *testing.T) {
 				case action == 5:
 					f.restartService()
 					e = f.startExporter(inbox.LaneRoutine)
-				case action == 6 && len(parts) > 0 && !f.lacksStoredEvent(): // A lifecycle rule. The last part of an object causes its event.
+				case action == 6 && len(parts) > 0: // A lifecycle rule.
 					f.removeObject(parts[random.IntN(len(parts))])
 				default:
 					_ = e.exportStreams(t.Context()) // A failure is repeated.

@@ -8,4 +8,4 @@ Found by a model reviewer of the documented limits.
 
 **Fix.** The manual now has a unit with `CAP_LEASE`, under which the case cannot arise. For an agent without it, the bug is open. These were considered, and none was built: never evicting fills the payload's disk, which stops all imagery; inotify misses files that were opened before the agent started; and `IN_DELETE_SELF` tells only after the unlink, when the content can no longer be opened.
 
-**Test.** None for the open case. `TestLinuxUndetectedWriterLosesNoByte` covers the time before the eviction.
+**Test.** `TestLinuxEvictionSparesAFileWithAnUndetectedWriter` is expected to fail. `TestLinuxUndetectedWriterLosesNoByte` covers the time before the eviction.

@@ -86,6 +86,8 @@ type Collector struct {
 	IsTransferStored func(ctx context.Context, transferID string) (bool, error)
 	// OnUnusablePart, unless nil, gets the name in the PartStore of each moved part that is archived or incomplete. It may be called concurrently.
 	OnUnusablePart func(name string)
+	// PathLocks, unless nil, is shared with the other collectors of Destination.
+	PathLocks *PathLocks
 
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
@@ -103,6 +105,7 @@ type Collector struct {
 	// conflictingNames has each name at which a creation has failed with fs.ErrExist in the current call.
 	conflictingNames sync.Map
 	nameMutexes      [256]sync.Mutex
+	ownPathLocks     PathLocks
 }
 
 // CollectStreams stores the files of streams, in that order. It returns the number of files that still lack parts.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,10 +146,11 @@ func (c *Collector) selectName(ctx context.Context, stream Stream, header protoc
 	return name, false, &destinationError{cause: errors.Join(errs...)}
 }
 
-// HasFile reports whether Destination has the file of header, from stream's payload.
-func (c *Collector) HasFile(ctx context.Context, stream Stream, header protocol.Receipt) (bool, error) {
-	_, isStored, err := c.selectName(ctx, stream, header)
-	return isStored, err
+// FindStoredFile reports whether Destination has the file of header, from stream's payload. The file's Stream has the ID of its origin.
+func (c *Collector) FindStoredFile(ctx context.Context, stream Stream, header protocol.Receipt) (file StoredFile, isStored bool, err error) {
+	file, _, isStored, err = c.describeFile(ctx, stream, header)
+	file.Stream.ID = file.OriginID
+	return file, isStored, err
 }
 
 // storeFile fails with a *destinationError, or with the error of content.
@@ -188,6 +190,7 @@ func (c *Collector) createFile(ctx context.Context, stream Stream, header protoc
 	mutex := &c.nameMutexes[byte(crc32.ChecksumIEEE([]byte(location)))]
 	mutex.Lock()
 	defer mutex.Unlock()
+	defer cmp.Or(c.PathLocks, &c.ownPathLocks).lockPath(location)()
 	file, name, isStored, err := c.describeFile(ctx, stream, header)
 	if err != nil || isStored {
 		return file, err

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -17,6 +19,8 @@ const (
 	MaxTransferMessageBytes = 4 << 20
 	// MaxQueriedTransferCount limits the transfers of one query.
 	MaxQueriedTransferCount = 256
+	// MaxUnnamedQueryDelay is the longest round trip of a query for unnamed parts. The ground takes its arrival for Transfer.QueriedAt.
+	MaxUnnamedQueryDelay = time.Minute
 )
 
 // StreamKey identifies one of a payload's streams to the inbox. It is zero if the spacecraft has not named the stream.
@@ -27,12 +31,23 @@ type StreamKey struct {
 	Port uint16
 }
 
+// UnnamedStream is what the agent knows of a confirmed stream that the spacecraft has not named, as behind a NAT. Its times are those of the agent.
+type UnnamedStream struct {
+	_ struct{} `cbor:",toarray"`
+	// Generation is the hexadecimal fleet.EncodeInboxAnswer that preceded the inbox's FIN.
+	Generation            string
+	OpenedAt, ConfirmedAt fleet.Time
+}
+
 // Transfer is one stream of whole files, or the parts of one file.
 type Transfer struct {
 	// Streams is in the order of the parts.
 	Streams []StreamKey
 	// Header has the File, modification time and TransferID of the parts. It is nil for whole files.
 	Header *Receipt `cbor:",omitempty"`
+	// Unnamed describes the zero keys in Streams, by index. A zero key without an entry is missing. QueriedAt is the agent's time of the query.
+	Unnamed   map[int]UnnamedStream `cbor:",omitempty"`
+	QueriedAt fleet.Time            `cbor:",omitempty"`
 }
 
 // TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.
