@@ -33,6 +33,9 @@ The same record stops leftover parts from creating the object again.
 
 Whole files need no query if their FIN is under a minute old. A restore within that minute is like one just after the deletion.
 
+A payload that is off in every pass cannot learn what the ground has now. It gets the answer of the last pass from a receipt: see [files2-1](bugs/0.4-files2-1.md).
+Accepting the receipts' generation instead needs no change on the ground, but says nothing of parts in a bucket. A stream from the ground to the agent would need a sender, a queue's space and a new request.
+
 ## Found on the way
 
 - The export's property test lost a `stored` event: its commit failed, a rule removed a part, and the rest then looked like a repeat of another transfer. Objects now name their transfer.
@@ -41,5 +44,5 @@ Whole files need no query if their FIN is under a minute old. A restore within t
 ## Cost
 
 - One more small stream, with its `delivered` event, for each large file, and further ones while its join lasts. Files that wait at the same time share a query.
-- A large file, a hidden one, and one that was confirmed while its agent was off are deleted only in a two-way pass. While a store fails, a file with a part in it stays on board.
+- A large file, a hidden one, and one that was confirmed while its agent was off are deleted only in or after a two-way pass. While a store fails, a file with a part in it stays on board.
 - An agent of 0.4 sends no query. For it, the gateways only report a part that leaves the bucket, if the leader that listed it notices.

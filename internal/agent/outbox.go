@@ -169,6 +169,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	var group sync.WaitGroup
 	var outboxes []*outbox
 	earlierStreams := a.loadEarlierStreams()
+	a.loadEarlierAnswers()
 	group.Go(func() { a.watchEarlierStreams(ctx, earlierStreams) })
 	for priority := fleet.PriorityExpedited; priority >= fleet.PriorityBulk; priority-- {
 		o, scans := newOutbox(a, priority), make(chan struct{}, 1)

@@ -31,6 +31,8 @@ type simulatedGround struct {
 
 	mutex                 sync.Mutex
 	isInContact, isUDPCut bool
+	// keepsAnswers puts the answer to a query in its receipt.
+	keepsAnswers bool
 	// streams is indexed by the stream's number and source port, less 1.
 	streams []*simulatedStream
 	// generation changes with each loss of streams, as with a restore.
@@ -207,7 +209,11 @@ func (g *simulatedGround) dialUDP(netip.AddrPort) (net.Conn, error) {
 			for _, key := range query.Keys {
 				states := map[[2]bool]receipt.State{{true, false}: receipt.StateWaiting, {true, true}: receipt.StateConfirmed}
 				stream := g.streams[key.Number-1]
-				answer.Receipts = append(answer.Receipts, receipt.Receipt{State: states[[2]bool{stream.isSaved, stream.isConfirmed}]})
+				final := receipt.Receipt{State: states[[2]bool{stream.isSaved, stream.isConfirmed}]}
+				if g.keepsAnswers && stream.isSaved {
+					final.InboxAnswer = bytes.Clone(stream.answer.Bytes())
+				}
+				answer.Receipts = append(answer.Receipts, final)
 			}
 		})
 		if !isCut {
@@ -368,6 +374,51 @@ func TestFileIsSentOnceAndRemovedWhileTheSpacecraftNamesNoStream(t *testing.T) {
 			})
 		}
 	}
+}
+
+// runGapAndPass has the agent run only in the gap. The ground loses the streams for which isLost is true after the pass.
+func (g *simulatedGround) runGapAndPass(isLost func(*simulatedStream) bool) {
+	g.runFor(time.Minute)
+	g.stopAgent()
+	g.update(func() { g.isInContact, g.keepsAnswers = true, true })
+	g.setContact(false)
+	g.loseStreams(isLost)
+	g.startAgent()
+}
+
+func isNeverLost(*simulatedStream) bool { return false }
+
+func TestPayloadThatIsOffInEachPassFreesItsOutbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		small, large := g.writeFile("outbox/small", "", 1), g.writeFile("outbox/large", "", partBytes+1)
+		g.runGapAndPass(func(stream *simulatedStream) bool {
+			return len(stream.headers) > 0 && stream.headers[0].Offset == partBytes
+		})
+		for range 2 {
+			g.runGapAndPass(isNeverLost)
+		}
+		if g.runFor(time.Minute); g.isInOutbox("outbox/small") || !g.isInOutbox("outbox/large") {
+			t.Fatal("expected only the file with a lost part to remain")
+		}
+		g.runGapAndPass(isNeverLost)
+		if g.runFor(time.Minute); g.isInOutbox("outbox/large") || g.countCopies(small) != 1 || g.countCopies(large) != 3 {
+			t.Errorf("the files have %d and %d streams, expected 1 and 3, and their removal", g.countCopies(small), g.countCopies(large))
+		}
+	})
+}
+
+func TestPresentAnswerPrecedesAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		digest := g.writeFile("outbox/small", "", 1)
+		g.runGapAndPass(isNeverLost)
+		g.runGapAndPass(func(*simulatedStream) bool { return true })
+		g.setContact(true)
+		if g.runFor(time.Minute); g.countCopies(digest) != 2 {
+			t.Errorf("the file has %d streams, expected 2", g.countCopies(digest))
+		}
+	})
 }
 
 func TestEachVersionOfAGapArrives(t *testing.T) {

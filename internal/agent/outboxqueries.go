@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -24,6 +25,9 @@ const (
 	maxQueryDelay        = 30 * time.Second
 	// A query has at most maxQueriedStreamCount streams, or one transfer.
 	maxQueriedStreamCount = 4096
+	// After promptAnswerTimeout, a query is left to the spacecraft, and the next one starts, up to maxOpenQueryCount.
+	promptAnswerTimeout = 5 * time.Second
+	maxOpenQueryCount   = 128
 )
 
 var errMissingOnGround = errors.New("the ground no longer has a stream that it has confirmed")
@@ -49,16 +53,20 @@ func (a *agent) estimateClusterTime() fleet.Time {
 	return fleet.FromTime(time.Now()).Add(a.getClockOffset())
 }
 
-// transferQueries has the transfers that wait for the next query. One is in progress at a time, so a gap queues only one.
+// transferQueries has the transfers that wait for the next query.
 type transferQueries struct {
 	mutex   sync.Mutex
 	waiting []queriedTransfer
 	// isActive says that a goroutine sends the queries.
-	isActive bool
+	isActive  bool
+	openCount atomic.Int64
+	// earlierAnswers has, by identifyTransfer, the states that the spacecraft has kept for an earlier agent.
+	earlierAnswers sync.Map
 }
 
 type queriedTransfer struct {
 	protocol.Transfer
+	// result gets an earlier answer, if there is one, and the query's. The first counts.
 	result chan protocol.TransferState
 }
 
@@ -82,7 +90,7 @@ func (o *outbox) findMissingStreams(ctx context.Context, transfer protocol.Trans
 
 // queryTransfer returns the zero state if the query fails.
 func (o *outbox) queryTransfer(ctx context.Context, transfer protocol.Transfer) protocol.TransferState {
-	queries, result := &o.queries, make(chan protocol.TransferState, 1)
+	queries, result := &o.queries, make(chan protocol.TransferState, 2)
 	queries.mutex.Lock()
 	if queries.waiting = append(queries.waiting, queriedTransfer{transfer, result}); !queries.isActive {
 		queries.isActive = true
@@ -108,45 +116,76 @@ func (q *transferQueries) takeBatch() (batch []queriedTransfer) {
 
 func (o *outbox) sendQueries(ctx context.Context) {
 	for batch := o.queries.takeBatch(); batch != nil; batch = o.queries.takeBatch() {
-		transfers := make([]protocol.Transfer, len(batch))
-		for index, queried := range batch {
-			transfers[index] = queried.Transfer
-			transfers[index].QueriedAt = o.estimateClusterTime()
-		}
-		sentAt := time.Now()
-		states, err := o.sendQuery(ctx, transfers)
-		if err == nil && len(states) != len(batch) {
-			err = fmt.Errorf("the answer has %d states, expected %d", len(states), len(batch))
-		}
-		if err != nil {
-			if states = make([]protocol.TransferState, len(batch)); ctx.Err() == nil {
-				o.Logger.Warn("sent outbox files are kept until the gateways answer", "transfer_count", len(batch), "error", err)
-				_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event.
-			}
-		}
-		for index, queried := range batch {
-			if queried.Header != nil && queried.Unnamed != nil && time.Since(sentAt) > protocol.MaxUnnamedQueryDelay {
-				states[index].IsSaved = false
-			}
-			queried.result <- states[index]
-		}
+		isNextDue := make(chan struct{}, 2)
+		o.queries.openCount.Add(1)
+		o.confirmations.Go(func() {
+			o.queryBatch(ctx, batch, func() {
+				if o.useEarlierAnswers(batch); o.queries.openCount.Load() < maxOpenQueryCount {
+					isNextDue <- struct{}{}
+				}
+			})
+			o.queries.openCount.Add(-1)
+			isNextDue <- struct{}{}
+		})
+		<-isNextDue
 	}
 }
 
-func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer) (states []protocol.TransferState, err error) {
+func (o *outbox) queryBatch(ctx context.Context, batch []queriedTransfer, onDelayed func()) {
+	transfers := make([]protocol.Transfer, len(batch))
+	for index, queried := range batch {
+		transfers[index] = queried.Transfer
+		transfers[index].QueriedAt = o.estimateClusterTime()
+	}
+	sentAt := time.Now()
+	states, err := o.sendQuery(ctx, transfers, onDelayed)
+	if err == nil && len(states) != len(batch) {
+		err = fmt.Errorf("the answer has %d states, expected %d", len(states), len(batch))
+	}
+	if err != nil {
+		if states = make([]protocol.TransferState, len(batch)); ctx.Err() == nil {
+			o.Logger.Warn("sent outbox files are kept until the gateways answer", "transfer_count", len(batch), "error", err)
+			_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event.
+		}
+	}
+	for index, queried := range batch {
+		if queried.Header != nil && queried.Unnamed != nil && time.Since(sentAt) > protocol.MaxUnnamedQueryDelay {
+			states[index].IsSaved = false
+		}
+		o.queries.earlierAnswers.Delete(identifyTransfer(queried.Transfer))
+		queried.result <- states[index]
+	}
+}
+
+// sendQuery calls onDelayed once it has left the query to the spacecraft, and goes on waiting.
+func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer, onDelayed func()) (states []protocol.TransferState, err error) {
 	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, fleet.InboxReportPort.Encode()))
 	if err != nil {
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	sendFIN, isDone := sync.OnceValue(func() error { return closeWrite(connection) }), make(chan struct{})
 	if _, err = connection.Write(protocol.EncodeTransferMessage(transfers)); err == nil {
+		o.confirmations.Go(func() {
+			select {
+			case <-isDone:
+			case <-time.After(promptAnswerTimeout):
+				if name := o.saveQueryRecord(connection, transfers); name != "" && sendFIN() == nil {
+					onDelayed()
+					if <-isDone; ctx.Err() == nil {
+						_ = o.root.Remove(name) // Otherwise the next agent does.
+					}
+				}
+			}
+		})
 		states, err = protocol.ReadTransferMessage[protocol.TransferState](connection)
 	}
+	close(isDone)
 	isAnswered := err == nil
 	o.confirmations.Go(func() { // A close before the inbox's FIN could fail the stream, with an event.
 		defer stopClosing()
 		defer connection.Close()
-		if isAnswered && closeWrite(connection) == nil {
+		if isAnswered && sendFIN() == nil {
 			_, _ = io.Copy(io.Discard, connection)
 		}
 	})

@@ -59,6 +59,8 @@ type PeerReport struct {
 	RegistryVersion uint64 `cbor:",omitempty"`
 	// A stream that Spec creates gets ForbidDevice if IsDeviceForbidden, and also Forbid if IsPayloadForbidden.
 	IsDeviceForbidden, IsPayloadForbidden bool `cbor:",omitempty"`
+	// IsAnsweredByLeader is that of such a stream.
+	IsAnsweredByLeader bool `cbor:",omitempty"`
 }
 
 // SaveBoot records the spacecraft's boot.

@@ -54,6 +54,8 @@ type Stream struct {
 	IsAbandoned   bool   `cbor:",omitempty"`
 	// IsRetained keeps delivered outbound bytes readable until their deadline, or until the stream is cancelled.
 	IsRetained bool `cbor:",omitempty"`
+	// IsAnsweredByLeader leaves the inbox's FIN to the leader, which may first have to answer a query in the stream.
+	IsAnsweredByLeader bool `cbor:",omitempty"`
 	// DemotedFrom is the earlier priority of a stream that is scheduled last because it is abandoned.
 	DemotedFrom *fleet.Priority `cbor:",omitempty"`
 	// ScheduleSequence, unless 0, replaces Sequence in the order of transmission. Only Command.ScheduleInbox sets it.

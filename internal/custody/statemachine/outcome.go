@@ -125,7 +125,11 @@ func (m *Machine) GetInboxAnswer(stream *custody.Stream) []byte {
 	if stream.Device != fleet.InboxDevice || stream.In.End != custody.EndFIN || stream.Out.End != custody.EndNone || !stream.Out.IsSending() {
 		return nil
 	}
-	return fleet.EncodeInboxAnswer(stream.RegistryVersion, m.GetOverrideEpoch())
+	answer := fleet.EncodeInboxAnswer(stream.RegistryVersion, m.GetOverrideEpoch())
+	if answer == nil && stream.IsAnsweredByLeader {
+		return []byte{}
+	}
+	return answer
 }
 
 func (t *transaction) settleUplinkState(stream *custody.Stream) {

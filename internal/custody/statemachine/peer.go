@@ -105,6 +105,7 @@ func (t *transaction) applyReport(report *custody.PeerReport, peer custody.PeerB
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
 		stream = t.createStream(report.Number, &custody.Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})
+		stream.IsAnsweredByLeader = report.IsAnsweredByLeader
 		// Lost commits may have delivered the stream, so no other outcome may come first. The inbox's collector and its agent recognize a repeat.
 		if report.IsConnected && !t.isOnBoard {
 			t.updateStream(stream, func() {

@@ -12,13 +12,15 @@ import (
 
 // Before it deletes a file, the agent asks whether the ground still has the streams that it has confirmed.
 // It writes a []Transfer to fleet.InboxReportPort, reads a []TransferState of equal length, and only then sends its FIN.
+// Without a prompt answer it sends the FIN first, so that the spacecraft keeps the answer in a receipt if the payload is switched off.
 // Each of the two is a big-endian uint32 length and a wire value. See journal/transfer-queries.md.
 
 const (
 	// MaxTransferMessageBytes allows for a file of 3 TiB. It makes the first byte of a query 0, unlike that of an OutboxReport.
 	MaxTransferMessageBytes = 4 << 20
-	// MaxQueriedTransferCount limits the transfers of one query.
-	MaxQueriedTransferCount = 256
+	// MaxQueriedTransferCount limits the transfers of one query. With maxKeptIndexCount, it keeps a receipt within one packet.
+	MaxQueriedTransferCount = 32
+	maxKeptIndexCount       = 128
 	// MaxUnnamedQueryDelay is the longest round trip of a query for unnamed parts. The ground takes its arrival for Transfer.QueriedAt.
 	MaxUnnamedQueryDelay = time.Minute
 )
@@ -56,6 +58,16 @@ type TransferState struct {
 	IsSaved bool `cbor:",omitempty"`
 	// MissingIndexes are those of the streams that the agent must send again.
 	MissingIndexes []int `cbor:",omitempty"`
+}
+
+// LimitMissingIndexes returns the answer for a receipt. A later query gets the indexes that it omits.
+func LimitMissingIndexes(states []TransferState) (limited []TransferState) {
+	remainingCount := maxKeptIndexCount
+	for _, state := range states {
+		state.MissingIndexes = state.MissingIndexes[:min(len(state.MissingIndexes), remainingCount)]
+		limited, remainingCount = append(limited, state), remainingCount-len(state.MissingIndexes)
+	}
+	return limited
 }
 
 // IsTransferQuery reports whether the start of a stream to fleet.InboxReportPort is that of a query.

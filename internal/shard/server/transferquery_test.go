@@ -44,3 +44,21 @@ func TestQueryIsAnsweredOnceItsPartsAreRenewed(t *testing.T) {
 		t.Errorf("after its FIN, the query is %s with %+v, expected it to be delivered and closed", stream.State, stream.Out)
 	}
 }
+
+func TestQueryThatHasEndedIsAnsweredBeforeTheFIN(t *testing.T) {
+	states := []files.TransferState{{MissingIndexes: make([]int, 1000)}}
+	query := files.EncodeTransferMessage(make([]files.Transfer, 1))
+	answerBytes := len(files.EncodeTransferMessage(files.LimitMissingIndexes(states)))
+	for content, expectedBytes := range map[string]int{string(query): answerBytes, string(query[:5]): 0, "a report": 0} {
+		f := startExport(t, fleet.PriorityExpedited)
+		f.leader.host.SetTransferQueryHandler(func(query shard.TransferQuery) { query.Finish(states, nil) })
+		spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, fleet.InboxReportPort.Encode()), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Priority: fleet.PriorityExpedited}
+		f.leader.store.SaveReports([]custody.Report{{Number: 3, Spec: spec, Saved: uint64(len(content)), End: custody.EndFIN}})
+		f.leader.receiver.SaveData(3, 0, []byte(content))
+		f.RunFor(5 * time.Second)
+		stream := f.hosts["follower"].replicas[1].machine.GetStream(f.leader.BuildID(3))
+		if stream.State != custody.StateDelivered || stream.Out.End != custody.EndFIN || stream.Out.Saved != uint64(expectedBytes) {
+			t.Errorf("the stream with %q is %s with %+v, expected %d bytes and a FIN", content, stream.State, stream.Out, expectedBytes)
+		}
+	}
+}

@@ -75,8 +75,10 @@ func hasUnreadReport(stream *custody.Stream) bool {
 func (k *Keeper) handleStream(number uint64) {
 	switch stream, machine := k.Queue.GetStream(number), k.Machine; {
 	case stream == nil || k.isBusy[number]:
+	case mayAwaitAnswer(stream):
+		k.readStart(stream, &stream.In.Buffer, maxQueryBytes, k.handleQuery)
 	case machine.GetInboxAnswer(stream) != nil:
-		k.ProposeCommand(number, custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{Offset: stream.Out.Saved, IsFIN: true}}, machine.GetInboxAnswer(stream), nil)
+		k.proposeFIN(stream, nil)
 	case machine.NeedsInboxSchedule(stream):
 		k.readStart(stream, &stream.Out.Buffer, maxHeaderBytes, k.applySchedule)
 	case k.IsOnBoard() && hasUnreadAnswer(stream):
@@ -86,9 +88,12 @@ func (k *Keeper) handleStream(number uint64) {
 		})
 	case hasUnreadReport(stream):
 		k.readStart(stream, &stream.In.Buffer, files.MaxReportBytes, k.applyReport)
-	case mayAwaitAnswer(stream):
-		k.readStart(stream, &stream.In.Buffer, maxQueryBytes, k.handleQuery)
 	}
+}
+
+func (k *Keeper) proposeFIN(stream *custody.Stream, onResult func(*custody.Result)) {
+	command := custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{Offset: stream.Out.Saved, IsFIN: true}}
+	k.ProposeCommand(stream.ID.Number, command, k.Machine.GetInboxAnswer(stream), onResult)
 }
 
 // readStart passes handle at least maxBytes of buffer, or all of it. handle must call finishWork.

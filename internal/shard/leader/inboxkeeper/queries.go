@@ -16,21 +16,25 @@ import (
 const maxQueryBytes = 4 + files.MaxTransferMessageBytes
 
 func mayAwaitAnswer(stream *custody.Stream) bool {
-	return isReportStream(stream) && stream.In.IsReceiving() && stream.In.Start == 0 && stream.In.Saved > 0 && stream.Out.Saved == 0 && stream.Out.IsSending()
+	return isReportStream(stream) && (stream.In.IsReceiving() || stream.In.End == custody.EndFIN) && stream.In.Start == 0 && stream.In.Saved > 0 &&
+		stream.Out.Saved == 0 && stream.Out.End == custody.EndNone && stream.Out.IsSending()
 }
 
 // handleQuery gives a malformed query an empty answer. A payload has one query in progress at a time.
 func (k *Keeper) handleQuery(stream *custody.Stream, data []byte) {
 	number, payload, handler := stream.ID.Number, stream.Spec.PayloadAddress.Addr(), k.queryHandler.Load()
-	if handler == nil || k.isQuerying[payload] {
-		k.finishWork(number)
-		return
-	}
 	transfers, err := files.ReadTransferMessage[files.Transfer](bytes.NewReader(data))
 	if isQuery := files.IsTransferQuery(data); !isQuery || files.IsTruncated(err) {
-		if delete(k.isBusy, number); isQuery && stream.In.Saved > uint64(len(data)) || !stream.In.IsReceiving() {
+		hasUnreadBytes := isQuery && stream.In.Saved > uint64(len(data))
+		if !hasUnreadBytes && k.Machine.GetInboxAnswer(stream) != nil {
+			k.proposeFIN(stream, func(*custody.Result) { k.finishWork(number) })
+		} else if delete(k.isBusy, number); hasUnreadBytes || !stream.In.IsReceiving() {
 			k.due.Add(number)
 		}
+		return
+	}
+	if handler == nil || k.isQuerying[payload] {
+		k.finishWork(number)
 		return
 	}
 	k.isQuerying[payload] = true
@@ -38,6 +42,9 @@ func (k *Keeper) handleQuery(stream *custody.Stream, data []byte) {
 	(*handler)(shard.TransferQuery{Info: stream.BuildInfo(), Transfers: transfers, Generation: generation, Finish: func(states []files.TransferState, renewedNumbers []uint64) {
 		k.HostLoop.Post(func() {
 			delete(k.isQuerying, payload)
+			if stream := k.Queue.GetStream(number); stream != nil && stream.In.End == custody.EndFIN {
+				states = files.LimitMissingIndexes(states)
+			}
 			k.renewStreams(number, renewedNumbers, files.EncodeTransferMessage(states))
 		})
 	}})

@@ -7,8 +7,8 @@ import (
 
 // This file keeps, on board, the receipts of the streams to the inbox.
 
-// maxInboxAnswerBytes exceeds any result of fleet.EncodeInboxAnswer.
-const maxInboxAnswerBytes = 32
+// maxInboxAnswerBytes exceeds the answer to a query that has ended, together with any result of fleet.EncodeInboxAnswer.
+const maxInboxAnswerBytes = 1024
 
 // UpdateReceipt follows a change of stream number, which is nil if it was deleted.
 func (k *Keeper) UpdateReceipt(number uint64, stream *custody.Stream) {

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"net"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+)
+
+// A payload that is switched off during passes gets the answer to a query from a receipt. It then removes the files that it would have removed in that pass.
+
+const queryRecordPrefix = partialDirectory + "/query-"
+
+// queryRecord exists from a query's early FIN until an agent has its answer.
+type queryRecord struct {
+	Key receipt.Key
+	// TransferIDs has the result of identifyTransfer for each transfer.
+	TransferIDs []string
+}
+
+// identifyTransfer returns "" for a transfer with unnamed streams, whose answer depends on the time.
+func identifyTransfer(transfer protocol.Transfer) string {
+	if transfer.Unnamed != nil {
+		return ""
+	}
+	names := []string{fmt.Sprint(transfer.Streams)}
+	if transfer.Header != nil {
+		names = append(names, transfer.Header.TransferID, transfer.Header.Digest.String())
+	}
+	return protocol.HashNames(names...)
+}
+
+// saveQueryRecord returns the record's name, or "" if the spacecraft does not name the stream of connection.
+func (a *agent) saveQueryRecord(connection net.Conn, transfers []protocol.Transfer) (name string) {
+	record := queryRecord{Key: a.findStreamKey(connection, fleet.InboxReportPort)}
+	if record.Key.Number == 0 {
+		return ""
+	}
+	for _, transfer := range transfers {
+		record.TransferIDs = append(record.TransferIDs, identifyTransfer(transfer))
+	}
+	name = fmt.Sprintf("%s%x-%x", queryRecordPrefix, record.Key.Number, record.Key.Port)
+	a.saveRecord(name, record)
+	return name
+}
+
+// loadEarlierAnswers fills earlierAnswers. Of two answers for a transfer, one with missing streams counts.
+func (a *agent) loadEarlierAnswers() {
+	names, _ := fs.Glob(a.root.FS(), queryRecordPrefix+"*") // Without a record, its transfers are queried again.
+	for _, name := range names {
+		var record queryRecord
+		_ = a.loadRecord(name, &record) // The zero key has no receipt.
+		answer, err := a.queryReceipts(receipt.Query{Keys: []receipt.Key{record.Key}})
+		if err != nil || answer.Receipts[0].State == receipt.StateWaiting {
+			continue
+		}
+		_ = a.root.Remove(name)
+		states, _ := protocol.ReadTransferMessage[protocol.TransferState](bytes.NewReader(answer.Receipts[0].InboxAnswer))
+		for index, state := range states {
+			switch {
+			case len(states) != len(record.TransferIDs) || record.TransferIDs[index] == "":
+			case len(state.MissingIndexes) > 0:
+				a.queries.earlierAnswers.Store(record.TransferIDs[index], state)
+			case state.IsSaved:
+				a.queries.earlierAnswers.LoadOrStore(record.TransferIDs[index], state)
+			}
+		}
+	}
+}
+
+// useEarlierAnswers follows promptAnswerTimeout, because the ground's present answer is preferred.
+func (a *agent) useEarlierAnswers(batch []queriedTransfer) {
+	for _, queried := range batch {
+		if state, isPresent := a.queries.earlierAnswers.LoadAndDelete(identifyTransfer(queried.Transfer)); isPresent {
+			queried.result <- state.(protocol.TransferState)
+		}
+	}
+}
