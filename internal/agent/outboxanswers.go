@@ -72,11 +72,14 @@ func (a *agent) loadEarlierAnswers() {
 	}
 }
 
-// useEarlierAnswers follows promptAnswerTimeout, because the ground's present answer is preferred.
-func (a *agent) useEarlierAnswers(batch []queriedTransfer) {
+// useEarlierAnswers returns the transfers that have none. It requires a delayed query, because the ground's present answer is preferred.
+func (a *agent) useEarlierAnswers(batch []queriedTransfer) (unanswered []queriedTransfer) {
 	for _, queried := range batch {
 		if state, isPresent := a.queries.earlierAnswers.LoadAndDelete(identifyTransfer(queried.Transfer)); isPresent {
 			queried.result <- state.(protocol.TransferState)
+		} else {
+			unanswered = append(unanswered, queried)
 		}
 	}
+	return unanswered
 }

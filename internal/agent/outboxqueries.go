@@ -116,6 +116,11 @@ func (q *transferQueries) takeBatch() (batch []queriedTransfer) {
 
 func (o *outbox) sendQueries(ctx context.Context) {
 	for batch := o.queries.takeBatch(); batch != nil; batch = o.queries.takeBatch() {
+		if o.queries.openCount.Load() > 0 { // An earlier query is delayed.
+			if batch = o.useEarlierAnswers(batch); len(batch) == 0 {
+				continue
+			}
+		}
 		isNextDue := make(chan struct{}, 2)
 		o.queries.openCount.Add(1)
 		o.confirmations.Go(func() {
@@ -164,23 +169,32 @@ func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer, o
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	sendFIN, isDone := sync.OnceValue(func() error { return closeWrite(connection) }), make(chan struct{})
+	sendFIN := sync.OnceValue(func() error { return closeWrite(connection) })
+	readCtx, finishRead := context.WithCancel(ctx)
 	if _, err = connection.Write(protocol.EncodeTransferMessage(transfers)); err == nil {
 		o.confirmations.Go(func() {
-			select {
-			case <-isDone:
-			case <-time.After(promptAnswerTimeout):
-				if name := o.saveQueryRecord(connection, transfers); name != "" && sendFIN() == nil {
-					onDelayed()
-					if <-isDone; ctx.Err() == nil {
-						_ = o.root.Remove(name) // Otherwise the next agent does.
-					}
-				}
+			answerCtx, cancel := context.WithTimeout(readCtx, promptAnswerTimeout)
+			defer cancel()
+			if o.queries.openCount.Load() == 1 { // Otherwise an earlier query is delayed, so this one will be too.
+				<-answerCtx.Done()
+			}
+			if readCtx.Err() != nil {
+				return
+			}
+			name := o.saveQueryRecord(connection, transfers)
+			if name == "" || sendFIN() != nil {
+				return
+			}
+			if <-answerCtx.Done(); readCtx.Err() == nil {
+				onDelayed()
+			}
+			if <-readCtx.Done(); ctx.Err() == nil {
+				_ = o.root.Remove(name) // Otherwise the next agent does.
 			}
 		})
 		states, err = protocol.ReadTransferMessage[protocol.TransferState](connection)
 	}
-	close(isDone)
+	finishRead()
 	isAnswered := err == nil
 	o.confirmations.Go(func() { // A close before the inbox's FIN could fail the stream, with an event.
 		defer stopClosing()

@@ -6,7 +6,7 @@ Found by a model tester. The [transfer queries](../transfer-queries.md) caused i
 
 **Cause.** A restarted agent needs an answer before each removal, and that reached only an open connection.
 
-**Fix.** After 5 s without an answer, the agent records the query and sends its FIN. The spacecraft, also one of 0.4, then keeps the stream, and puts the answer in its receipt.
+**Fix.** After 5 s without an answer, or at once behind such a query, the agent records the query and sends its FIN. The spacecraft, also one of 0.4, then keeps the stream, and puts the answer in its receipt.
 The gateways' leader sends the FIN of each stream to that port, after any answer (`Stream.IsAnsweredByLeader`, not set while a gateway runs 0.4). The next agent asks again, and uses the kept answer only if it gets none in 5 s.
 
 **Test.** `TestPayloadThatIsOffInEachPassFreesItsOutbox`, `TestPresentAnswerPrecedesAnEarlierOne`, `TestQueryThatHasEndedIsAnsweredBeforeTheFIN`.
