@@ -22,7 +22,8 @@ const (
 
 // Timer follows one stream through the phases of its cut.
 type Timer struct {
-	timing *timeouts.Timing
+	timing      *timeouts.Timing
+	isOfPayload bool
 	// After the prefix of a cut stream, the RST waits until the peer has sent nothing for lingerTimeout, but for no longer than maxLinger.
 	lingerTimeout, maxLinger time.Duration
 	phase                    cutPhase
@@ -35,7 +36,7 @@ type Timer struct {
 // New returns the timer of a payload's connection if isOfPayload, or else of a device's.
 func New(timing *timeouts.Timing, isOfPayload bool) Timer {
 	if isOfPayload {
-		return Timer{timing: timing, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
+		return Timer{timing: timing, isOfPayload: true, lingerTimeout: timing.PayloadLinger, maxLinger: timing.MaxPayloadLinger}
 	}
 	return Timer{timing: timing, lingerTimeout: timing.DeviceLinger, maxLinger: timing.DeviceLinger}
 }
@@ -50,6 +51,12 @@ func mayHaveUnackedFIN(status *shard.Status, state tcp.State) bool {
 	return status.ReadEnd == custody.EndFIN && state.Acked >= status.Readable && !state.IsFINAcked
 }
 
+// isCutTooLate reports whether a payload has acknowledged the FIN of the direction that is cut. Its outcome is
+// then delivered, so a RST would destroy the reply without an event. The commit of that ACK ends the cut.
+func (c *Timer) isCutTooLate(status *shard.Status, state tcp.State) bool {
+	return c.isOfPayload && state.IsFINAcked && !status.IsWriteCut
+}
+
 // mayBlockWriter reports whether the peer has sent bytes that are not saved, or may have a zero window.
 func (c *Timer) mayBlockWriter(status *shard.Status) bool {
 	return !status.IsFINSaved && (c.ReceivedEnd > status.Saved || status.Credit < status.Saved+tunnel.MTU)
@@ -59,7 +66,7 @@ func (c *Timer) mayBlockWriter(status *shard.Status) bool {
 func (c *Timer) ComputeDeadline(now time.Time, status *shard.Status, state tcp.State) (deadline time.Time, cause error) {
 	phase := phaseLingering
 	switch {
-	case status.IsReadCut:
+	case status.IsReadCut && !c.isCutTooLate(status, state):
 		phase = phaseStopping
 	case (!status.IsWriteCut || status.IsUnconfirmed && !status.IsWriteRefused) && status.ReadEnd != custody.EndReset:
 		phase = phaseUncut

@@ -185,7 +185,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Credit: w.credit, Refusal: w.loggedRefusal, IsWriteCut: isWriteCut,
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
-		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectOverdue: stream.IsConnectOverdue,
+		Delivered:       in.Delivered, IsReadCut: in.IsCut && in.Stop != custody.StopComplete, IsConnectOverdue: stream.IsConnectOverdue,
 		IsUnconfirmed: t.shard.machine.PostponesReset(stream), ReadDeadlines: in.ListReadDeadlines(), OverdueAt: t.shard.machine.GetProgressRequest(stream),
 		IsUnattended: t.side.IsIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}

@@ -1,0 +1,34 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
+)
+
+func TestRefusedConnectionHasNoCancelledEvent(t *testing.T) {
+	f, _ := startLossyFixture(t, func(service testService) testService {
+		return abandonedOpens{service, service.(*hostService).host.(shard.Service)}
+	})
+	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Fatalf("dialling gave %v, expected a refusal", err)
+	}
+	f.expectOutcome(custody.StateCancelled, 0)
+	events, _, err := f.Ground.ListEvents(f.ctx, shard.EventFilter{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	skiptest.ExpectFailure(t, "core-4", func() error {
+		for _, event := range events {
+			if event.Kind == custody.EventKind(custody.StateCancelled) {
+				return fmt.Errorf("the refused stream %s has a cancelled event", event.Stream)
+			}
+		}
+		return nil
+	})
+}
