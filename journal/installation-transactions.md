@@ -18,12 +18,12 @@ The snapshot has the format of 0.4, so either release rolls back the other's. Th
 
 ## Options
 
-Of the rejected ones, only the last was built.
+Of the rejected ones, only the move and the last were built.
 
 | Question | Rejected | Chosen |
 |---|---|---|
 | A failure halfway | A check of conflicts alone: a full disk still leaves a mix | Staging and a snapshot. A directory needs space for all its changed files at once, and each push has several more fsyncs. A directory's files no longer sync their ancestors one by one |
-| A file that the agent may not link | A copy loses its owner, and needs space and read permission. `RENAME_EXCHANGE` is missing on some flash file systems, and a crash hides which side is the old one | Move it to the snapshot. Its name is absent between two renames |
+| A file that the agent may not link | A copy loses its owner, and needs space and read permission. Moving it to the snapshot leaves its name absent between two renames ([pushes-2](bugs/0.4-pushes-2.md)) | `RENAME_EXCHANGE`, with a second link to the new file that tells the sides apart after a crash. The move remains where a file system lacks either |
 | A file or link over a directory | Replacing the directory could delete the payload's data | Refuse the push before any change |
 | Empty directories | An entry in the batch: an agent of 0.4 would create a file | A second batch after the end marker, which 0.4 does not read |
 | A restored copy of a snapshot | Running the check again breaks its deadline, and a rollback could undo later pushes. A ctime changes with `chown -R`, so a real crash could pass for a copy | The birth time of the snapshot's directory. A copy is dropped. Without birth times, it is rolled back as before |

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"io/fs"
 	"path"
@@ -86,9 +87,12 @@ func (p *installationPlan) planDirectory(batchName string) error {
 	})
 }
 
+// addDirectoryEntry follows the resolution of the entry's parent. It leaves an operator's link to another disk, which only the entry's content would have to follow.
 func (p *installationPlan) addDirectoryEntry(entry protocol.File) error {
 	resolved, err := p.versions.resolver.resolveDirectory(entry.Path)
-	if err != nil {
+	if errors.Is(err, errLinkLeavesDirectory) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	p.addVersion(getDirectoryKey(entry.Path), getDirectoryKey(resolved.name))

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,6 +29,28 @@ func TestLinuxCheckReplacesAndRestoresAnotherUsersFile(t *testing.T) {
 	requireSuccess(t, syscall.Setfsuid(agentUserID))
 	defer func() { requireSuccess(t, syscall.Setfsuid(0)) }()
 	push := testPush{protocol.OperationPush, []byte("2")}
+	for faultIndex, status := 1, protocol.Status(0); status != protocol.StatusRolledBack; faultIndex++ { // Each step fails once, and then the check.
+		stepCount := 0
+		a.injectDiskFault = func() error {
+			if _, err := a.root.Lstat("app/current"); err != nil {
+				t.Errorf("the file is absent before step %d: %v", stepCount+1, err)
+			}
+			if stepCount++; stepCount == faultIndex {
+				return &fs.PathError{Op: "write", Path: "disk", Err: syscall.EIO}
+			}
+			return nil
+		}
+		request, connection := encodePush(t, protocol.OperationPush, "app/current", 1, nil, []byte("1"))
+		request.Check.Command, request.Deadline = "false", runDeadline
+		receipt, err := a.receivePush(t.Context(), connection, request)
+		if status = receipt.Status; (status == protocol.StatusRolledBack) == errors.Is(err, syscall.EIO) {
+			t.Fatalf("fault %d gave %+v, %v, expected EIO or a rollback", faultIndex, receipt, err)
+		}
+		if restored, err := a.root.Lstat("app/current"); err != nil || !os.SameFile(factory, restored) {
+			t.Fatalf("fault %d has not left the factory's file: %v", faultIndex, err)
+		}
+	}
+	a.injectDiskFault = nil
 	receipt := push.send(t, a, 2, protocol.Check{Command: "false"})
 	if restored, err := a.root.Lstat("app/current"); receipt.Status != protocol.StatusRolledBack || err != nil || !os.SameFile(factory, restored) {
 		t.Errorf("the failed check gave %+v, %v, expected the factory's file", receipt, err)

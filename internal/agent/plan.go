@@ -44,6 +44,8 @@ type change struct {
 	hasPrevious bool
 	// moveToPin is set by takeSnapshot if the previous file must be moved there, because no hard link pins it.
 	moveToPin string
+	// isExchangeable says that the new file is linked at moveToPin.
+	isExchangeable bool
 }
 
 type installationPlan struct {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strconv"
@@ -42,6 +43,16 @@ type snapshotEntry struct {
 }
 
 func getPinName(index int) string { return path.Join(snapshotDirectory, strconv.Itoa(index)) }
+
+// getWitnessName is a link to the new file of an exchange. While the pin is that file too, the exchange has not happened.
+func getWitnessName(pinName string) string { return pinName + ".new" }
+
+// hasPreviousFile reports whether pinName has a file to restore.
+func (a *agent) hasPreviousFile(pinName string) bool {
+	pin, err := a.root.Lstat(pinName)
+	witness, witnessErr := a.root.Lstat(getWitnessName(pinName))
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || witnessErr != nil || !os.SameFile(pin, witness))
+}
 
 // getBirthMarkerName is the empty file whose name has the birth time of snapshotDirectory, or "" if that is unknown.
 func (a *agent) getBirthMarkerName() string {
@@ -85,6 +96,7 @@ func (a *agent) pinRecord(previous *snapshot, name string) error {
 
 // takeSnapshot changes nothing outside snapshotDirectory. A hard link keeps the replacement of a file atomic. Where the
 // kernel refuses one, as for another user's file, and for a file that nothing replaces, it sets the change's moveToPin.
+// If it can, it then links the new file there, so that one exchange of the two names both pins and replaces.
 func (a *agent) takeSnapshot(plan *installationPlan) (*snapshot, error) {
 	previous := &snapshot{Request: plan.request}
 	steps := []func() error{a.dropSnapshot, func() error { return a.runWithReserve(a.createSnapshotDirectory) }}
@@ -101,6 +113,8 @@ func (a *agent) takeSnapshot(plan *installationPlan) (*snapshot, error) {
 			steps = append(steps, func() error {
 				if planned.kind != changeWrite || a.root.Link(planned.name, pinName) != nil {
 					planned.moveToPin = pinName
+					planned.isExchangeable = planned.kind == changeWrite &&
+						a.root.Link(planned.stagedName, getWitnessName(pinName)) == nil && a.root.Link(planned.stagedName, pinName) == nil
 				}
 				return nil
 			})
@@ -152,7 +166,7 @@ func (a *agent) restoreSnapshot(previous *snapshot) (err error) {
 	}
 	restorePins := func(movesDirectories bool) {
 		for index, entry := range previous.Entries {
-			if _, err := a.root.Lstat(getPinName(index)); errors.Is(err, fs.ErrNotExist) || a.isDirectory(entry.Name) != movesDirectories {
+			if !a.hasPreviousFile(getPinName(index)) || a.isDirectory(entry.Name) != movesDirectories {
 				continue
 			}
 			if movesDirectories && a.root.Remove(entry.Name) != nil {

@@ -20,8 +20,8 @@ import (
 // stateCreationName has a cluster time since which the state directory has existed.
 const stateCreationName = protocol.StateDirectory + "/created"
 
-// undatedStateID stands for the creation of a state directory that no time query has dated. It differs for each process.
-var undatedStateID = rand.Int64() | 1
+// undatedStateID stands for the creation of a state directory that no time query has dated. It differs for each process, and is negative, unlike a time.
+var undatedStateID = -(rand.Int64() | 1)
 
 var errStateIsNewer = errors.New("it may have run already: an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job")
 

@@ -105,10 +105,16 @@ func (p *installationPlan) applyChanges() error {
 		changedDirectories[path.Dir(name)] = true
 	}
 	for _, planned := range p.changes {
+		isExchanged := false
 		if err == nil && planned.moveToPin != "" {
-			err = p.runDiskStep(func() error { return p.root.Rename(planned.name, planned.moveToPin) })
+			err = p.runDiskStep(func() error {
+				if isExchanged = planned.isExchangeable && exchangeNames(p.root, planned.name, planned.moveToPin) == nil; isExchanged {
+					return nil
+				}
+				return p.root.Rename(planned.name, planned.moveToPin) // Not every file system can exchange names.
+			})
 		}
-		if err == nil && planned.kind != changeNone {
+		if err == nil && planned.kind != changeNone && !isExchanged {
 			err = p.runDiskStep(func() error { return p.applyChange(planned) })
 		}
 	}

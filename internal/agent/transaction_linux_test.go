@@ -298,3 +298,16 @@ func TestLinuxRestoredSnapshotUndoesNoCommittedPush(t *testing.T) {
 	a.rollBackInterruptedPush()
 	requireContents(t, a, map[string]string{"app/current": "2"})
 }
+
+func TestLinuxEmptyDirectoryKeepsALinkThatLeavesTheAgentsDirectory(t *testing.T) {
+	a, outside := newMemoryAgent(t), t.TempDir()
+	requireSuccess(t, a.root.Mkdir("app", 0o755), a.root.Symlink(outside, "app/logs"))
+	source := modelTree{"main": {0o644, "1"}, "logs": {Mode: fs.ModeDir | 0o755}}
+	requireStatus(t, a, protocol.OperationPushDirectory, "app", 1, encodeTree(t, source), protocol.StatusOK)
+	requireContents(t, a, map[string]string{"app/main": "1"})
+
+	source["logs/file"] = modelNode{0o644, "2"}
+	if _, err := pushContent(t, a, protocol.OperationPushDirectory, "app", 2, encodeTree(t, source)); !errors.Is(err, errLinkLeavesDirectory) {
+		t.Errorf("a file below the link gave %v, expected %v", err, errLinkLeavesDirectory)
+	}
+}

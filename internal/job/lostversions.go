@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file orders a push or deletion for an agent whose state directory is newer than the job, and so may lack the version of a later one.
@@ -21,7 +22,8 @@ func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.Str
 	paths := s.newPathReader()
 	isReleased := true
 	for _, other := range others {
-		if other.PayloadAddress != t.PayloadAddress || other.Request.Version <= t.Request.Version || !other.changesFiles() || paths.findOverlap(ctx, t, other) == changeNone {
+		if other.PayloadAddress != t.PayloadAddress || other.Request.Version <= t.Request.Version || !other.changesFiles() ||
+			other.isRecordedInState(receipt.StateID, t) || paths.findOverlap(ctx, t, other) == changeNone {
 			continue
 		}
 		if other.isRunning() {
@@ -35,10 +37,22 @@ func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.Str
 			return s.finishTransfer(ctx, t, t.describeForgottenJob(other, receipt))
 		}
 	}
+	if len(others) > 0 && t.getCreationTime() < others[0].lostAt { // The listing includes t, whose own copy lacks that time.
+		message := fmt.Sprintf("this attempt changed nothing, though an earlier one may have: a restore or an override may have lost a later job for the path, "+
+			"and the agent's %s directory is newer than the job; a retry fails too, so cancel the job and create it again", protocol.StateDirectory)
+		return s.finishTransfer(ctx, t, Outcome{State: api.JobFailed, Message: message, ResumeOffset: receipt.Offset})
+	}
 	if isReleased {
 		t.Request.VerifiedStateID = receipt.StateID
 	}
 	return s.resumeTransfer(ctx, t, info, receipt)
+}
+
+// isRecordedInState reports whether the state directory that holds the job held has the versions of whatever t has changed, so that the agent orders the two.
+// That is so if t is newer than the directory, or was released for it and has had no unknown effect before.
+func (t *Transfer) isRecordedInState(stateID int64, held *Transfer) bool {
+	createdAt := fleet.Time(stateID).ToTime().UnixMicro()
+	return held.Request.Version < createdAt && createdAt <= t.Request.Version || t.Request.VerifiedStateID == stateID && (!t.IsInDoubt || t.hasReachedAgent())
 }
 
 func (t *Transfer) changesFiles() bool {

@@ -2,11 +2,14 @@ package job
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestGatewaysOrderThePushOfAnAgentWithANewState(t *testing.T) {
@@ -26,5 +29,38 @@ func TestGatewaysOrderThePushOfAnAgentWithANewState(t *testing.T) {
 				t.Errorf("the earlier push is %+v with the verified state %d, expected %+v", earlier.Outcome, earlier.Request.VerifiedStateID, expected)
 			}
 		})
+	}
+}
+
+func TestLaterJobThatTheAgentHasRecordedDoesNotEndAHeldPush(t *testing.T) {
+	for _, isLaterJobHeld := range []bool{false, true} {
+		t.Run(fmt.Sprint(isLaterJobHeld), func(t *testing.T) {
+			f := startPayloadFixture(t)
+			earlier, later := f.createJob(f.newSmallPush("earlier")), f.createJob(f.newSmallPush("later"))
+			createdAt := time.UnixMicro(later.Request.Version)
+			if isLaterJobHeld {
+				createdAt = createdAt.Add(time.Microsecond)
+			}
+			held := protocol.Receipt{Status: protocol.StatusIncomplete, Offset: earlier.Request.BodyBytes, StateID: int64(fleet.FromTime(createdAt))}
+			if isLaterJobHeld {
+				later = f.takeSteps(f.endStream(later, custody.StateDelivered, "", held))
+			}
+			f.deliverStream(later, protocol.StatusOK)
+			if earlier = f.endStream(earlier, custody.StateDelivered, "", held); earlier.State != "" || earlier.Request.VerifiedStateID != held.StateID {
+				t.Errorf("the earlier push is %+v with the verified state %d, expected its release for %d", earlier.Outcome, earlier.Request.VerifiedStateID, held.StateID)
+			}
+		})
+	}
+}
+
+func TestPushFromBeforeARestoreIsNotReleasedForANewState(t *testing.T) {
+	f := startPayloadFixture(t)
+	push := f.createJob(f.newSmallPush("earlier"))
+	f.restoreScriptedJobs()
+	push = f.retryTransfer(push)
+	push.lostAt = 0 // The leader's copy is not from a listing.
+	push = f.endStream(push, custody.StateDelivered, "", protocol.Receipt{Status: protocol.StatusIncomplete, Offset: push.Request.BodyBytes, StateID: 7})
+	if push.State != api.JobFailed || push.Request.VerifiedStateID != 0 || !strings.Contains(push.Message, "create it again") {
+		t.Errorf("the push is %+v with the verified state %d, expected a failure with advice, and no release", push.Outcome, push.Request.VerifiedStateID)
 	}
 }

@@ -5,4 +5,4 @@
 - **Cause:** The snapshot needed a hard link, which the kernel refuses for another user's file.
 - **Fix:** Such a file is moved to the snapshot. See [Installation as a transaction](../installation-transactions.md).
 - **Test:** `TestLinuxCheckReplacesAndRestoresAnotherUsersFile`.
-- **Cost:** Its name is absent between two renames.
+- **Cost:** Its name was absent between two renames, until [pushes-2](0.4-pushes-2.md).

@@ -205,7 +205,7 @@ type Receipt struct {
 	TransferID string `cbor:",omitempty"`
 	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of release 0.2 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
-	// StateID, with StatusIncomplete, identifies the agent's state directory, which is newer than the job.
+	// StateID, with StatusIncomplete, identifies the agent's state directory, which is newer than the job. If positive, it is the fleet.Time of its creation.
 	// The agent changes nothing until Request.VerifiedStateID has it.
 	StateID int64 `cbor:",omitempty"`
 	// Platform is the payload's, as layout.ParsePlatform returns it.
