@@ -17,18 +17,29 @@ const RequestContentSeparator = "#content="
 // ErrKeyReused is the cause of a request whose key belongs to a completed request with other content.
 var ErrKeyReused = errors.New("the idempotency key was used for other content")
 
-// resolveRequestID returns the ID under which the result of requestID is, or will be, recorded. Release 0.4 recorded only the key.
+// RemoveRequestContent returns requestID as a gateway of release 0.4 builds it.
+func RemoveRequestContent(requestID string) string {
+	id, _, _ := strings.Cut(requestID, RequestScopeSeparator)
+	key, _, _ := strings.Cut(id, RequestContentSeparator)
+	return key + requestID[len(id):]
+}
+
+// resolveRequestID returns the ID under which the result of requestID is, or will be, recorded. Release 0.4 sends and records only the key.
 func (s *State) resolveRequestID(requestID string, isPlan bool) (string, error) {
 	id, _, _ := strings.Cut(requestID, RequestScopeSeparator)
 	key, _, hasContent := strings.Cut(id, RequestContentSeparator)
-	if _, isRepeat := s.findResult(requestID, isPlan); !hasContent || isRepeat {
+	if _, isRepeat := s.findResult(requestID, isPlan); requestID == "" || isRepeat {
 		return requestID, nil
 	}
+	prefix := key + RequestContentSeparator
 	for index := range s.requests {
 		if request := &s.requests[index]; request.IsPlan == isPlan && request.ID == key {
 			return key, nil
-		} else if request.IsPlan == isPlan && strings.HasPrefix(request.ID, id[:len(key)+len(RequestContentSeparator)]) {
-			return "", ErrKeyReused
+		} else if request.IsPlan == isPlan && strings.HasPrefix(request.ID, prefix) {
+			if hasContent {
+				return "", ErrKeyReused
+			}
+			return request.ID, nil
 		}
 	}
 	return requestID, nil

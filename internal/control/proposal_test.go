@@ -1,11 +1,13 @@
 package control
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func proposeChange(state *State, requestID string, change RegistryChange, hasEarlierRelease bool) (Result, error) {
@@ -21,8 +23,8 @@ func TestKeyOfOtherContentIsRefused(t *testing.T) {
 	addStation := func(requestID, name string) (Result, error) {
 		return proposeChange(state, requestID+RequestScopeSeparator+"scope", RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: name}}}}, false)
 	}
-	// The second pair starts with the ID that release 0.4 has recorded.
-	for index, ids := range [][2]string{{"new#content=a", "new#content=a"}, {"old", "old#content=a"}} {
+	// A gateway of release 0.4 sends an ID without content.
+	for index, ids := range [][2]string{{"new#content=a", "new#content=a"}, {"old", "old#content=a"}, {"mixed#content=a", "mixed"}} {
 		first, firstErr := addStation(ids[0], fmt.Sprint("added-", index))
 		repeat, repeatErr := addStation(ids[1], fmt.Sprint("added-", index))
 		if err := errors.Join(firstErr, repeatErr); err != nil || repeat.RegistryVersion != first.RegistryVersion {
@@ -72,4 +74,28 @@ func TestChangeLogHasEachSetOfGroupsOnce(t *testing.T) {
 			t.Errorf("the restored account %s lacks its groups", name)
 		}
 	}
+}
+
+func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
+	const signInCount, promisedCount = 20, 5000
+	state := newLoggingState(t)
+	addProviders(t, state)
+	initialBytes := countLogBytes(state.view.Registry.ChangeLog)
+	for index := range signInCount {
+		var names []string
+		for offset := range 150 {
+			names = append(names, fmt.Sprintf("%.18x", sha256.Sum256(fmt.Append(nil, index+offset))))
+		}
+		signIn := buildSignIn("people", fmt.Sprint("person-", index), index, testNow)
+		signIn.Groups = fleet.NewGroupSet(names...)
+		if _, err := proposeChange(state, "", RegistryChange{SignIn: signIn}, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	skiptest.ExpectFailure(t, "external-11", func() error {
+		if capacity := maxSessionLogBytes * signInCount / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
+			return fmt.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
+		}
+		return nil
+	})
 }

@@ -11,3 +11,6 @@ Found by a model tester.
 **Test.** `TestChangeLogHasEachSetOfGroupsOnce`.
 
 **Cost.** A sign-in with a set of groups that no account has yet still logs all of it. The leader uses the new field only once no gateway runs 0.4.
+
+**Still open.** The log holds about 700 such sign-ins with 150 groups each. `TestChangeLogHoldsSignInsWithDistinctGroups` is expected to fail.
+A fix could log each name that an account already has as an index into the customer's sorted names, which takes a new stored field. Names that no account has cannot be omitted, since a later grant may use them.

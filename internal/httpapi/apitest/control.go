@@ -20,7 +20,8 @@ type localControl struct {
 	cluster *shardtest.Cluster
 	isStale *atomic.Bool
 	// missed, unless nil, replaces the view.
-	missed atomic.Pointer[missedChanges]
+	missed       atomic.Pointer[missedChanges]
+	beforeChange atomic.Pointer[func()]
 }
 
 type missedChanges struct {
@@ -32,6 +33,11 @@ type missedChanges struct {
 func (c *Cluster) FreezeView(isPartitioned bool) {
 	group := c.Control.(*localControl)
 	group.missed.Store(&missedChanges{group.GetView(), isPartitioned})
+}
+
+// InterceptChange runs callback once, between the next change of the registry and the view from which it was derived.
+func (c *Cluster) InterceptChange(callback func()) {
+	c.Control.(*localControl).beforeChange.Store(&callback)
 }
 
 // UnfreezeView undoes FreezeView.
@@ -71,6 +77,9 @@ func (c *localControl) getHistory() control.History {
 }
 
 func (c *localControl) ChangeRegistry(_ context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
+	if callback := c.beforeChange.Swap(nil); callback != nil {
+		(*callback)()
+	}
 	c.mutex.Lock()
 	command, err := c.state.PrepareRegistryCommand(control.Command{RequestID: requestID, Registry: &change}, false)
 	c.mutex.Unlock()

@@ -85,7 +85,7 @@ func RemoveEngineer(r *call.Request) (any, error) {
 	if r.ParameterErr != nil {
 		return nil, r.ParameterErr
 	}
-	result, err := updateRegistry(r, func(change *control.RegistryChange) error {
+	result, err := commitRevocation(r, func(change *control.RegistryChange) error {
 		engineer, err := resolveEngineer(r, r.Incoming.PathValue("name"))
 		if err != nil {
 			return err
@@ -119,7 +119,7 @@ func RevokeDevice(r *call.Request) (any, error) {
 	if r.ParameterErr != nil {
 		return nil, r.ParameterErr
 	}
-	result, err := updateRegistry(r, func(change *control.RegistryChange) error { return buildRevocation(r, isRetirement, change) })
+	result, err := commitRevocation(r, func(change *control.RegistryChange) error { return buildRevocation(r, isRetirement, change) })
 	if errors.Is(err, errUnchanged) {
 		result.RegistryVersion, err = r.Registry.GetLastChange().Version, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -64,6 +65,29 @@ func updateRegistry(r *call.Request, build func(*control.RegistryChange) error) 
 		if result, err := changeRegistry(r, r.BuildRequestID(), change); !errors.Is(err, control.ErrVersionMismatch) {
 			return result, err
 		}
+	}
+}
+
+// commitRevocation is updateRegistry without an expected version, so that a series of unrelated changes cannot delay a revocation.
+// It repeats a refused change only if build then derives another, as after a sign-in has replaced the device.
+func commitRevocation(r *call.Request, build func(*control.RegistryChange) error) (control.Result, error) {
+	var refused control.RegistryChange
+	var refusal error
+	for {
+		if err := refreshView(r); err != nil {
+			return control.Result{}, err
+		}
+		var change control.RegistryChange
+		if err := build(&change); err != nil {
+			return control.Result{}, err
+		} else if refusal != nil && reflect.DeepEqual(change, refused) {
+			return control.Result{}, refusal
+		}
+		result, err := changeRegistry(r, r.BuildRequestID(), change)
+		if !errors.Is(err, control.ErrNotFound) && !errors.Is(err, control.ErrConflict) {
+			return result, err
+		}
+		refused, refusal = change, err
 	}
 }
 

@@ -42,7 +42,29 @@ func (s *Service) SubmitCommand(command control.Command, done func(control.Resul
 // ChangeRegistry commits a registry change. A repeat of a recent successful
 // requestID returns the first result; an empty requestID is never a repeat.
 func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
-	return s.commitCommand(ctx, control.Command{RequestID: cmp.Or(requestID, rand.Text()), Registry: &change, TracksJoins: len(change.Add.Groups) > 0})
+	requestID, err := s.prepareRequestID(ctx, requestID)
+	if err != nil {
+		return control.Result{}, err
+	}
+	return s.commitCommand(ctx, control.Command{RequestID: requestID, Registry: &change, TracksJoins: len(change.Add.Groups) > 0})
+}
+
+// hasEarlierRelease reports whether a gateway that has connected runs release 0.4. It is used on the loop.
+func (s *Service) hasEarlierRelease() bool {
+	return slices.ContainsFunc(s.GetRegistry().Gateways, func(gateway fleet.Gateway) bool { return s.config.Network.GetPath(gateway.Name).IsEarlierRelease })
+}
+
+// prepareRequestID omits the digest of the content while a gateway runs release 0.4, which as the leader compares whole IDs.
+func (s *Service) prepareRequestID(ctx context.Context, requestID string) (string, error) {
+	if requestID == "" {
+		return rand.Text(), nil
+	}
+	return loop.Call(ctx, s.config.Loop, func() string {
+		if s.hasEarlierRelease() {
+			return control.RemoveRequestContent(requestID)
+		}
+		return requestID
+	})
 }
 
 // FetchCurrentView returns a view that includes every change committed before the call.
@@ -65,7 +87,10 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 	if len(options.Body) > maxPlanChangeBytes {
 		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Body), maxPlanChangeBytes)
 	}
-	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, cmp.Or(requestID, rand.Text()), options)
+	if requestID, err = s.prepareRequestID(ctx, requestID); err != nil {
+		return result, err
+	}
+	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, requestID, options)
 	if err != nil {
 		return result, err
 	}

@@ -264,8 +264,7 @@ func (s *Service) handlePropose(call *rpc.Incoming[proposeRequest, response]) {
 	}
 	encoded := call.Body
 	if err == nil && command.Registry != nil {
-		isEarlierRelease := func(gateway fleet.Gateway) bool { return s.config.Router.GetPath(gateway.Name).IsEarlierRelease }
-		command, err = s.machine.state.PrepareRegistryCommand(command, slices.ContainsFunc(s.GetRegistry().Gateways, isEarlierRelease))
+		command, err = s.machine.state.PrepareRegistryCommand(command, s.hasEarlierRelease())
 		encoded = wire.Encode(command)
 	}
 	if err != nil {
