@@ -32,6 +32,9 @@ type Release struct {
 	SliceLength int `cbor:",omitempty"`
 }
 
+// ExtendRelease raises the send limit of a released stream, also past a conditional cut, which stops a Release.
+type ExtendRelease struct{ Limit uint64 }
+
 // Receive saves the entry's body at Offset of the inbound direction.
 type Receive struct{ Offset uint64 }
 

@@ -154,6 +154,9 @@ type LinkStream struct {
 
 // HasOutput reports whether the peer still needs the stream's opening or bytes. view may be nil.
 func (view *LinkStream) HasOutput() bool {
+	if view != nil && view.IsReleased && view.Report.ExpiredEnd != 0 {
+		return !view.Report.IsClosed && view.SendStart < view.SendEnd
+	}
 	return view != nil && (!view.IsReleased || !view.Report.IsCut && !view.Report.IsClosed && (view.Report.Spec != nil || view.SendStart < view.SendEnd))
 }
 

@@ -159,7 +159,7 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 			s.pending.Orders = append(s.pending.Orders, segmentcache.Order{Stream: number, After: view.Report.After})
 		}
 		switch before := c.view; {
-		case view != nil && view.Report.IsCut:
+		case view != nil && view.Report.IsCut && (view.Report.ExpiredEnd == 0 || view.Report.ExpiredEnd != before.Report.ExpiredEnd):
 			s.revokeStream(number)
 		case !view.HasOutput():
 			s.confirmed[number] = segmentcache.Finished

@@ -18,6 +18,8 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 		t.admitAppend(stream, o)
 	case *custody.Release:
 		t.releaseStream(stream, o, getSliceLimit(o.SliceLength))
+	case *custody.ExtendRelease:
+		t.updateUnexpiredStream(stream, func() { extendRelease(stream, o.Limit) })
 	case *custody.Receive:
 		t.updateStream(stream, func() { t.receiveBytes(stream, o) })
 	case *custody.Merge:

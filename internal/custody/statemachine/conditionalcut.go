@@ -7,7 +7,7 @@ import (
 
 // This file handles released bytes whose deadline passes before the peer's report on them arrives. They may have arrived
 // in time, so the cut is conditional: the peer ignores it if it has no use for them any more, and its report then revokes the cut.
-// Meanwhile later bytes are saved and kept, but not transmitted.
+// Meanwhile later bytes are saved and kept. Only the ground transmits them, so that the log on board stays readable by release 0.4.
 
 // cutConditionally frees the expired outbound bytes. It returns false, and changes nothing, if the cut must be unconditional.
 func (t *transaction) cutConditionally(stream *custody.Stream) bool {
@@ -26,6 +26,12 @@ func (t *transaction) cutConditionally(stream *custody.Stream) bool {
 	out.Cut, out.ExpiredEnd = custody.StateExpired, expiredEnd
 	freeBytesBelow(&out.Buffer, expiredEnd, t.result)
 	return true
+}
+
+func extendRelease(stream *custody.Stream, limit uint64) {
+	if out := &stream.Out; stream.IsReleased && out.MaySend() {
+		out.SendLimit = max(out.SendLimit, min(limit, out.Saved))
+	}
 }
 
 // isGroundReply reports whether the outbound direction is a device's reply on a payload's stream.

@@ -115,11 +115,18 @@ func (s *linkStore) GetStream(number uint64) (custody.LinkStream, bool) {
 		view := s.shard.machine.BuildLinkStream(stream, s.peer)
 		view.Report = s.side.completeReport(stream, view.Report)
 		view.Report.IsPaused = view.IsReceiving && s.IsPaused(stream)
-		view.IsUnreadable = s.IsUnreadable(number)
+		if view.IsUnreadable = s.IsUnreadable(number); s.maySendPastCut(stream) {
+			view.SendStart, view.SendEnd = max(stream.Out.Durable, stream.Out.ExpiredEnd), stream.Out.Saved
+		}
 		return view, true
 	}
 	report := s.side.buildUnknownReport(number)
 	return custody.LinkStream{IsReleased: true, Report: report}, s.unknown.ContainsNumber(number)
+}
+
+// maySendPastCut reports whether the bytes after a conditional cut are transmitted. The spacecraft obeys the cut if it lacks the earlier ones.
+func (s *linkStore) maySendPastCut(stream *custody.Stream) bool {
+	return stream.Out.ExpiredEnd != 0 && !s.host.isOnBoard() && s.host.mayLogNewFormats()
 }
 
 func (s *linkStore) ReleaseStream(number, limit uint64) { s.StageStream(number, limit, 0) }
@@ -139,6 +146,9 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	s.ProposeCommand(number, custody.Command{Operation: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)
+		}
+		if stream := s.Queue.GetStream(number); stream != nil && stream.Out.SendLimit < limit && s.maySendPastCut(stream) {
+			s.ProposeCommand(number, custody.Command{Operation: &custody.ExtendRelease{Limit: limit}}, nil, nil)
 		}
 	})
 }

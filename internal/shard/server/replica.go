@@ -256,11 +256,13 @@ func (r *replica) updateQueues() {
 func (r *replica) ProposeCommand(command custody.Command, body []byte, done func(*custody.Result)) {
 	var sliced *custody.Command
 	switch operation := command.Operation.(type) {
-	case *custody.Release:
+	case *custody.Release, *custody.ExtendRelease:
 		if q := r.queues[command.Stream.Spacecraft]; q != nil {
 			q.isolation.CutBeforeRelease(command.Stream.Number)
 		}
-		operation.SliceLength, sliced = loop.SliceLength, new(command)
+		if release, isSliced := operation.(*custody.Release); isSliced {
+			release.SliceLength, sliced = loop.SliceLength, new(command)
+		}
 	case *custody.Expire:
 		operation.SliceLength, sliced = loop.SliceLength, new(command)
 	}

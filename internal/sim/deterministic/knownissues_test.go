@@ -33,15 +33,38 @@ func runSlowWriter(lifetime time.Duration) error {
 	if s.advanceTo(getSequencePassStart(0) + sequencePassTime); !writer.hasArrived() {
 		return fmt.Errorf("with a lifetime of %s, the pass did not deliver all %d bytes", lifetime, byteCount)
 	}
+	if s.result.Violation != nil {
+		return s.result.Violation
+	}
 	return nil
 }
 
 func TestUplinkOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) {
 	t.Parallel()
-	if err := runSlowWriter(time.Hour); err != nil {
+	if err := runSlowWriter(8 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// runLateDependent sends a command in an uplink-only pass, and another that depends on it 10 s later. It returns an error unless that arrives in the pass.
+func runLateDependent(dependencyLifetime time.Duration) error {
+	s := startSequenceRun(*firstSeed, "U", sequenceBacklog{}, linkdriver.DefaultStagingLead)
+	s.advanceTo(getSequencePassStart(0) + time.Second)
+	dependency := s.sendCommand(dependencyLifetime, nil)
+	s.scheduler.RunFor(10 * time.Second)
+	dependent := s.sendCommand(time.Hour, dependency)
+	if s.advanceTo(getSequencePassStart(0) + sequencePassTime); !dependent.hasArrived() {
+		return fmt.Errorf("the dependent of a command with a lifetime of %s has not arrived", dependencyLifetime)
+	}
+	return nil
+}
+
+func TestDependentFollowsACommandThatIsUnconfirmedAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	if err := runLateDependent(time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	skiptest.ExpectFailure(t, "core2-1", func() error { return runSlowWriter(8 * time.Second) })
+	skiptest.ExpectFailure(t, "core2-1", func() error { return runLateDependent(8 * time.Second) })
 }
 
 func TestSecondUplinkOnlyPassOfOneOutageContinuesTheFirst(t *testing.T) {
