@@ -353,3 +353,14 @@ func TestDeploymentUpdatesWithConnectionOpen(t *testing.T) {
 	requireText(t, d.runAsOperator(0, "status").stdout.String(), job.SHA256[:12]+"): sat-001")
 	requireText(t, string(readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("sat-001")), "passvpn-spacecraft.service"))), "ExecStart=/usr/local/bin/passvpn-spacecraft --config")
 }
+
+func TestUpdateIsInstalledAfterTheSlotsFailWhileTheSpacecraftRuns(t *testing.T) {
+	f := startCluster(t, nil)
+	f.openPass()
+	f.requireUpdateState(f.startUpdate("sat-001", "--config"), api.JobInstalled, "")
+	storePath := filepath.Join(filepath.Dir(f.manifest.OperatorProfile), "config", "sat-001", "config.slots")
+	requireSuccess(t, os.Rename(storePath, storePath+".moved"))
+	requireSuccess(t, os.WriteFile(storePath, nil, 0o600))
+	f.requireUpdateState(f.startUpdate("sat-001", "--config"), api.JobInstalled, "")
+	f.requireEcho()
+}

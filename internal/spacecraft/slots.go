@@ -40,6 +40,8 @@ type Command struct {
 	// storePath is the directory of the slots. lock is that of the installed executable, and lasts as long as its process.
 	storePath string
 	lock      io.Closer
+	// isStoreWritable is as of the start of the installed executable.
+	isStoreWritable bool
 }
 
 // AddFlags takes the StringVar method of a flag set, and returns the names of the flags that only other steps use.
@@ -120,12 +122,20 @@ func (c *Command) superviseSlots(ctx context.Context, cause update.Cause) error 
 		}
 	}
 	supervisor.Selector = &update.Selector{Store: store, RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: logger}
+	storeContext, abandonStore := context.WithCancel(ctx)
+	defer abandonStore()
 	supervisor.RunSlot = func(ctx, kill context.Context, launch update.Launch, heartbeats chan<- bool) error {
-		launch.Slot, launch.StorePath = supervisor.ResolveConfig(launch.Slot), c.storePath
-		return runChild(ctx, kill, c.buildArguments(launch.Slot, stepRun), launch, heartbeatWriter(heartbeats))
+		launch.Slot, launch.StorePath, launch.IsStoreWritable = supervisor.ResolveConfig(launch.Slot), c.storePath, c.isStoreWritable
+		err := runChild(ctx, kill, c.buildArguments(launch.Slot, stepRun), launch, heartbeatWriter(heartbeats))
+		if c.isStoreWritable && checkStore(store) != nil {
+			abandonStore()
+		}
+		return err
 	}
-	supervisor.Run(ctx, cause, c.describeInstallation())
-	return c.startSwitch(ctx)
+	if supervisor.Run(storeContext, cause, c.describeInstallation()); storeContext.Err() != nil {
+		return c.restartWithStep(ctx, stepStart) // That selects the store again.
+	}
+	return c.restartWithStep(ctx, stepSwitch)
 }
 
 // buildArguments also makes a slot's file executable, which package vfs cannot.
@@ -138,12 +148,12 @@ func (c *Command) buildArguments(slot update.Slot, step string) []string {
 	return []string{path, string(fleet.RoleSpacecraft), "--config", c.ConfigPath, "--update-step", step, "--installed", c.InstalledPath}
 }
 
-// startSwitch does nothing after ctx has ended. It is an execve, so the node keeps its process ID.
-func (c *Command) startSwitch(ctx context.Context) error {
+// restartWithStep does nothing after ctx has ended. It is an execve, so the node keeps its process ID.
+func (c *Command) restartWithStep(ctx context.Context, step string) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	return fmt.Errorf("execute %s: %w", c.InstalledPath, executeProgram(c.buildArguments(update.Slot{}, stepSwitch)))
+	return fmt.Errorf("execute %s: %w", c.InstalledPath, executeProgram(c.buildArguments(update.Slot{}, step)))
 }
 
 func (c *Command) loadConfig(slot update.Slot) (config Config, err error) {

@@ -37,12 +37,23 @@ func openLockedStore(path string) lockedStore {
 	directory, err := vfs.OpenDirectory(path)
 	if store.err = err; err == nil {
 		store.FS = directory
-		store.err = cmp.Or(probeWrite(directory), store.RewriteState())
+		store.err = checkStore(store.Store)
 	}
-	if errors.Is(store.err, syscall.ENOSPC) { // An update reports that, and it can end.
-		store.err = nil
-	}
+	store.err = ignoreFullDisk(store.err)
 	return store
+}
+
+// ignoreFullDisk returns nil for ENOSPC. An update reports that, and it can end.
+func ignoreFullDisk(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+// checkStore returns nil if store can record an update.
+func checkStore(store update.Store) error {
+	return ignoreFullDisk(cmp.Or(probeWrite(store.FS), store.RewriteState()))
 }
 
 // probeWrite creates and removes a file.
@@ -60,7 +71,7 @@ func (s lockedStore) getSerial() int64 {
 	return state.Serial
 }
 
-// selectStore sets storePath and lock.
+// selectStore sets storePath, lock and isStoreWritable.
 func (c *Command) selectStore(logger *slog.Logger) (update.Store, error) {
 	config, configErr := c.loadConfig(update.Slot{})
 	if _, err := os.Stat(c.storePath); configErr != nil && errors.Is(err, fs.ErrNotExist) {
@@ -86,6 +97,6 @@ func (c *Command) selectStore(logger *slog.Logger) (update.Store, error) {
 	if selected.err != nil {
 		logger.Error("no update can be stored", "path", selected.path, "error", selected.err)
 	}
-	c.storePath, c.lock = selected.path, selected.lock
+	c.storePath, c.lock, c.isStoreWritable = selected.path, selected.lock, selected.err == nil
 	return selected.Store, nil
 }

@@ -92,15 +92,20 @@ func (u *updateHost) sendHeartbeats(ctx context.Context) {
 }
 
 // openStore opens the store once. The parent process has its lock.
-func (u *updateHost) openStore() (update.Store, error) {
+// If the store has failed since the parent selected it, this process stops, and the next one answers the request.
+func (u *updateHost) openStore() (_ update.Store, err error) {
 	if u.store.FS == nil {
-		directory, err := vfs.OpenDirectory(u.command.storePath)
-		if err != nil {
-			return u.store, err
+		var directory *vfs.Directory
+		if directory, err = vfs.OpenDirectory(u.command.storePath); err == nil {
+			u.store.FS = directory
 		}
-		u.store.FS = directory
 	}
-	return u.store, nil
+	if u.running.IsStoreWritable && (err != nil || checkStore(u.store) != nil) {
+		u.runtime.Logger.Error("stopping, because the directory of the slots can no longer be written", "path", u.command.storePath)
+		u.stop()
+		return u.store, context.Canceled
+	}
+	return u.store, err
 }
 
 func (u *updateHost) openInstalled() (vfs.Reader, int64, error) {

@@ -55,6 +55,23 @@ func (s *Supervisor) listReplacements(failure error) []Slot {
 	return slices.Concat(slots[index:], slots[:index])
 }
 
+// listRescueSlots prefers the previous executable, which was the last to carry an update. The installed one may be too old for the ground.
+// Rescue mode keeps the first slot that stays up, so the configuration of the last contact comes first: an earlier one may no longer reach the modem.
+func (s *Supervisor) listRescueSlots(failure error) []Slot {
+	slots := s.listSlots()
+	slots = append(slots[1:], slots[0])
+	if s.state.Phase != phaseSettled {
+		return slots
+	}
+	var reachedSlots []Slot
+	for _, slot := range slots {
+		if slot.Executable != s.state.Current.Executable || !errors.Is(failure, errSilence) {
+			reachedSlots = append(reachedSlots, Slot{slot.Executable, s.getLastReachedSlot().Config})
+		}
+	}
+	return removeDuplicates(append(reachedSlots, slots...)...)
+}
+
 // getLastReachedSlot returns the current slot unless another had the last contact.
 func (s *Supervisor) getLastReachedSlot() Slot {
 	if s.record.LastReached == nil {

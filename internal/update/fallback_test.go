@@ -142,3 +142,14 @@ func TestReturnFromUpdateWithoutJobIsReported(t *testing.T) {
 		t.Errorf("the launch is %+v, expected the previous executable with the restarts as its cause", launch)
 	}
 }
+
+func TestRescueModeUsesTheConfigurationOfTheLastContact(t *testing.T) {
+	m := newMachine(t)
+	m.requireOutcome(newSender(t, 1, nil, nil, `{"data_dir":"/data","id":1,"radio":"second"}`), protocol.StatusOK, nil)
+	reached := m.startSupervisor(nil)
+	m.checkErr = errDisk
+	launches := m.superviseFor(time.Minute, map[fleet.Digest]behavior{{}: crashing})
+	if index := slices.IndexFunc(launches, isRescue); index < 0 || launches[index].Slot != reached.Slot {
+		t.Errorf("the launches are %+v, expected %+v as the first in rescue mode", launches, reached.Slot)
+	}
+}

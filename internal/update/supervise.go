@@ -38,6 +38,8 @@ type Launch struct {
 	Rescued *Slot `cbor:"-"`
 	// StorePath is the directory of the store. If it is empty, that is the one beside the configuration.
 	StorePath string `cbor:"-"`
+	// IsStoreWritable says that it was when the parent selected it, and that the parent selects again if the process ends after it has failed.
+	IsStoreWritable bool `cbor:"-"`
 }
 
 // supervision is the content of its file, which only the installed executable reads.
@@ -156,15 +158,13 @@ func (s *Supervisor) reloadState() (isSwitchDue bool) {
 }
 
 // runRescue keeps the spacecraft reachable for a limited time, since the cause of failure may end by itself.
-// It prefers the previous slot, which was the last to carry an update. The installed executable may be too old for the ground.
 func (s *Supervisor) runRescue(ctx context.Context, failure error, duration time.Duration) (isSwitchDue bool) {
 	if duration = min(duration, maxRescueTime); errors.Is(failure, errSilence) {
 		duration = maxRescueTime
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	slots := s.listSlots()
-	for _, slot := range append(slots[1:], slots[0]) {
+	for _, slot := range s.listRescueSlots(failure) {
 		if ctx.Err() != nil {
 			break
 		}
