@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -37,8 +38,10 @@ func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.Str
 			return s.finishTransfer(ctx, t, t.describeForgottenJob(other, receipt))
 		}
 	}
-	if len(others) > 0 && t.getCreationTime() < others[0].lostAt { // The listing includes t, whose own copy lacks that time.
-		message := fmt.Sprintf("this attempt changed nothing, though an earlier one may have: a restore or an override may have lost a later job for the path, "+
+	if isIncomplete, err := s.mayLackLaterJobs(ctx, t); err != nil {
+		return err
+	} else if isIncomplete {
+		message := fmt.Sprintf("this attempt changed nothing, though an earlier one may have: the gateways may no longer have a later job for the path, "+
 			"and the agent's %s directory is newer than the job; a retry fails too, so cancel the job and create it again", protocol.StateDirectory)
 		return s.finishTransfer(ctx, t, Outcome{State: api.JobFailed, Message: message, ResumeOffset: receipt.Offset})
 	}
@@ -46,6 +49,23 @@ func (s *Service) verifyOrder(ctx context.Context, t *Transfer, info custody.Str
 		t.Request.VerifiedStateID = receipt.StateID
 	}
 	return s.resumeTransfer(ctx, t, info, receipt)
+}
+
+// mayLackLaterJobs reports whether a restore, an override or an eviction may have removed the record of a job after t.
+// Records are evicted in the order of their last writes, by age or once they fill the limit, so an older one rules an eviction out.
+func (s *Service) mayLackLaterJobs(ctx context.Context, t *Transfer) (bool, error) {
+	records, err := s.Shards.ListRecords(ctx, recordtable.RecordFilter{RecordScope: t.scope})
+	createdAt, settledBytes, hasOlderRecord := fleet.FromTime(time.UnixMicro(t.Request.Version)), 0, false // Every later job has a higher version.
+	for _, record := range records {
+		if createdAt < record.LostAt {
+			return true, err
+		} else if !record.IsPending {
+			settledBytes += recordtable.RecordOverheadBytes + len(record.Key) + len(record.Value)
+			hasOlderRecord = hasOlderRecord || record.UpdatedAt < createdAt
+		}
+	}
+	// Half of the limit allows for the records that retries have made pending again.
+	return !hasOlderRecord && (settledBytes > limitBytesByKind[kindTransfer]/2 || s.Clock.Now().Sub(createdAt) > custody.Retention), err
 }
 
 // isRecordedInState reports whether the state directory that holds the job held has the versions of whatever t has changed, so that the agent orders the two.

@@ -64,3 +64,23 @@ func TestPushFromBeforeARestoreIsNotReleasedForANewState(t *testing.T) {
 		t.Errorf("the push is %+v with the verified state %d, expected a failure with advice, and no release", push.Outcome, push.Request.VerifiedStateID)
 	}
 }
+
+func TestPushIsNotReleasedForANewStateAfterTheEvictionOfLaterJobs(t *testing.T) {
+	for _, hasEviction := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasEviction), func(t *testing.T) {
+			f := startPayloadFixture(t)
+			push := f.createJob(f.newSmallPush("earlier"))
+			other := f.deliverStream(f.createJob(f.newSmallPush("later")), protocol.StatusRolledBack)
+			for index := 0; hasEviction && index < 40; index++ {
+				other.JobID, other.version, other.Message = fmt.Sprint("other-", index), 0, strings.Repeat("x", limitBytesByKind[kindTransfer]/32)
+				other.ObsoleteStreams = nil
+				requireSuccess(f.saveTransfer(t.Context(), other))
+			}
+			push.createdAt = 0 // The leader's copy can lack it.
+			push = f.endStream(push, custody.StateDelivered, "", protocol.Receipt{Status: protocol.StatusIncomplete, Offset: push.Request.BodyBytes, StateID: 7})
+			if (push.State == api.JobFailed) != hasEviction || (push.Request.VerifiedStateID == 0) != hasEviction {
+				t.Errorf("the push is %+v with the verified state %d, expected a failure after an eviction, and otherwise a release", push.Outcome, push.Request.VerifiedStateID)
+			}
+		})
+	}
+}
