@@ -596,3 +596,29 @@ By a model tester that wrote none of them, and by reading alone. No change hides
 | A new leader fetches the bytes below a direct buffer (698be557) | Sound. A fall of the leader's readable offset ends the subscription, and no status renews it while a gap remains. The buffer is kept, so no byte is dropped |
 | An overdrawn gateway leaves a download to its leader (be54d5d7) | Sound. It takes the existing path of a late segment, and the holder keeps the bytes until their ACK is committed. It costs a saturated gateway CPU time, instead of a stall without a timeout |
 | A repeat reports no rollback that it cannot prove (bc43b404) | Sound, and stricter. The removed test required `rolled_back` from a state older than the job, which was the bug. Its successors cover lost and older states, and the true rollback. The price is `failed` for a repeated directory or image that did roll back; the message says "may" |
+
+## Four flaky tests
+
+**`TestIdleSessionCarriesADownlinkAtOnce`** is unchanged. The suspected cause was right: a burst counts packets, and a stalled sender elicits one acknowledgement in 40 ms.
+The copies of a probe's acknowledgement (f16383b2) fixed that after the review had measured it. All nine cases now pass with 24 seeds.
+
+| The case of 30 ms with bursts, 120 seeds | Above 0.32 s |
+|---|---|
+| Without the copies | 38 |
+| With them | 2, with 1.02 and 1.32 s |
+
+In those two, a second burst starts on the forward path while the sender probes, and drops 30 probes in a row, which take 1.2 s. Only filler packets would shorten that,
+and only on a path whose bursts count packets, so none were added. The test is deterministic, but a change of the transport can draw such a pair of bursts.
+Its own seed passes without the copies, so the new `TestBurstOfLostAcknowledgementsDelaysADownlinkBriefly` places a burst: 0.13 s with them, 0.87 s without.
+
+**`TestPassLinkOpensItsOwnBooking`** timed out once under load, and not in 24 runs on two busy cores. `chromedp.Click` measures an element and clicks in two calls.
+The timeline loads by itself, and moves the reports down by 20 pixels, so a click can miss its link. With the timeline's answers delayed by 0 to 59 ms, 5 of 60 clicks missed.
+`clickElement` now tests the hit and clicks in one task of the page, and 0 of 60 missed. A hidden or covered element still fails, and no assertion changed.
+The event is now synthetic, and the wait has the timeout of the other conditions. This change has had no second reader.
+
+A second reader, who wrote neither, judged the other two:
+
+| Change | Verdict |
+|---|---|
+| `TestReservedHeapIsCollectedWhenFull` keeps making garbage (c53e267a) | Accepted. The threshold is twice the live heap, so the old test could wait for a collection that was not due. The new one passed 20 runs, and fails without the call of `runtime.GC`. It makes 17 times the reserve, not 4, so it would miss a threshold that is wrong by a factor between those |
+| `TestGatewayChangesUnderLoad` has a minute for each step (8511bcee) | Accepted, by reading. Every step and assertion remains, and the timer is reset only after `requireProgress` has passed, so a hang still fails. The nodes do not depend on the replaced context. The total can now reach nine minutes, not three, but it was no promise |

@@ -135,6 +135,7 @@ Fixed:
 
 `TestIdleSessionCarriesADownlinkAtOnce` passes its case of 30 ms with bursts of 30 lost packets only because of its seed. Of 24 seeds, 10 exceed the lag limit of 0.32 s, with 0.42 to 0.90 s.
 With spaced probes and the shared estimator, 8 did, with up to 2.3 s. The likely cause, not confirmed: a burst counts packets, so 30 lost acknowledgements last over half a second.
+That cause was later confirmed and fixed; see "Four flaky tests" in [changed-tests.md](changed-tests.md).
 
 ## Changed tests after fd55ff1
 

@@ -115,9 +115,20 @@ func (b browser) expectNoText(texts ...string) {
 	}
 }
 
+// clickElement waits until the element is the topmost one at its centre, and clicks there in the same task of the page.
+// chromedp.Click measures and clicks in two calls, between which a panel that loads can move the element.
 func (b browser) clickElement(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.Click(chromedp.CSS(selector)))
+	b.waitForCondition(fmt.Sprintf(`(() => {
+		const element = document.querySelector(%q);
+		element?.scrollIntoView({ block: "nearest", inline: "nearest" });
+		const box = element?.getClientRects()[0];
+		const topmost = box && document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2);
+		if (!topmost || !element.contains(topmost) || element.disabled) return false;
+		element.focus();
+		topmost.dispatchEvent(new MouseEvent("click", { bubbles: true, cancelable: true }));
+		return true;
+	})()`, selector))
 }
 
 func (b browser) typeText(text string) {

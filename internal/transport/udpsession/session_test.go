@@ -40,6 +40,21 @@ func TestIdleSessionCarriesADownlinkAtOnce(t *testing.T) {
 	})
 }
 
+// The burst is placed, not drawn, so the result depends on no seed.
+func TestBurstOfLostAcknowledgementsDelaysADownlinkBriefly(t *testing.T) {
+	const rate = 50 * megabit
+	pair := startPair(t, 1, conditions{rate: 1000 * megabit, roundTrip: 30 * ms})
+	pair.sender.startWriting(bulk, rate, 20*ms)
+	pair.RunFor(time.Second)
+	pair.receiver.remainingBurstCount = 30
+	maxLag := 0.0
+	for range 150 {
+		pair.RunFor(10 * ms)
+		maxLag = max(maxLag, float64(pair.sender.writtenBytes[bulk]-pair.receiver.receivedBytes[bulk])/rate)
+	}
+	requireRange(t, "largest lag in seconds", maxLag, 0, 0.2+4*pair.roundTrip.Seconds())
+}
+
 func TestSaturatedSessionFillsAndMeasuresItsPath(t *testing.T) {
 	runOnPaths(t, []conditions{
 		{rate: 0.25 * megabit, roundTrip: 600 * ms},
