@@ -152,6 +152,8 @@ type UploadProgress struct {
 
 // Event is a durable notice to a sender.
 type Event struct {
+	// ID is the same in every listing of the event, and differs from that of any other. A gateway of release 0.4 omits it.
+	ID   string    `json:"id,omitempty"`
 	Time time.Time `json:"time"`
 	// Kind is delivered, truncated, expired, cancelled, failed, unconfirmed, refused, outcome_unknown,
 	// abandoned, delayed, reply_expired, reply_discarded, datagram_expired, restored, events_dropped,

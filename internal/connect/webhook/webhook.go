@@ -12,6 +12,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -57,6 +58,9 @@ func (e Endpoint) isRecipientOf(event api.Event) bool {
 	return event.Customer == e.Customer || event.Kind == "restored"
 }
 
+// getStateName names the cursor and the backlog. It omits the secret, so that they outlast its replacement.
+func (e Endpoint) getStateName() string { return protocol.HashNames(e.Customer, e.URL) }
+
 // Secret is a signing key. Its text form is base64, with or without the prefix whsec_.
 type Secret []byte
 
@@ -73,6 +77,7 @@ func (c Config) Validate() error {
 	if c.StateDirectory == "" || len(c.Endpoints) == 0 {
 		return errors.New("expected a state_directory and at least one of endpoints")
 	}
+	indexByStateName := map[string]int{}
 	for index, endpoint := range c.Endpoints {
 		switch parsed, err := url.Parse(endpoint.URL); {
 		case err != nil || parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !net.ParseIP(parsed.Hostname()).IsLoopback()):
@@ -82,6 +87,10 @@ func (c Config) Validate() error {
 		case endpoint.Customer == "":
 			return fmt.Errorf("endpoints[%d].customer is missing", index)
 		}
+		if firstIndex, isRepeated := indexByStateName[endpoint.getStateName()]; isRepeated {
+			return fmt.Errorf("endpoints[%d] has the customer and url of endpoints[%d], expected each pair once; to change a secret, replace it", index, firstIndex)
+		}
+		indexByStateName[endpoint.getStateName()] = index
 	}
 	return nil
 }
@@ -116,7 +125,7 @@ type eventSender struct {
 }
 
 func (s *eventSender) followEvents(ctx context.Context) error {
-	cursorName := protocol.HashNames(s.Customer, s.URL)
+	cursorName := s.getStateName()
 	cursor, err := s.state.ReadFile(cursorName)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -183,6 +192,15 @@ func (s *eventSender) retryUntilSuccess(ctx context.Context, attempt func() erro
 	}
 }
 
+// getWebhookID returns the event's ID. A body in a backlog of release 0.4 has none, and keeps the hash with which that release posted it.
+func getWebhookID(body []byte) string {
+	var event api.Event
+	if json.Unmarshal(body, &event) != nil || event.ID == "" {
+		return "evt_" + protocol.HashNames(string(body))[:32]
+	}
+	return event.ID
+}
+
 func (s *eventSender) postEvent(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
@@ -190,7 +208,7 @@ func (s *eventSender) postEvent(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	id, timestamp := "evt_"+protocol.HashNames(string(body))[:32], strconv.FormatInt(time.Now().Unix(), 10)
+	id, timestamp := getWebhookID(body), strconv.FormatInt(time.Now().Unix(), 10)
 	signature := hmac.New(sha256.New, s.Secret)
 	fmt.Fprintf(signature, "%s.%s.%s", id, timestamp, body)
 	request.Header = http.Header{

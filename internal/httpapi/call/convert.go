@@ -135,11 +135,11 @@ func (r *Request) ConvertStream(info custody.StreamInfo) api.Stream {
 
 func (r *Request) ConvertEvent(event custody.Event) api.Event {
 	if event.Kind == custody.EventRestored {
-		return api.Event{Time: r.ConvertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
+		return api.Event{ID: buildEventID(&event), Time: r.ConvertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
 	}
 	address := event.PayloadAddress
 	converted := api.Event{
-		Time: r.ConvertTime(event.Time), Kind: string(event.Kind),
+		ID: buildEventID(&event), Time: r.ConvertTime(event.Time), Kind: string(event.Kind),
 		Spacecraft: r.GetSpacecraftName(event.Stream.Spacecraft),
 		Payload:    r.getRecordedPayloadName(event.Stream.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
