@@ -40,3 +40,8 @@ It now deletes them when the pass that carried them ends.
 A recorder altered the label of the only segment of a stream, which was then cancelled. The leader lists only streams whose labels it has read, and the recorder counted the segment as sent, so nothing released it.
 A holder now repeats the streams that the leader has never listed, after 10 s without sending. The leader could not ask for that, because a replayed segment in its place looks valid.
 `TestStreamWhoseLabelTheLeaderNeverReadIsSentAgain` shows it.
+
+## A device without an owner (seed 60000007100, open)
+
+A payload's stream is saved on the ground, and never offered, because its device has no owner. The device's gateway crashed soon after their only handshake, and the device then sent it nothing that needs an answer.
+The model has no periodic handshake, with which WireGuard would recover in about two minutes, so the model may be at fault. That is not confirmed, and the seed is not among the regression seeds.
