@@ -33,7 +33,17 @@ The spacecraft keeps its counter's lineage and index there, which [reveals a cou
 
 The first version took a matching disk and witness as proof. But both stay behind when a gateway moves to another machine or data directory, and [its return to them lost commits](bugs/0.4-disks-1.md).
 Only a peer can know of the process in between. That process had no valid witness, so it needed answers from enough peers to meet every majority.
-So a witness has an ID, and each peer keeps, in its own witness, the ID that the gateway last began. A gateway that hears another ID discards its witness. A peer that has rebooted learns the IDs in its own recovery.
+So a witness has an ID, and each peer keeps, in its own witness, the ID that the gateway last began. A gateway that hears another ID discards its witness.
+
+That [still lost commits](bugs/0.4-witness-1.md), because a peer may not know of the process in between. So the witness now counts only where the peer must know:
+
+- A peer that knows no ID confirms none, and the gateway discards its witness. A peer learns an ID only from the process that began it, or from one whose replicas have all recovered.
+- A gateway that discards its witness also discards the IDs of its peers, which are as old.
+- The peer's log has no change of members that the gateway's lacks. While it was a learner, or no member, a recovery did not need its answer.
+- The group has three voters, so each recovery without a witness has reached both others. With five, the argument would also depend on which of the peers' own witnesses are stale.
+
+Two cases remain, by reading. If two gateways return to their former machines at once, they confirm each other; that is two old disks.
+And if an override has replaced two machines that later both return without a reboot, they continue the former log, as two paused processes would.
 
 | Option | Why not |
 |---|---|
@@ -41,6 +51,7 @@ So a witness has an ID, and each peer keeps, in its own witness, the ID that the
 | Let the witness expire after a minute | A threshold, which also blocks a slow restart |
 | Erase it at an orderly stop | It misses a move after a crash, and blocks a restart for an upgrade |
 | Rely on it only if no answer has a later commit | The peer may have lagged ever since it answered |
+| Never learn an ID that a process has inherited | Safe, but after a reboot a peer would confirm no witness until each other gateway had restarted |
 
 ## Removal
 

@@ -36,7 +36,7 @@ type peer struct {
 	lastBackfillBytes uint64
 	lag               peerLag
 	isRelayed         bool
-	// witnessID is 0 before the first call of recordPeerWitness.
+	// witnessID is 0 until this process has learned it from the peer.
 	witnessID uint64
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int

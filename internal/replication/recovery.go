@@ -190,8 +190,8 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 		}
 	}
 	reply.Nonce, reply.PlacementEpoch, reply.PlacedIDs = request.Query.Nonce, h.placements[request.Group].Epoch, h.listPlacedIDs(request.Group)
-	h.recordPeerWitness(from, request.Query.InheritedWitnessID)
-	reply.AskerWitnessID, reply.InheritedWitnessID = from.witnessID, h.getInheritedWitnessID()
+	h.recordPeerWitness(from, request.Query.InheritedWitnessID, false)
+	reply.AskerWitnessID, reply.InheritedWitnessID, reply.IsWitnessConfirmed = h.findPeerWitnessID(from), h.getInheritedWitnessID(), h.isWitnessConfirmed()
 	reply.Names = h.listNames(slices.Concat(reply.Members.ListAll(), reply.LastVoters, reply.PlacedIDs))
 	sendReply := func() {
 		from.urgent = append(from.urgent, &peerprotocol.Message{Group: request.Group, Answer: reply})
@@ -209,6 +209,7 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 func (g *group) buildAnswer(asker uint64) *peerprotocol.Answer {
 	g.processReady()
 	reply := g.describeStorage()
+	reply.LastChange = findLastChange(g.storage)
 	if reply.HasFullHistory = g.hasFullHistory(); g.node != nil {
 		// A write in progress may yet be counted together with an acknowledgement that the asker has forgotten.
 		reply.Term, reply.Last = g.writtenVote.Term, g.writtenLast
@@ -227,7 +228,7 @@ func (g *group) handleAnswer(from uint64, reply *peerprotocol.Answer) {
 	for _, name := range reply.Names {
 		g.host.addPeer(name)
 	}
-	g.host.recordPeerWitness(g.host.peers[from], reply.InheritedWitnessID)
+	g.host.recordPeerWitness(g.host.peers[from], reply.InheritedWitnessID, reply.IsWitnessConfirmed)
 	if !g.host.admitWitnessID(reply.AskerWitnessID) || !g.admitAnswer(from, reply) || reply.IsLeader && !g.compareWithLeader(reply) {
 		return
 	}

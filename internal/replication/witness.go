@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kovarra-orbital/passvpn/internal/replication/raftlog"
 )
@@ -21,6 +24,9 @@ type Witness interface {
 
 // witnessSlotBytes divides a page, so that a slot is written whole or not at all.
 const witnessSlotBytes = 64
+
+// witnessedVoterCount is the size of the configurations in which a witness counts.
+const witnessedVoterCount = 3
 
 // witnessSlot is a group's part of the Witness. The zero value proves nothing.
 type witnessSlot struct {
@@ -86,20 +92,35 @@ func (g *group) updateWitness() bool {
 // checkWitness runs at start, after damaged entries have been cut from the log.
 func (g *group) checkWitness() {
 	slot, stored := g.witnessed, g.storage
-	hasLast := slot.LastIndex < stored.Base.Index || stored.GetPosition(slot.LastIndex) == raftlog.Position{Term: slot.LastTerm, Index: slot.LastIndex}
+	hasLast := hasEntry(stored, raftlog.Position{Term: slot.LastTerm, Index: slot.LastIndex})
 	if g.host.config.Network != nil && slot.LastIndex > 0 && slot.Identity == stored.Writer^g.host.witnessID && slot.VoteTerm <= stored.Vote.Term && hasLast {
 		// The last process may have forgotten its vote in this term, and so have cast none.
 		g.recovery.isWitnessed, g.recovery.maxTerm = true, stored.Vote.Term
 	}
 }
 
-// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote,
-// and one of release 0.4 does not compare the witness's ID.
+// hasEntry reports whether the log has position, or has been trimmed beyond its index.
+func hasEntry(s *raftlog.Storage, position raftlog.Position) bool {
+	return position.Index < s.Base.Index || s.GetPosition(position.Index) == position
+}
+
+// findLastChange returns Answer.LastChange.
+func findLastChange(s *raftlog.Storage) raftlog.Position {
+	for _, entry := range slices.Backward(s.Log) {
+		if entry.Type == raftpb.EntryConfChange {
+			return entry.Position
+		}
+	}
+	return s.Base
+}
+
+// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote.
+// A peer knows of each other witness only if no recovery could finish without it: if it has been one of three voters ever since the end of this log.
 func (g *group) mayRelyOnWitness(voters []uint64) bool {
 	for _, id := range voters {
-		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || other.AskerWitnessID == 0) {
+		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || !hasEntry(g.storage, other.LastChange)) {
 			return false
 		}
 	}
-	return g.recovery.isWitnessed && g.host.tickCount >= creationDelayTicks
+	return g.recovery.isWitnessed && len(voters) == witnessedVoterCount && g.host.tickCount >= creationDelayTicks
 }

@@ -178,3 +178,60 @@ func TestCounterThatIsRolledBackWithTheDiskStartsANewLineage(t *testing.T) {
 		n.failTest("the lineages are %d, %d and %d, expected one change", lineage, next, n.counter.GetLineage())
 	}
 }
+
+// The lagging peer cannot know the moved gateway's latest witness. The lost leader has the only other copy of the last commits.
+func TestWitnessNeedsAPeerThatKnowsOfEachMove(t *testing.T) {
+	for _, peerFault := range []string{"reboot", "former machine", "demotion"} {
+		t.Run(peerFault, func(t *testing.T) {
+			c := startWitnessedCluster(t, 1)
+			leader, moved, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+			var formerPeerWitness vfs.MemoryFile
+			switch peerFault {
+			case "former machine":
+				c.crashNodes(lagging)
+				formerPeerWitness, lagging.witness = lagging.witness, vfs.MemoryFile{}
+				c.startNodes(lagging)
+				c.requireConvergence()
+			case "demotion":
+				lagging.isIsolated = true
+				c.waitUntil("the demotion", 2*time.Minute, func() bool { return isSealedPair(moved.host.groups[0].storage.Members) })
+			}
+			c.crashNodes(moved)
+			formerDisk, formerWitness := moved.disk.CloneAfterCrash(c.Random), moved.witness
+			moved.witness = vfs.MemoryFile{}
+			c.startNodes(moved)
+			c.RunFor(5 * time.Second)
+			lagging.isIsolated = false
+			c.requireConvergence()
+			if peerFault != "demotion" { // The peer restarts, and hears only the leader.
+				c.crashNodes(lagging)
+				moved.isIsolated, lagging.witness = true, formerPeerWitness
+				c.startNodes(lagging)
+				c.waitUntil("the leader's answer", time.Second, func() bool { return len(lagging.host.groups[0].recovery.answers) > 0 })
+			}
+			moved.isIsolated, lagging.isIsolated = false, true
+			c.commitCommands(0, 3, 1000, false)
+			c.crashNodes(leader, moved)
+			moved.disk, moved.witness, lagging.isIsolated = formerDisk, formerWitness, false
+			c.startNodes(moved)
+			c.requireNoLeader()
+			c.startNodes(leader)
+			c.requireConvergence()
+		})
+	}
+}
+
+func TestRebootedPeerLearnsAnInheritedWitness(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	lost, restarted, rebooted := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.crashNodes(restarted)
+	c.startNodes(restarted)
+	c.requireConvergence()
+	c.crashNodes(rebooted)
+	rebooted.witness = vfs.MemoryFile{}
+	c.startNodes(rebooted)
+	c.requireConvergence()
+	c.crashNodes(lost, restarted)
+	c.startNodes(restarted)
+	c.waitForLeader()
+}

@@ -38,8 +38,12 @@ type Answer struct {
 	LacksCommit    bool             `cbor:",omitempty"`
 	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
 	HasComparedEpoch bool `cbor:",omitempty"`
-	// InheritedWitnessID is as in Query. AskerWitnessID is the asker's latest witness that the sender knows, and 0 from release 0.4.
+	// InheritedWitnessID is as in Query. AskerWitnessID is the asker's latest witness that the sender knows, or 0.
 	InheritedWitnessID, AskerWitnessID uint64 `cbor:",omitempty"`
+	// IsWitnessConfirmed is the result of Host.isWitnessConfirmed.
+	IsWitnessConfirmed bool `cbor:",omitempty"`
+	// LastChange is the log's last change of members, or else its base.
+	LastChange raftlog.Position `cbor:",omitzero"`
 }
 
 // Manifest announces the image of a snapshot.

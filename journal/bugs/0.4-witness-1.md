@@ -1,0 +1,10 @@
+# A peer confirmed a stale witness
+
+Found by a model tester, in the fix of [disks-1](0.4-disks-1.md). Release 0.4 has no witness.
+
+- **Symptom.** A gateway moved to another data directory while a peer was demoted. After the promotion it returned to the former directory, and voted with that lagging peer while the third gateway was silent. Saved streams were lost.
+  On simulated nodes the same happened if the peer had rebooted, or had returned to a former machine itself.
+- **Cause.** A peer that had missed the move kept the former ID, and one that knew no ID repeated the asker's.
+- **Fix.** The witness counts only [where the peer must know of every move](../local-witness.md#a-stale-witness).
+- **Test.** `TestWitnessNeedsAPeerThatKnowsOfEachMove`. `TestRebootedPeerLearnsAnInheritedWitness` shows that it still counts after a peer's reboot.
+- **Cost.** Two fields in recovery's answer, which 0.4 skips. A restarted process waits as in 0.4 in a group of five voters, and after a change of members that it has missed.
