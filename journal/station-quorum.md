@@ -38,7 +38,7 @@ Little could be deleted. `control` replays old logs with its live code, so the e
 
 A wrong guess: the membership alone did not close keeper-2. The replacement gateway had the only logs of two shards and needed an override, but the old profile could not name it. The client now asks the cluster for its address.
 
-[Still open](bugs/0.4-D2.md): a replica that takes the abandoned epoch as its term from a third, empty replica, and is then elected. The two logs would share an epoch, and the check would not separate them.
+A replica could still take the abandoned epoch as its term from a third, empty replica, and then be elected. So the check [now covers terms too](bugs/0.4-D2.md).
 
 ## Limits
 

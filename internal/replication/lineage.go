@@ -20,6 +20,8 @@ type lineageState struct {
 	// admittedEpochs has the epoch of each peer's last admitted answer.
 	admittedEpochs map[uint64]uint64
 	ignoredPeers   map[uint64]ignoredPeer
+	// overriddenAnswers are those from which this process's override chose its epoch, and nil without one.
+	overriddenAnswers map[uint64]*peerprotocol.Answer
 }
 
 type ignoredPeer struct {
@@ -59,12 +61,37 @@ func (g *group) admitAnswer(peer uint64, reply *peerprotocol.Answer) bool {
 			delete(g.recovery.answers, peer)
 			return false
 		}
+	} else if g.mayBeAbandonedTerm(reply) {
+		g.ignorePeer(peer, false)
+		delete(g.recovery.answers, peer)
+		return false
 	}
 	if delete(lineage.ignoredPeers, peer); lineage.admittedEpochs == nil {
 		lineage.admittedEpochs = map[uint64]uint64{}
 	}
 	lineage.admittedEpochs[peer] = getEpoch(reply.Term)
 	return true
+}
+
+// mayBeAbandonedTerm reports whether the sender of reply has a new epoch in its term only, and may have taken that from an abandoned log.
+// This replica must not be elected in it, since the two logs could then not be told apart.
+func (g *group) mayBeAbandonedTerm(reply *peerprotocol.Answer) bool {
+	isUnrelated := reply.IsTermUnrelated || getEpoch(reply.ComparedCommit.Term) != getEpoch(g.getCommitPosition().Term)
+	return isUnrelated && g.needsLineageCheck(reply.Term) && getEpoch(reply.Term) > getEpoch(g.storage.Vote.Term)
+}
+
+// isTermRelated reports whether term is known to continue from commitEpoch of asker: this replica has committed in that epoch,
+// and so has made the same check, or this process has chosen term in an override that saw that epoch or the log of asker.
+func (g *group) isTermRelated(term, asker, commitEpoch uint64) bool {
+	if getEpoch(g.getCommitPosition().Term) == commitEpoch {
+		return true
+	}
+	answers := g.recovery.lineage.overriddenAnswers
+	if answers == nil || getEpoch(term) != getEpoch(g.recovery.maxTerm) {
+		return false
+	}
+	seen := answers[asker]
+	return hasEpoch(g.storage, commitEpoch) || seen != nil && seen.Last.Index > 0
 }
 
 func (g *group) ignorePeer(peer uint64, isDiverged bool) {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -204,10 +202,36 @@ func TestEmptyReplicaPassesOnNoAbandonedEpoch(t *testing.T) {
 	c.waitUntil("the recovery", convergenceTimeout, func() bool { return emptied.host.groups[0].node != nil })
 	abandoned.isIsolated = true
 	c.RunFor(20 * time.Second)
-	skiptest.ExpectFailure(t, "D2", func() error {
-		if epoch := c.fences[0].Epoch; epoch != expectedEpoch {
-			return fmt.Errorf("the group continues in epoch %d without an override, expected %d; the abandoned log has %d", epoch, expectedEpoch, abandonedEpoch)
+	if epoch := c.fences[0].Epoch; epoch != expectedEpoch {
+		c.failTest("the group continues in epoch %d without an override, expected %d; the abandoned log has %d", epoch, expectedEpoch, abandonedEpoch)
+	}
+	c.commitCommands(0, 3, 1000, false)
+
+	c.crashNodes(emptied, abandoned)
+	emptied.disk, abandoned.disk, abandoned.isIsolated, c.divergedNode = vfs.NewMemory(), vfs.NewMemory(), false, nil
+	c.startNodes(emptied, abandoned)
+	c.requireConvergence()
+}
+
+// Only the restarted replica is overridden. The running one has the later log, and must be elected in the new epoch.
+func TestRunningVoterAdoptsTheEpochOfASecondOverride(t *testing.T) {
+	for _, isDiskEmpty := range []bool{false, true} {
+		c := startCluster(t, 1, 1)
+		c.requireConvergence()
+		running, restarted, lost := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.overrideFrom(running, restarted, c.histories[0], 1<<27)
+		c.startNodes(lost)
+		c.requireConvergence()
+		restarted.isIsolated = true
+		c.commitCommands(0, 3, 1000, false)
+		if c.crashNodes(restarted, lost); isDiskEmpty {
+			restarted.disk = vfs.NewMemory()
 		}
-		return nil
-	})
+		restarted.isIsolated = false
+		c.startNodes(restarted)
+		c.requireNoLeader()
+		restarted.host.OverrideRecovery(1<<27 + 100)
+		c.waitForLeader()
+		c.commitCommands(0, 3, 1000, false)
+	}
 }

@@ -182,6 +182,7 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 		commit := request.Query.Commit
 		reply = g.buildAnswer(from.id)
 		reply.ComparedCommit, reply.LacksCommit, reply.HasComparedEpoch = commit, reply.IsLeader && lacksCommit(g.storage, commit), hasEpoch(g.storage, getEpoch(commit.Term))
+		reply.IsTermUnrelated = !g.isTermRelated(reply.Term, from.id, getEpoch(commit.Term))
 		if request.Query.IsLeaving {
 			g.observeLeavingMember(from.id)
 		}
@@ -350,6 +351,7 @@ func (g *group) tryFinishRecovery() {
 	next := g.storage.Vote
 	if state.isOverridden {
 		state.maxTerm = max(getEpoch(max(state.maxTerm, next.Term))+1, state.minEpoch) << epochShift
+		state.lineage.overriddenAnswers = maps.Clone(state.answers)
 	}
 	if term := max(state.maxTerm, bootstrapPosition.Term); next.Term < term {
 		next = raftlog.Vote{Term: term}

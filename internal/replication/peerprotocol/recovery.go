@@ -38,6 +38,8 @@ type Answer struct {
 	LacksCommit    bool             `cbor:",omitempty"`
 	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
 	HasComparedEpoch bool `cbor:",omitempty"`
+	// IsTermUnrelated negates group.isTermRelated for Term and ComparedCommit, so that it is false from release 0.4.
+	IsTermUnrelated bool `cbor:",omitempty"`
 	// InheritedWitnessID is as in Query. AskerWitnessID is the asker's latest witness that the sender knows, or 0.
 	InheritedWitnessID, AskerWitnessID uint64 `cbor:",omitempty"`
 	// IsWitnessConfirmed is the result of Host.isWitnessConfirmed.
