@@ -132,7 +132,8 @@ func TestStaleGatewayGivesNoFinalErrorOrWrongValue(t *testing.T) {
 			c.expectError(503, test.line, test.body)
 			c.cluster.FreezeView(false)
 			received := c.sendRequest(test.line, test.body)
-			if received.status == 503 { // The gateway has caught up during the request.
+			// A credential is looked up after the barrier. Any other record is missed by the request during which the gateway catches up.
+			if received.status == 503 && len(test.change.Add.Grants)+len(test.change.Add.Payloads) > 0 {
 				received = c.sendRequest(test.line, test.body)
 			}
 			if received.status != test.expectedStatus {
