@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -418,6 +420,21 @@ func TestPresentAnswerPrecedesAnEarlierOne(t *testing.T) {
 		if g.runFor(time.Minute); g.countCopies(digest) != 2 {
 			t.Errorf("the file has %d streams, expected 2", g.countCopies(digest))
 		}
+	})
+}
+
+func TestFileThatIsLostAfterAnEarlierAnswerStays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		g.writeFile("outbox/small", "", 1)
+		g.runGapAndPass(isNeverLost)
+		g.runGapAndPass(func(*simulatedStream) bool { return true })
+		skiptest.ExpectFailure(t, "outbox2-4", func() error {
+			if g.runFor(time.Minute); !g.isInOutbox("outbox/small") {
+				return errors.New("outbox/small is removed, although the ground has lost it")
+			}
+			return nil
+		})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // testTransfer is what an agent keeps of a file with parts.
@@ -151,6 +152,37 @@ func TestUnnamedPartsCountUntilTheyMayBeLost(t *testing.T) {
 	beforeRestore.Generation = "01"
 	transfer.unnamed[2] = beforeRestore
 	f.requireState(transfer, false, 1, 2)
+}
+
+func TestUnnamedPartThatHasLeftTheInboxIsMissing(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.setBucket(fleet.Bucket{})
+	for index := range 3 {
+		f.sendUnnamedPart(transfer, index, false)
+	}
+	f.streams[0].info.State = custody.StateExpired // The agent's clock has stood still since.
+	skiptest.ExpectFailure(t, "outbox2-2", func() error {
+		if state, _ := f.queryTransfer(transfer); state.IsSaved {
+			return errors.New("the state has IsSaved, expected the missing part 0")
+		}
+		return nil
+	})
+}
+
+func TestUnnamedPartsInTheInboxAreRenewed(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.setBucket(fleet.Bucket{})
+	f.sendUnnamedPart(transfer, 0, false)
+	f.streams[0].info.Deadline = f.Now().Add(fleet.InboxRetention)
+	f.update(func() { f.now = f.now.Add(6 * 24 * time.Hour) })
+	f.sendUnnamedPart(transfer, 1, false)
+	f.sendUnnamedPart(transfer, 2, false)
+	skiptest.ExpectFailure(t, "outbox2-3", func() error {
+		if state, renewed := f.queryTransfer(transfer); state.IsSaved && !slices.Contains(renewed, f.streams[0].info.ID.Number) {
+			return fmt.Errorf("the state has IsSaved and the renewed streams are %v, expected that of part 0", renewed)
+		}
+		return nil
+	})
 }
 
 func TestUnnamedPartsInABucketAreSavedOnlyAsAnObject(t *testing.T) {

@@ -66,9 +66,10 @@ type Answer struct {
 
 // Table has a spacecraft's receipts, in memory. Losing one only repeats a stream. The zero value is empty, and it is safe for concurrent use.
 type Table struct {
-	mutex      sync.Mutex
-	isComplete bool
-	payloads   map[netip.Addr]*payloadTable
+	mutex       sync.Mutex
+	isComplete  bool
+	groundEpoch uint64
+	payloads    map[netip.Addr]*payloadTable
 }
 
 type payloadTable struct {
@@ -83,6 +84,23 @@ func (t *Table) MarkComplete() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isComplete = true
+}
+
+// SetGroundEpoch takes the custody.PeerBoot.GroundEpoch of each session. A change makes the confirmed streams unknown, because the ground may have lost them.
+func (t *Table) SetGroundEpoch(groundEpoch uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if groundEpoch == t.groundEpoch {
+		return
+	}
+	t.groundEpoch = groundEpoch
+	for _, table := range t.payloads {
+		for key, final := range table.finalReceipts {
+			if final.State == StateConfirmed {
+				table.finalReceipts[key] = Receipt{} // The entry stays, so that SetFinal cannot repeat the old answer.
+			}
+		}
+	}
 }
 
 func (t *Table) ensurePayload(payload netip.Addr) *payloadTable {

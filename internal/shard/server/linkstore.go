@@ -68,6 +68,7 @@ func (s *linkStore) reportUnknown(number uint64) {
 func (s *linkStore) StartSession(peer custody.PeerBoot) {
 	s.FlushBuffers()         // The reports of a new boot must be compared with all bytes of the previous one.
 	clear(s.requestedLimits) // A release that is still being committed may predate this boot.
+	s.host.Receipts.SetGroundEpoch(peer.GroundEpoch)
 	s.peer, s.unknown = s.side.identifyBoot(peer), leader.RecentSet{Capacity: maxUnknownCount}
 }
 

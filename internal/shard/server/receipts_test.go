@@ -42,6 +42,14 @@ func TestDetachedInboxStreamGetsTheGroundsAnswerAsItsReceipt(t *testing.T) {
 		if actual := receipts[0]; !isComplete || actual.State != test.expectedState || string(actual.InboxAnswer) != test.answer || stream.In.Stop != test.expectedStop {
 			t.Errorf("%s: the receipt is %+v and In.Stop is %d, expected %+v", name, actual, stream.In.Stop, test)
 		}
+		for groundEpoch, isKept := range []bool{true, test.expectedState != receipt.StateConfirmed} { // The second session follows a restore.
+			q.store.StartSession(custody.PeerBoot{GroundEpoch: uint64(groundEpoch)})
+			q.inbox.UpdateReceipt(stream.ID.Number, stream)
+			receipts, _ = l.Receipts.ListReceipts(payload.Addr(), []receipt.Key{inboxkeeper.BuildReceiptKey(stream)})
+			if actual := receipts[0]; isKept && actual.State != test.expectedState || !isKept && (actual.State != receipt.StateUnknown || actual.InboxAnswer != nil) {
+				t.Errorf("%s: the receipt is %+v with GroundEpoch %d, expected isKept %t", name, actual, groundEpoch, isKept)
+			}
+		}
 	}
 }
 
