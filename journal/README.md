@@ -181,6 +181,7 @@ These decisions shape everything else.
 | [Jobs](jobs.md) | The request has the deadline and dependency; one record has a change of all targets | An interrupted push to 300 spacecraft: 96 lost targets to 0 |
 | [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | Gateways: 5.3 s/GB into a bucket, against 9.0 to the replicas alone |
 | [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent 10 MB behind 52,000 files, at 100 Mbit/s: 1.2 s |
+| [When the agent may delete a file](transfer-queries.md) | It asks the ground for the whole file first | |
 | [Outbox](outbox.md) | Detect writers by a read lease, and send batches and parts | 5,000 small files: 8 Mbit/s to 86 % of 50 |
 | [Fleet commands](fleet-commands.md) | A durable receipt precedes the start of a program; a log's prefix is verified by its digest | A command and its output on 300 payloads: 1.3 to 1.5 s |
 | [Pulls](pulls.md) | One reply, in self-contained frames, with a status for each file | Five bugs closed, for 0.1 to 2.4 % more reply bytes |
@@ -193,6 +194,8 @@ These decisions shape everything else.
 | [The spacecraft's supervisor](spacecraft-supervisor.md) | It always runs, and tells damage from an installation | |
 | [Spacecraft updates](spacecraft-updates.md) | A job to a built-in payload, and a read-only trial under the installed executable | One changed statement: 38 kB of uplink, and a pause of 1.0 s |
 | [OIDC](oidc.md) | A sign-in is one command of the control group, and an address is reused only within its account | 10,000 CI sign-ins, 30 at a time, leave 31 devices |
+| [Access checks on a stale gateway](access-checks.md) | The leader checks a credential where bytes are saved or released | |
+| [The end of a device's access](access-loss.md) | One rule for each way to lose access, and each kind of traffic | |
 | [Grants](grants.md) | One function, endpoints that deny by default, and a check again at the leader and on board | No check for a TCP segment |
 | [Revocation](revocation.md) | The leader checks each call's credential, and cancels a revoked device's streams | Its first version raised command delay from 0.3 to 0.77 s |
 | [Traffic after an override](traffic-after-override.md) | Pending traffic fails in doubt, as after a restore | Simulated overrides with a violation: 19 of 100, then 0 of 1,500 |
