@@ -134,3 +134,8 @@ It sent and received 163 MB/s, and wrote 69 MB/s. The job is within 4 % of its a
 - **CPU for each packet and wake-up.** Ciphers and system calls are about 40 % of a bulk byte's cost ([saturated downloads](saturated-downloads.md)), and a small write costs 65 to 85 µs against 8. No single function dominates.
 - **Threads wait for cores while a quarter of the machine is idle:** 2.0 s in each second, beside 2.3 idle cores. A gateway counts that wait as load, so it throttles early. Bursts at the write ticks are the guess; it was not traced.
 - **The emulation and the machines' tunnels take 1.9 of 8 cores.** Even without them, six gateways with one down would need 6.8 cores each at this cost.
+
+## Six gateways, after the fixes of event readers and retries
+
+**Question.** Every run above had readers of events whose cost grew with the number of shards, and appends that were proposed again while they waited.
+Without those, do six gateways still collapse under ten fleets, and where does their time go? One machine cannot offer that load, so the run takes 6 + 26 machines of 8 cores.
