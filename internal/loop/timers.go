@@ -1,9 +1,6 @@
 package loop
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // nearDelay separates the few timers that fire all the time from the thousands of timeouts, through which they would otherwise be sifted.
 const nearDelay = 200 * time.Millisecond
@@ -20,7 +17,6 @@ type queuedTimer struct {
 	queue    *timerQueue
 	callback func()
 	deadline time.Duration
-	sequence uint64
 	// heap is nil while the timer is stopped.
 	heap  *timerHeap
 	index int
@@ -33,10 +29,10 @@ func (q *timerQueue) newTimer(callback func()) *queuedTimer {
 // peekFirst returns nil if no timer is armed.
 func (q *timerQueue) peekFirst() *queuedTimer {
 	switch {
-	case len(q.far) > 0 && (len(q.near) == 0 || q.far[0].isBefore(q.near[0])):
-		return q.far[0]
+	case len(q.far) > 0 && (len(q.near) == 0 || q.far[0].isBefore(&q.near[0])):
+		return q.far[0].timer
 	case len(q.near) > 0:
-		return q.near[0]
+		return q.near[0].timer
 	default:
 		return nil
 	}
@@ -52,33 +48,52 @@ func (q *timerQueue) popDue(limit time.Duration) *queuedTimer {
 	return timer
 }
 
-// timerHeap implements heap.Interface.
-type timerHeap []*queuedTimer
+// heapArity halves the depth of a binary heap. An entry's children are adjacent, so they share cache lines.
+const heapArity = 4
 
-func (h *timerHeap) Len() int           { return len(*h) }
-func (h *timerHeap) Less(i, j int) bool { return (*h)[i].isBefore((*h)[j]) }
+// timerHeap holds each timer's order beside it, so that sifting reads no timer: those of idle streams are in no cache.
+type timerHeap []heapEntry
 
-func (h *timerHeap) Swap(i, j int) {
-	timers := *h
-	timers[i], timers[j] = timers[j], timers[i]
-	timers[i].index, timers[j].index = i, j
+type heapEntry struct {
+	deadline time.Duration
+	sequence uint64
+	timer    *queuedTimer
 }
 
-func (h *timerHeap) Push(value any) {
-	timer := value.(*queuedTimer)
-	timer.heap, timer.index = h, len(*h)
-	*h = append(*h, timer)
+func (e *heapEntry) isBefore(other *heapEntry) bool {
+	return e.deadline < other.deadline || e.deadline == other.deadline && e.sequence < other.sequence
 }
 
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	timer := (*h)[last]
-	(*h)[last], *h, timer.heap = nil, (*h)[:last], nil
-	return timer
+// siftEntry replaces the entry at index, and restores the order.
+func (h timerHeap) siftEntry(index int, entry heapEntry) {
+	for parent := (index - 1) / heapArity; index > 0 && entry.isBefore(&h[parent]); parent = (index - 1) / heapArity {
+		h.setEntry(index, h[parent])
+		index = parent
+	}
+	for firstChild := heapArity*index + 1; firstChild < len(h); firstChild = heapArity*index + 1 {
+		earliest := firstChild
+		for child := firstChild + 1; child < min(firstChild+heapArity, len(h)); child++ {
+			if h[child].isBefore(&h[earliest]) {
+				earliest = child
+			}
+		}
+		if !h[earliest].isBefore(&entry) {
+			break
+		}
+		h.setEntry(index, h[earliest])
+		index = earliest
+	}
+	h.setEntry(index, entry)
 }
 
-func (t *queuedTimer) isBefore(other *queuedTimer) bool {
-	return t.deadline < other.deadline || t.deadline == other.deadline && t.sequence < other.sequence
+func (h timerHeap) setEntry(index int, entry heapEntry) { h[index], entry.timer.index = entry, index }
+
+func (h *timerHeap) removeEntry(index int) {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	if (*h)[lastIndex], *h = (heapEntry{}), (*h)[:lastIndex]; index < lastIndex {
+		h.siftEntry(index, last)
+	}
 }
 
 // maxDelay keeps deadlines from overflowing.
@@ -91,20 +106,18 @@ func (t *queuedTimer) Reset(delay time.Duration) {
 	}
 	if t.heap != target {
 		t.Stop()
+		t.heap, t.index = target, len(*target)
+		*target = append(*target, heapEntry{})
 	}
 	t.deadline = t.queue.now() + min(max(delay, 0), maxDelay)
-	t.sequence = t.queue.nextSequence
+	target.siftEntry(t.index, heapEntry{t.deadline, t.queue.nextSequence, t})
 	t.queue.nextSequence++
-	if t.IsArmed() {
-		heap.Fix(target, t.index)
-	} else {
-		heap.Push(target, t)
-	}
 }
 
 func (t *queuedTimer) Stop() {
 	if t.IsArmed() {
-		heap.Remove(t.heap, t.index)
+		t.heap.removeEntry(t.index)
+		t.heap = nil
 	}
 }
 

@@ -56,3 +56,17 @@ func BenchmarkImmediateTimer(b *testing.B) {
 		timer.Reset(0)
 	}
 }
+
+// BenchmarkPeriodicTimers fires and rearms the timers of 100,000 streams, whose objects are scattered over the heap.
+func BenchmarkPeriodicTimers(b *testing.B) {
+	var now time.Duration
+	queue := timerQueue{now: func() time.Duration { return now }}
+	for range 100_000 {
+		queue.newTimer(nil).Reset(time.Second + rand.N(time.Second))
+	}
+	for b.Loop() {
+		timer := queue.popDue(maxDelay)
+		now = timer.deadline
+		timer.Reset(time.Second + rand.N(time.Second))
+	}
+}
