@@ -123,7 +123,7 @@ func (g *Gateway) finishClaim(device *ownedDevice, owner *custody.DeviceOwner) {
 
 // hasNewPath reports whether the device's latest message differs from its committed endpoint.
 func (g *Gateway) hasNewPath(device *ownedDevice) bool {
-	c, changeCount := &device.claim, g.tunnel.CountPathChanges()
+	c, changeCount := &device.claim, g.tunnel.CountPathChanges(device.address)
 	if c.isPathCurrent && c.pathChangeCount == changeCount {
 		return false
 	}

@@ -39,7 +39,7 @@ type GatewayConfig struct {
 type Tunnel interface {
 	Device
 	GetEndpoint(address netip.Addr) netip.AddrPort
-	CountPathChanges() uint64
+	CountPathChanges(address netip.Addr) uint64
 	HasActiveSession(address netip.Addr, maxSilence time.Duration) bool
 	AwaitsConfirmation(address netip.Addr) bool
 	HasUnverifiedPeers() bool

@@ -7,7 +7,10 @@
 // A prefetch reads no value. It may name nil, or memory that another goroutine modifies.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // LoadObject prefetches all of *object.
 func LoadObject[T any](object *T) {
@@ -26,4 +29,16 @@ func LoadSlice[T any](items []T) {
 // LoadSpareCapacity prefetches the memory to which an append of count elements to items would write.
 func LoadSpareCapacity[T any](items []T, count int) {
 	LoadSlice(items[len(items):min(len(items)+count, cap(items))])
+}
+
+// LoadFields prefetches the fields of one struct from first through last.
+func LoadFields[First, Last any](first *First, last *Last) {
+	loadLines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))+unsafe.Sizeof(*last)-uintptr(unsafe.Pointer(first)))
+}
+
+// LoadPointee prefetches the first byteCount bytes of the object to which the dynamic value of pointer points.
+func LoadPointee(pointer any, byteCount uintptr) {
+	if value := reflect.ValueOf(pointer); value.Kind() == reflect.Pointer {
+		loadLines(value.UnsafePointer(), byteCount)
+	}
 }

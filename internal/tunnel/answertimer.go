@@ -28,29 +28,31 @@ const (
 // answerTimer detects TCP segments that go unanswered, which WireGuard's own timer
 // does only after 15 s. It is safe for concurrent use, and inactive while onTimeout is nil.
 type answerTimer struct {
-	timeout   time.Duration
-	onTimeout func()
+	timeout time.Duration
 	// onLateAnswer, if set, is called at the first answer after a timeout. It reports whether the answer came without a new session.
 	onLateAnswer func() (isSpurious bool)
 	// sendProbe, if set, sends a packet that the other side answers even while it withholds ACKs.
 	sendProbe func(source tcpip.Address)
 
-	mutex sync.Mutex
-	// deadline is zero while no answer is outstanding.
-	deadline time.Time
 	// startedAt and source are those of the first unanswered segment.
-	startedAt    time.Time
-	source       tcpip.Address
-	timeoutCount int
+	startedAt time.Time
+	source    tcpip.Address
 	// spuriousAt is the time of the latest answer that showed a timeout to be only a delay.
 	spuriousAt time.Time
-	// probedSince is the start of the first ProbeGateway since the last answer.
-	probedSince time.Time
-	answerCount uint64
 	// silentSince is when CheckSilentPath first saw silentAnswerCount.
 	silentSince       time.Time
 	silentAnswerCount uint64
 	isScheduled       bool
+
+	// Each packet uses the remaining fields. mutex guards all but the functions and timeout.
+	mutex     sync.Mutex
+	onTimeout func()
+	// deadline is zero while no answer is outstanding.
+	deadline     time.Time
+	timeoutCount int
+	// probedSince is the start of the first ProbeGateway since the last answer.
+	probedSince time.Time
+	answerCount uint64
 }
 
 // getSegment returns the TCP segment in a packet, or nil.
@@ -70,12 +72,13 @@ func (t *answerTimer) recordSentPackets(packets [][]byte) {
 	if t.onTimeout == nil {
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.deadline.IsZero() {
+	index := slices.IndexFunc(packets, requiresAnswer)
+	if index < 0 {
 		return
 	}
-	if index := slices.IndexFunc(packets, requiresAnswer); index >= 0 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.deadline.IsZero() {
 		t.startTimer(header.IPv4(packets[index]).SourceAddress())
 	}
 }

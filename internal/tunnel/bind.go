@@ -101,14 +101,14 @@ type udpPath struct {
 // datagramDecoder appends the IP packets of a datagram, which the kernel may have joined from several of segmentSize bytes.
 type datagramDecoder func(packets [][]byte, now time.Time, datagram []byte, segmentSize int, source udpPath) [][]byte
 
-// readDatagrams delivers the packets from socket until the port is closed.
-func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPackets datagramDecoder) {
+// readDatagrams delivers the packets from socket until the port is closed. prepare, unless nil, precedes the decoding of up to prefetchCount datagrams.
+func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPackets datagramDecoder, prepare func([]ipv4.Message)) {
 	var isBacklogged bool
 	var datagrams []ipv4.Message
 	var packets [][]byte
 	for count := 0; !p.isClosed(); {
 		// The batch grows only when it is filled, so an idle socket has few buffers.
-		if count == len(datagrams) && count < maxReadCount {
+		for isFilled := count == len(datagrams); isFilled && len(datagrams) < min(max(2*count, 1), maxReadCount); {
 			datagrams = append(datagrams, ipv4.Message{Buffers: [][]byte{make([]byte, bufferBytes)}, OOB: make([]byte, controlBytes)})
 		}
 		var err error
@@ -120,7 +120,11 @@ func (p *port) readDatagrams(socket DatagramSocket, bufferBytes int, appendPacke
 			isBacklogged = isFull
 			p.backlogs.setStart(socket, isFull, now)
 		}
-		for _, datagram := range datagrams[:count] {
+		for index := range count {
+			if index%prefetchCount == 0 && prepare != nil {
+				prepare(datagrams[index:min(index+prefetchCount, count)])
+			}
+			datagram := &datagrams[index]
 			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
 			segmentSize, local := decodeControl(datagram.OOB[:datagram.NN], bufferBytes)
 			packets = appendPackets(packets, now, datagram.Buffers[0][:datagram.N], segmentSize, udpPath{remote, local})

@@ -29,7 +29,7 @@ func TestBacklogAgeGrowsUntilTheSocketIsEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, start := newPort(), time.Now()
 		socket := &backloggedSocket{isFull: func() bool { return time.Since(start) < 2*time.Second }}
-		go p.readDatagrams(socket, MTU, func(packets [][]byte, _ time.Time, _ []byte, _ int, _ udpPath) [][]byte { return packets })
+		go p.readDatagrams(socket, MTU, func(packets [][]byte, _ time.Time, _ []byte, _ int, _ udpPath) [][]byte { return packets }, nil)
 		time.Sleep(time.Second)
 		first := p.GetBacklogAge()
 		time.Sleep(2 * time.Second)

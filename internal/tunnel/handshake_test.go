@@ -129,8 +129,10 @@ func TestUnconfirmedInitiationDoesNotRedirectASession(t *testing.T) {
 func TestUnconfirmedSessionIsErased(t *testing.T) {
 	r := startHandshakeRelay(t)
 	index := readWord(r.fetchResponse(t, r.clientSide, r.serverSide), 1)
-	r.serverSide.next.createdAt = time.Now().Add(-keyErasureTime)
-	r.serverSide.erasureTimer.Reset(0)
+	r.serverSide.mutex.Lock()
+	r.serverSide.keyedAt = r.serverSide.keyedAt.Add(-keyErasureTime)
+	r.serverSide.scheduleTick(time.Now(), 0)
+	r.serverSide.mutex.Unlock()
 	waitUntil(t, "the session's index is released", func() bool { return r.serverSide.local.findPeer(index) == nil })
 }
 

@@ -32,34 +32,39 @@ var sealBuffers = sync.Pool{New: func() any { return new(sealBuffer) }}
 
 // peer holds the sessions and timers (WireGuard paper, section 6) for one remote key.
 type peer struct {
-	local *wireGuard
-	key   fleet.Key
-	id    fleet.DeviceID
-	// address is the only source that the peer may use. If it is zero, any is allowed.
-	address netip.Addr
+	key     fleet.Key
+	id      fleet.DeviceID
 	cookies device.CookieGenerator
 	// initiations limits the authentic initiations, and responses the unverified responses under load.
 	initiations, responses *rate.Limiter
-	answers                answerTimer
+	// tick belongs to local.ticks.
+	tick queuedTick
 
-	// mutex is taken before that of local.
-	mutex     sync.Mutex
-	isRemoved bool
-	endpoint  udpPath
-	indexes   []uint32
-	// sentInitiations has one initiation for each local identity, because the peer may know either.
-	sentInitiations []*initiation
-	lastTimestamp   []byte
+	// A transport message uses the fields from answers.mutex through tickDeadline, which prefetchPeers loads.
+	answers answerTimer
+	local   *wireGuard
+	// address is the only source that the peer may use. If it is zero, any is allowed.
+	address netip.Addr
+
+	// mutex guards the following fields. It is taken before those of local.
+	mutex    sync.Mutex
+	endpoint udpPath
 	// next is a session that the peer initiated and has not yet used.
 	previous, current, next *session
 	// isUsingPrevious is set while a device's latest message used previous. It may lack current, as after crossed handshakes.
-	isUsingPrevious        bool
-	pending                [][]byte
-	receivedAt, retryUntil time.Time
-	// Each time is zero while nothing is outstanding.
-	initiatedAt, unansweredSince, unacknowledgedSince time.Time
-	tickDeadline                                      time.Time
-	tickTimer, erasureTimer                           *time.Timer
+	isUsingPrevious, isRemoved bool
+	receivedAt                 time.Time
+	// These times, initiatedAt and keyedAt are zero while nothing is outstanding.
+	unansweredSince, unacknowledgedSince time.Time
+	tickDeadline                         time.Time
+
+	initiatedAt, keyedAt time.Time
+	retryUntil           time.Time
+	indexes              []uint32
+	// sentInitiations has one initiation for each local identity, because the peer may know either.
+	sentInitiations []*initiation
+	lastTimestamp   []byte
+	pending         [][]byte
 }
 
 func (s *wireGuard) newPeer(key fleet.Key, address netip.Addr) *peer {
@@ -84,7 +89,7 @@ func (p *peer) freeUnusedIndexes() {
 	p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool {
 		isUnused := p.findSession(index) == nil && p.findInitiation(index) == nil
 		if isUnused {
-			delete(p.local.peersByIndex, index)
+			p.local.peersByIndex.Delete(index)
 		}
 		return isUnused
 	})
@@ -95,10 +100,11 @@ func (p *peer) allocateIndex() uint32 {
 	p.local.mutex.Lock()
 	defer p.local.mutex.Unlock()
 	index := rand.Uint32()
-	for p.local.peersByIndex[index] != nil || !p.mayUseIndex(index) {
+	for p.local.peersByIndex.Get(index) != nil || !p.mayUseIndex(index) {
 		index = rand.Uint32()
 	}
-	p.local.peersByIndex[index], p.indexes = p, append(p.indexes, index)
+	p.local.peersByIndex.Set(index, p)
+	p.indexes = append(p.indexes, index)
 	return index
 }
 
@@ -113,6 +119,7 @@ func (p *peer) remove() {
 	p.isRemoved = true
 	p.eraseSessions()
 	p.dropPending()
+	p.local.ticks.cancelTick(p)
 }
 
 func (p *peer) dropPending() {
@@ -123,7 +130,7 @@ func (p *peer) dropPending() {
 func (p *peer) setEndpoint(endpoint udpPath) {
 	if endpoint != p.endpoint {
 		p.endpoint = endpoint
-		p.local.pathChangeCount.Add(1)
+		p.local.getPathChangeCount(p.address).Add(1)
 	}
 }
 

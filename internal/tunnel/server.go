@@ -3,10 +3,8 @@ package tunnel
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"golang.zx2c4.com/wireguard/ratelimiter"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 )
 
 const (
@@ -85,13 +84,13 @@ type Server struct {
 	connectMutex sync.Mutex
 	// peerMutex is taken before any peer's mutex.
 	peerMutex          sync.RWMutex
-	peers              map[netip.Addr]*peer
+	peers              idmap.Map[uint32, peer] // by ToAddressKey
 	hasUnverifiedPeers atomic.Bool
 }
 
 // NewServer starts a WireGuard server.
 func NewServer(config ServerConfig) (*Server, error) {
-	s := &Server{SessionTable: newSessionTable(), config: config, handshakes: handshakeQueue{isReady: make(chan struct{}, 1)}, peers: map[netip.Addr]*peer{}}
+	s := &Server{SessionTable: newSessionTable(), config: config, handshakes: handshakeQueue{isReady: make(chan struct{}, 1)}}
 	var err error
 	sockets := []DatagramSocket{config.Socket}
 	if config.Socket == nil {
@@ -119,7 +118,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 func (s *Server) readSockets(sockets []DatagramSocket) {
 	var readers sync.WaitGroup
 	for _, socket := range sockets {
-		readers.Go(func() { s.readDatagrams(socket, maxCoalescedBytes, s.appendPackets) })
+		readers.Go(func() { s.readDatagrams(socket, maxCoalescedBytes, s.appendPackets, s.prefetchSenders) })
 	}
 	<-s.closed
 	_ = closeSockets(sockets[1:]) // Closing a UDP socket loses nothing.
@@ -138,8 +137,11 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// CountPathChanges increases whenever GetEndpoint or UsesFloatingAddress gets a new result for a device that has a session.
-func (s *Server) CountPathChanges() uint64 { return s.pathChangeCount.Load() }
+// CountPathChanges increases whenever GetEndpoint or UsesFloatingAddress gets a new result for the device at address, if that has a session.
+// It may also increase otherwise.
+func (s *Server) CountPathChanges(address netip.Addr) uint64 {
+	return s.getPathChangeCount(address).Load()
+}
 
 // HasActiveSession reports whether a device has a usable session, and was heard within maxSilence.
 func (s *Server) HasActiveSession(address netip.Addr, maxSilence time.Duration) bool {
@@ -201,7 +203,7 @@ func (s *Server) HasUnverifiedPeers() bool { return s.hasUnverifiedPeers.Load() 
 func (s *Server) CountSessions() int {
 	s.peerMutex.RLock()
 	defer s.peerMutex.RUnlock()
-	return len(s.peers)
+	return s.peers.Len()
 }
 
 // CountPreviousKeySessions returns the number of sessions that were made with PreviousPrivateKey.
@@ -210,12 +212,12 @@ func (s *Server) CountPreviousKeySessions() uint64 { return s.previousKeyCount.L
 func (s *Server) getPeer(address netip.Addr) *peer {
 	s.peerMutex.RLock()
 	defer s.peerMutex.RUnlock()
-	return s.peers[address]
+	return s.peers.Get(ToAddressKey(address))
 }
 
 func (s *Server) removePeer(address netip.Addr) {
-	if known := s.peers[address]; known != nil {
-		delete(s.peers, address)
+	if known := s.peers.Get(ToAddressKey(address)); known != nil {
+		s.peers.Delete(ToAddressKey(address))
 		known.remove()
 	}
 }
@@ -238,15 +240,16 @@ func (s *Server) loadDevice(findDevice func(*fleet.Registry) *fleet.Device) *pee
 	if record == nil || record.IsRevoked {
 		return nil
 	}
-	if known := s.peers[record.Address]; known == nil || known.key != record.PublicKey {
+	addressKey := ToAddressKey(record.Address)
+	if known := s.peers.Get(addressKey); known == nil || known.key != record.PublicKey {
 		s.removePeer(record.Address)
 		loaded := s.newPeer(record.PublicKey, record.Address)
 		loaded.id = record.ID
 		loaded.answers.timeout, loaded.answers.onTimeout = serverAnswerTimeout, func() { loaded.renewSession(netip.AddrPort{}) }
 		loaded.answers.onLateAnswer = loaded.isInitiating
-		s.peers[record.Address] = loaded
+		s.peers.Set(addressKey, loaded)
 	}
-	return s.peers[record.Address]
+	return s.peers.Get(addressKey)
 }
 
 func (s *Server) loadPeer(key fleet.Key) *peer {
@@ -256,7 +259,13 @@ func (s *Server) loadPeer(key fleet.Key) *peer {
 // Send implements Device without a queue: it encrypts and writes on the caller's
 // goroutine, waits while the socket's buffer is full, and retains no packet.
 func (s *Server) Send(packets [][]byte) {
+	index, prefetchedCount := 0, 0
 	for address, run := range splitByDestination(packets) {
+		if index >= prefetchedCount && len(run) < len(packets) {
+			prefetchedCount = min(index+prefetchCount, len(packets))
+			s.prefetchReceivers(packets[index:prefetchedCount])
+		}
+		index += len(run)
 		if known := s.getPeer(address); known != nil {
 			known.writePackets(run)
 		} else {
@@ -361,10 +370,14 @@ func (s *Server) followRegistry() {
 		}
 		previous = registry
 		s.peerMutex.Lock()
-		for _, known := range slices.Collect(maps.Values(s.peers)) {
+		var revoked []netip.Addr
+		for _, known := range s.peers.Iterate {
 			if record := registry.GetDeviceByKey(known.key); record == nil || record.IsRevoked || record.Address != known.address {
-				s.removePeer(known.address)
+				revoked = append(revoked, known.address)
 			}
+		}
+		for _, address := range revoked {
+			s.removePeer(address)
 		}
 		s.hasUnverifiedPeers.Store(false)
 		s.peerMutex.Unlock()

@@ -31,7 +31,7 @@ func TestMessagesReachTheSocketOfTheirWorker(t *testing.T) {
 	defer func() { _, _ = timeout.Stop(), closeSockets(sockets) }()
 	client := requireValue(net.Dial("udp", sockets[0].LocalAddr().String()))
 	defer client.Close()
-	local, counts := &wireGuard{workerCount: workerCount, peersByIndex: map[uint32]*peer{}}, [workerCount]int{}
+	local, counts := &wireGuard{workerCount: workerCount}, [workerCount]int{}
 	for number := range 60 {
 		address := netip.AddrFrom4([4]byte{10, 144, 0, byte(workerCount * number)})
 		index, worker := local.newPeer(fleet.Key{}, address).allocateIndex(), SelectWorker(address, workerCount)

@@ -24,10 +24,10 @@ type session struct {
 	sender, receiver        cipher.AEAD
 	nextCounter             uint64
 	nonce                   [chacha20poly1305.NonceSize]byte
-	replayFilter            replay.Filter
-	// receiveKey and minCounter are those of the SharedSession.
-	receiveKey [chacha20poly1305.KeySize]byte
-	minCounter *atomic.Uint64
+	// minCounter and receiveKey are those of the SharedSession.
+	minCounter   *atomic.Uint64
+	replayFilter replay.Filter
+	receiveKey   [chacha20poly1305.KeySize]byte
 }
 
 func newSession(local *identity, localIndex, remoteIndex uint32, isInitiator bool, outbound, inbound *noise.CipherState) (*session, error) {

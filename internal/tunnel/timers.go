@@ -27,11 +27,8 @@ func (p *peer) startTimer(since *time.Time, now time.Time, timeout time.Duration
 // scheduleTick keeps an earlier tick, so a peer with steady traffic has one in each keepaliveTimeout.
 func (p *peer) scheduleTick(now time.Time, delay time.Duration) {
 	if deadline := now.Add(delay); p.tickDeadline.IsZero() || deadline.Before(p.tickDeadline) {
-		if p.tickDeadline, delay = deadline, delay+rand.N(maxTickJitter); p.tickTimer == nil {
-			p.tickTimer = time.AfterFunc(delay, p.runTick)
-		} else {
-			p.tickTimer.Reset(delay)
-		}
+		p.tickDeadline = deadline
+		p.local.ticks.scheduleTick(p, deadline.Add(rand.N(maxTickJitter)))
 	}
 }
 
@@ -60,6 +57,10 @@ func (p *peer) runTick() {
 	if hasExpired(&p.unansweredSince, answerTimeout) {
 		p.requestSession()
 	}
+	if hasExpired(&p.keyedAt, keyErasureTime) {
+		p.previous, p.current, p.next = nil, nil, nil
+		p.freeUnusedIndexes()
+	}
 	switch {
 	case !hasExpired(&p.initiatedAt, device.RekeyTimeout):
 	case now.Before(p.retryUntil):
@@ -71,17 +72,6 @@ func (p *peer) runTick() {
 }
 
 func (p *peer) scheduleErasure() {
-	if p.erasureTimer != nil {
-		p.erasureTimer.Stop()
-	}
-	p.erasureTimer = time.AfterFunc(keyErasureTime, p.eraseExpiredSessions)
-}
-
-func (p *peer) eraseExpiredSessions() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if now := time.Now(); !p.current.isUsable(now) && !p.next.isUsable(now) {
-		p.previous, p.current, p.next = nil, nil, nil
-		p.freeUnusedIndexes()
-	}
+	p.keyedAt = time.Time{}
+	p.startTimer(&p.keyedAt, time.Now(), keyErasureTime)
 }

@@ -89,7 +89,7 @@ func ListenUDPStreams(address netip.AddrPort) (net.Listener, error) {
 		return nil, errors.Join(err, udp.Close())
 	}
 	listener, err := host.ListenTCP(udpStreamService.Port())
-	go server.readDatagrams(server.socket, maxCoalescedBytes, server.appendPackets)
+	go server.readDatagrams(server.socket, maxCoalescedBytes, server.appendPackets, nil)
 	return udpStreamListener{listener, server, host, udp.LocalAddr()}, err
 }
 

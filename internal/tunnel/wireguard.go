@@ -17,14 +17,16 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 )
 
 const (
 	maxMessageBytes = MTU + device.MessageTransportSize + device.PaddingMultiple
 	// With receive offload, the kernel joins a sender's datagrams up to this size.
 	maxCoalescedBytes = 64 << 10
-	maxReadCount      = 32
-	controlBytes      = 64
+	// On a busy gateway, a reader waits for several milliseconds for its loop and a processor after each read. See journal/edge-cost.md.
+	maxReadCount = 256
+	controlBytes = 64
 )
 
 var errUnknownSession = errors.New("unknown WireGuard session")
@@ -62,19 +64,21 @@ type wireGuard struct {
 	workerCount int
 	// previousKeyCount counts the sessions made with an identity other than the first.
 	previousKeyCount atomic.Uint64
-	pathChangeCount  atomic.Uint64
+	// pathChangeCounts is indexed by the low byte of a peer's address, so that most changes concern no other peer.
+	pathChangeCounts [256]atomic.Uint64
+	ticks            tickQueue
 	// floatingAddress is as in ServerConfig.
 	floatingAddress netip.Addr
 	// sharedSocketAddress is valid if the socket belongs to a SharedSocket. It is then the source of every message.
 	sharedSocketAddress netip.Addr
 
 	mutex        sync.RWMutex
-	peersByIndex map[uint32]*peer
+	peersByIndex idmap.Map[uint32, peer]
 }
 
 // newWireGuard listens on address if socket is nil.
 func newWireGuard(privateKey fleet.Key, socket DatagramSocket, address netip.AddrPort, policy wireGuardPolicy) (*wireGuard, error) {
-	s := &wireGuard{port: newPort(), policy: policy, socket: socket, workerCount: 1, peersByIndex: map[uint32]*peer{}}
+	s := &wireGuard{port: newPort(), policy: policy, socket: socket, workerCount: 1}
 	if s.addIdentity(privateKey); socket != nil {
 		return s, nil
 	}
@@ -118,7 +122,11 @@ func (s *wireGuard) Close() (err error) {
 func (s *wireGuard) findPeer(index uint32) *peer {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.peersByIndex[index]
+	return s.peersByIndex.Get(index)
+}
+
+func (s *wireGuard) getPathChangeCount(address netip.Addr) *atomic.Uint64 {
+	return &s.pathChangeCounts[byte(ToAddressKey(address))]
 }
 
 func (s *wireGuard) sendMessages(destination udpPath, messages ...[]byte) {
@@ -129,7 +137,7 @@ func (s *wireGuard) sendMessages(destination udpPath, messages ...[]byte) {
 }
 
 func (s *wireGuard) readMessages(bufferBytes int) {
-	s.readDatagrams(s.socket, bufferBytes, s.appendPackets)
+	s.readDatagrams(s.socket, bufferBytes, s.appendPackets, nil)
 }
 
 // appendPackets is appendPacket for each segmentSize bytes of a coalesced datagram. It counts the dropped messages.

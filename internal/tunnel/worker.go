@@ -12,8 +12,13 @@ import (
 // It is a multiplicative hash, because devices are assigned to gateways by remainders too.
 func SelectWorker(address netip.Addr, count int) int {
 	const goldenRatio = 0x9e3779b9
+	return int(uint64(ToAddressKey(address)*goldenRatio) * uint64(count) >> 32)
+}
+
+// ToAddressKey returns an IPv4 address as an integer, and 0 for the zero address.
+func ToAddressKey(address netip.Addr) uint32 {
 	bytes := address.As16()
-	return int(uint64(binary.BigEndian.Uint32(bytes[12:])*goldenRatio) * uint64(count) >> 32)
+	return binary.BigEndian.Uint32(bytes[12:])
 }
 
 // CountWorkers returns the number of sockets. Most packets of a batch belong to one worker, but not all need to.

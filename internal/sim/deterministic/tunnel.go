@@ -272,7 +272,7 @@ func (*tunnelServer) HoldsFloatingAddress() bool                            { re
 func (*tunnelServer) UsesFloatingAddress(netip.Addr) bool                   { return false }
 func (*tunnelServer) ConnectFromFloatingAddress(netip.Addr, netip.AddrPort) {}
 
-func (t *tunnelServer) CountPathChanges() uint64 { return t.loadCount }
+func (t *tunnelServer) CountPathChanges(netip.Addr) uint64 { return t.loadCount }
 
 func (t *tunnelServer) GetEndpoint(address netip.Addr) netip.AddrPort {
 	if p := t.peers[address]; p != nil {
