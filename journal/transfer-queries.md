@@ -36,6 +36,22 @@ Whole files need no query if their FIN is under a minute old. A restore within t
 A payload that is off in every pass cannot learn what the ground has now. It gets the answer of the last pass from a receipt: see [files2-1](bugs/0.4-files2-1.md).
 Accepting the receipts' generation instead needs no change on the ground, but says nothing of parts in a bucket. A stream from the ground to the agent would need a sender, a queue's space and a new request.
 
+## Streams that the spacecraft does not name
+
+Behind a NAT, or with UDP blocked, the agent gets no key from the spacecraft. Only the ground can then supply it, and only the bytes before the FIN pass a NAT, a firewall and a spacecraft of 0.4.
+But an agent of 0.4 takes any change of those bytes for a restore, and would repeat a large file for ever. So the ground must know which agent it has.
+
+| Option | Why not |
+|---|---|
+| Infer presence from the generation and the age | Built first. It missed a cancellation and a stopped clock, and could renew nothing: [outbox2-2](bugs/0.4-outbox2-2.md) |
+| Six more ports, whose streams get the key | A firewall that blocks UDP probably blocks them too, and a spacecraft of 0.4 would ignore their priorities and lifetimes |
+| A flag in the stream's header | With a direct export, the header has left the leader before the FIN is due |
+| A search of the inbox by header | It cannot find the parts that `receive --remove` has taken |
+| A request on the port for reports, kept in the payload's record | Chosen. A report of 0.4 ends it, and a confirmation without a key repeats it, as after a restore |
+
+The streams of a gap are opened on the ground before the request is applied, so the choice is made at the FIN. The leader therefore sends the FIN of every inbox stream, as it already did after a restore.
+If a stream still overtakes the request, it has no key and counts as missing. The error is a repeat, never a loss.
+
 ## Found on the way
 
 - The export's property test lost a `stored` event: its commit failed, a rule removed a part, and the rest then looked like a repeat of another transfer. Objects now name their transfer.

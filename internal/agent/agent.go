@@ -79,6 +79,7 @@ type agent struct {
 	// removingNames has the files in a removalDirectory that are being compared.
 	removingNames sync.Map
 	queries       transferQueries
+	keys          keyRequests
 	reserveMutex  sync.Mutex
 	// earlierContents has a []earlierContent for each streamContent that no outbox has taken.
 	earlierContents sync.Map

@@ -170,6 +170,8 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	var outboxes []*outbox
 	earlierStreams := a.loadEarlierStreams()
 	a.loadEarlierAnswers()
+	a.keys.due = make(chan struct{}, 1)
+	group.Go(func() { a.requestKeys(ctx) })
 	group.Go(func() { a.watchEarlierStreams(ctx, earlierStreams) })
 	for priority := fleet.PriorityExpedited; priority >= fleet.PriorityBulk; priority-- {
 		o, scans := newOutbox(a, priority), make(chan struct{}, 1)

@@ -22,11 +22,7 @@ type queryRecord struct {
 	TransferIDs []string
 }
 
-// identifyTransfer returns "" for a transfer with unnamed streams, whose answer depends on the time.
 func identifyTransfer(transfer protocol.Transfer) string {
-	if transfer.Unnamed != nil {
-		return ""
-	}
 	names := []string{fmt.Sprint(transfer.Streams)}
 	if transfer.Header != nil {
 		names = append(names, transfer.Header.TransferID, transfer.Header.Digest.String())
@@ -62,7 +58,7 @@ func (a *agent) loadEarlierAnswers() {
 		states, _ := protocol.ReadTransferMessage[protocol.TransferState](bytes.NewReader(answer.Receipts[0].InboxAnswer))
 		for index, state := range states {
 			switch {
-			case len(states) != len(record.TransferIDs) || record.TransferIDs[index] == "":
+			case len(states) != len(record.TransferIDs):
 			case len(state.MissingIndexes) > 0:
 				a.queries.earlierAnswers.Store(record.TransferIDs[index], state)
 			case state.IsSaved:

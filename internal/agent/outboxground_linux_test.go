@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -33,11 +32,15 @@ type simulatedGround struct {
 
 	mutex                 sync.Mutex
 	isInContact, isUDPCut bool
+	// isQueryBlocked delays the answers to queries.
+	isQueryBlocked bool
 	// keepsAnswers puts the answer to a query in its receipt.
 	keepsAnswers bool
 	// streams is indexed by the stream's number and source port, less 1.
 	streams []*simulatedStream
-	// generation changes with each loss of streams, as with a restore.
+	// needsKeys is set by a key request, until a restore.
+	needsKeys bool
+	// generation changes with each restore.
 	generation []byte
 	// completeAt has when the ground last had all of each content.
 	completeAt map[protocol.Digest]time.Time
@@ -82,8 +85,17 @@ func (g *simulatedGround) update(change func()) {
 	defer g.mutex.Unlock()
 	g.recordCompleteContents()
 	change()
+	for _, stream := range g.streams { // A report is expedited.
+		if g.isInContact && stream.isReport && stream.isSaved && !stream.isConfirmed {
+			var report protocol.OutboxReport
+			if _, err := wire.Decode(stream.written.Bytes(), &report); err == nil && !protocol.IsTransferQuery(stream.written.Bytes()) {
+				g.needsKeys = report.IsKeyRequest || g.needsKeys && report.AcceptsKeys
+			}
+		}
+	}
 	for _, stream := range g.streams {
-		if g.isInContact && !stream.isConfirmed && (stream.isSaved || stream.isReport && stream.written.Len() > 0) {
+		isQuery := stream.isReport && protocol.IsTransferQuery(stream.written.Bytes())
+		if g.isInContact && !stream.isConfirmed && (isQuery && !g.isQueryBlocked || !isQuery && stream.isSaved) {
 			stream.isConfirmed = true
 			stream.answerQuery()
 			stream.end()
@@ -110,7 +122,10 @@ func (g *simulatedGround) recordCompleteContents() {
 }
 
 func (s *simulatedStream) answerQuery() {
-	if !s.isReport || !protocol.IsTransferQuery(s.written.Bytes()) {
+	if !s.isReport && s.ground.needsKeys {
+		s.answer.Write(protocol.EncodeKeyAnswer(convertStreamKey(s.key)))
+		return
+	} else if !s.isReport || !protocol.IsTransferQuery(s.written.Bytes()) {
 		s.answer.Write(s.ground.generation)
 		return
 	}
@@ -119,9 +134,7 @@ func (s *simulatedStream) answerQuery() {
 	for transferIndex, transfer := range transfers {
 		state := &states[transferIndex]
 		for index, key := range transfer.Streams {
-			unnamed, isUnnamed := transfer.Unnamed[index]
-			isCurrent := isUnnamed && unnamed.Generation == hex.EncodeToString(s.ground.generation)
-			if !isCurrent && (key.Number == 0 || s.ground.streams[key.Number-1].isLost) {
+			if key.Number == 0 || s.ground.streams[key.Number-1].isLost {
 				state.MissingIndexes = append(state.MissingIndexes, index)
 			}
 		}
@@ -244,14 +257,18 @@ func (g *simulatedGround) isInOutbox(name string) bool {
 	return err == nil
 }
 
-// loseStreams makes the ground lose the confirmed streams for which isLost is true.
+// loseStreams makes the ground lose the confirmed streams for which isLost is true. As with an expiry or a cancellation, its answers do not change.
 func (g *simulatedGround) loseStreams(isLost func(*simulatedStream) bool) {
 	g.update(func() {
-		g.generation = append(g.generation, 0xff)
 		for _, stream := range g.streams {
 			stream.isLost = stream.isLost || stream.isConfirmed && isLost(stream)
 		}
 	})
+}
+
+func (g *simulatedGround) restoreGateways() {
+	g.loseStreams(func(*simulatedStream) bool { return true })
+	g.update(func() { g.generation, g.needsKeys = append(g.generation, 0xff), false })
 }
 
 func (g *simulatedGround) setContact(isInContact bool) {
@@ -313,7 +330,9 @@ func runOutboxFaults(t *testing.T, random *rand.Rand) {
 			}
 			g.setContact(true)
 			g.setContact(false)
-			g.loseStreams(func(*simulatedStream) bool { return random.IntN(2) == 0 })
+			if g.loseStreams(func(*simulatedStream) bool { return random.IntN(2) == 0 }); step%4 == 0 {
+				g.restoreGateways()
+			}
 			if isOff {
 				g.runFor(time.Hour)
 				g.startAgent()
@@ -373,9 +392,44 @@ func TestFileIsSentOnceAndRemovedWhileTheSpacecraftNamesNoStream(t *testing.T) {
 				if g.runFor(delayedRemovalAge + time.Minute); g.isInOutbox(name) || g.countCopies(digest) != expectedCount {
 					t.Errorf("%s has %d streams, expected %d and its removal", name, g.countCopies(digest), expectedCount)
 				}
+				g.update(func() {
+					if len(g.streams) > 15 {
+						t.Errorf("the agent has opened %d streams, expected at most 15 with its reports and queries", len(g.streams))
+					}
+				})
 			})
 		}
 	}
+}
+
+func TestPartThatTheSpacecraftHasNotNamedIsSentAgainAfterItsLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		g.update(func() { g.isUDPCut = true })
+		digest := g.writeFile("outbox/scene", "", 2*partBytes+1)
+		g.runFor(time.Minute)
+		g.update(func() { g.isInContact, g.isQueryBlocked = true, true })
+		g.runFor(time.Minute)
+		g.loseStreams(func(stream *simulatedStream) bool { return len(stream.headers) > 0 && stream.headers[0].Offset == 0 })
+		g.update(func() { g.isQueryBlocked = false })
+		if g.runFor(time.Minute); g.isInOutbox("outbox/scene") || g.countCopies(digest) != 4 {
+			t.Errorf("the file has %d streams, expected 4 and its removal", g.countCopies(digest))
+		}
+	})
+}
+
+func TestKeysAreRequestedAgainAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		g.update(func() { g.isInContact, g.isUDPCut = true, true })
+		for _, name := range []string{"outbox/before", "outbox/after"} {
+			digest := g.writeFile(name, name, partBytes+1)
+			if g.runFor(time.Minute); g.isInOutbox(name) || g.countCopies(digest) > 4 {
+				t.Errorf("%s has %d streams, expected at most 4 and its removal", name, g.countCopies(digest))
+			}
+			g.restoreGateways()
+		}
+	})
 }
 
 // runGapAndPass has the agent run only in the gap. The ground loses the streams for which isLost is true after the pass.

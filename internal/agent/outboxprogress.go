@@ -24,8 +24,6 @@ type outboxProgress struct {
 	ConfirmedOffsets []int64
 	// Streams has the stream of each of those parts, except in a record of release 0.4.
 	Streams map[int64]protocol.StreamKey `cbor:",omitempty"`
-	// Unnamed has the parts whose key in Streams is zero.
-	Unnamed map[int64]protocol.UnnamedStream `cbor:",omitempty"`
 	// StartedAt and Generation have no effect. A record of release 0.4 has them.
 	StartedAt  int64  `cbor:",omitempty"`
 	Generation string `cbor:",omitempty"`

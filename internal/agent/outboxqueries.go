@@ -32,27 +32,6 @@ const (
 
 var errMissingOnGround = errors.New("the ground no longer has a stream that it has confirmed")
 
-// confirmedStream has a key, or else unnamed. It has neither for a part that release 0.4 has sent.
-type confirmedStream struct {
-	key     protocol.StreamKey
-	unnamed protocol.UnnamedStream
-}
-
-func (s confirmedStream) appendTo(transfer *protocol.Transfer) {
-	if s.unnamed != (protocol.UnnamedStream{}) {
-		if transfer.Unnamed == nil {
-			transfer.Unnamed = map[int]protocol.UnnamedStream{}
-		}
-		transfer.Unnamed[len(transfer.Streams)] = s.unnamed
-	}
-	transfer.Streams = append(transfer.Streams, s.key)
-}
-
-// estimateClusterTime returns the payload's own time if the spacecraft has never answered.
-func (a *agent) estimateClusterTime() fleet.Time {
-	return fleet.FromTime(time.Now()).Add(a.getClockOffset())
-}
-
 // transferQueries has the transfers that wait for the next query.
 type transferQueries struct {
 	mutex   sync.Mutex
@@ -140,9 +119,7 @@ func (o *outbox) queryBatch(ctx context.Context, batch []queriedTransfer, onDela
 	transfers := make([]protocol.Transfer, len(batch))
 	for index, queried := range batch {
 		transfers[index] = queried.Transfer
-		transfers[index].QueriedAt = o.estimateClusterTime()
 	}
-	sentAt := time.Now()
 	states, err := o.sendQuery(ctx, transfers, onDelayed)
 	if err == nil && len(states) != len(batch) {
 		err = fmt.Errorf("the answer has %d states, expected %d", len(states), len(batch))
@@ -154,9 +131,6 @@ func (o *outbox) queryBatch(ctx context.Context, batch []queriedTransfer, onDela
 		}
 	}
 	for index, queried := range batch {
-		if queried.Header != nil && queried.Unnamed != nil && time.Since(sentAt) > protocol.MaxUnnamedQueryDelay {
-			states[index].IsSaved = false
-		}
 		o.queries.earlierAnswers.Delete(identifyTransfer(queried.Transfer))
 		queried.result <- states[index]
 	}
@@ -208,7 +182,7 @@ func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer, o
 
 // renewConfirmations queries the files whose removal is due, and whose confirmation is too old for it. A missing one is sent again.
 func (o *outbox) renewConfirmations(ctx context.Context, scan *outboxScan) {
-	filesByStream := map[confirmedStream][]*outboxFile{}
+	filesByStream := map[protocol.StreamKey][]*outboxFile{}
 	renewFiles := func(files ...*outboxFile) {
 		o.confirmations.Go(func() {
 			_, err := o.findMissingStreams(ctx, files[0].transfer)
@@ -221,7 +195,7 @@ func (o *outbox) renewConfirmations(ctx context.Context, scan *outboxScan) {
 		switch {
 		case !file.startQuery(scan.time):
 		case len(file.transfer.Streams) == 1:
-			stream := confirmedStream{file.transfer.Streams[0], file.transfer.Unnamed[0]}
+			stream := file.transfer.Streams[0]
 			filesByStream[stream] = append(filesByStream[stream], file)
 		default:
 			renewFiles(file)
@@ -260,7 +234,7 @@ func (f *outboxFile) isConfirmationCurrent(now time.Time) bool {
 // listStreams follows the confirmation of all parts.
 func (t *partedTransfer) listStreams() (transfer protocol.Transfer) {
 	for offset := int64(0); offset < max(t.progress.File.Bytes, 1); offset += partBytes {
-		confirmedStream{t.progress.Streams[offset], t.progress.Unnamed[offset]}.appendTo(&transfer)
+		transfer.Streams = append(transfer.Streams, t.progress.Streams[offset])
 	}
 	return transfer
 }

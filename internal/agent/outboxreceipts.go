@@ -94,10 +94,13 @@ func (a *agent) queryReceipts(query receipt.Query) (answer receipt.Answer, err e
 func (a *agent) findStreamKey(connection net.Conn, inboxPort fleet.InboxPort) receipt.Key {
 	source, _ := netip.ParseAddrPort(connection.LocalAddr().String()) // Port 0 has no stream.
 	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort.Encode()})
-	if err != nil {
-		return receipt.Key{}
+	if err == nil && answer.Key.Number != 0 {
+		return answer.Key
 	}
-	return answer.Key
+	if !inboxPort.IsReport {
+		a.keys.signalUnnamedStream()
+	}
+	return receipt.Key{}
 }
 
 func convertStreamKey(key receipt.Key) protocol.StreamKey {

@@ -63,10 +63,7 @@ func (a *agent) reportOutboxes(ctx context.Context, outboxes []*outbox) {
 			hasBacklog = true
 		}
 		sentAt := time.Now()
-		if sender.sendStream(ctx, outboxStream{port: fleet.InboxReportPort, write: func(output io.Writer) error {
-			_, err := output.Write(wire.Encode(report))
-			return err
-		}}).waitForResult() == nil {
+		if sender.sendReport(ctx, report) == nil {
 			for _, file := range expired {
 				file.changeState(fileExpired, fileReported)
 			}
@@ -82,10 +79,18 @@ func (a *agent) reportOutboxes(ctx context.Context, outboxes []*outbox) {
 	}
 }
 
+// sendReport waits for the confirmation.
+func (o *outbox) sendReport(ctx context.Context, report protocol.OutboxReport) error {
+	return o.sendStream(ctx, outboxStream{port: fleet.InboxReportPort, write: func(output io.Writer) error {
+		_, err := output.Write(wire.Encode(report))
+		return err
+	}}).waitForResult()
+}
+
 // buildReport also returns the files of report.ExpiredFiles, and whether a settled file has waited for reportInterval.
 func (a *agent) buildReport(outboxes []*outbox) (report protocol.OutboxReport, expired []*outboxFile, hasOldFile bool) {
 	convertTime := func(payloadTime time.Time) fleet.Time { return fleet.FromTime(payloadTime).Add(a.getClockOffset()) }
-	report.Time = convertTime(time.Now())
+	report.Time, report.AcceptsKeys = convertTime(time.Now()), true
 	for _, o := range outboxes {
 		scan := o.latestScan.Load()
 		if scan == nil {

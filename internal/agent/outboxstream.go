@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -52,7 +51,7 @@ type outboxStream struct {
 	// onWritten, unless nil, is called once: with nil if write's bytes have left the agent, and otherwise with the cause.
 	onWritten func(error)
 	// onConfirmed, unless nil, is called after the inbox's FIN.
-	onConfirmed func(confirmedStream)
+	onConfirmed func(protocol.StreamKey)
 	// isPart has the key requested before the write, when the stream cannot have ended.
 	isPart bool
 }
@@ -61,7 +60,6 @@ type outboxStream struct {
 func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmation {
 	result := make(confirmation, 1)
 	o.writeSlots <- struct{}{} // Each write ends with ctx.
-	openedAt := o.estimateClusterTime()
 	connection, err := o.dialInbox(ctx, stream.port)
 	previous, written := o.lastWritten, make(chan struct{})
 	o.lastWritten = written
@@ -84,7 +82,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 			stream.onWritten(err)
 		}
 		if <-o.writeSlots; err == nil {
-			err = o.readConfirmation(ctx, connection, stream, key, openedAt, contents)
+			err = o.readConfirmation(ctx, connection, stream, key, contents)
 		}
 		result <- err
 	})
@@ -92,7 +90,7 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 }
 
 // readConfirmation leaves a streamRecord if ctx ends first.
-func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, openedAt fleet.Time, contents []sentContent) error {
+func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, contents []sentContent) error {
 	if len(contents) > 0 && key.Number == 0 {
 		key = o.findStreamKey(connection, stream.port)
 	}
@@ -101,11 +99,7 @@ func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stre
 	}
 	answer, err := io.ReadAll(connection)
 	if err == nil && stream.onConfirmed != nil {
-		confirmed := confirmedStream{key: convertStreamKey(key)}
-		if key.Number == 0 {
-			confirmed.unnamed = protocol.UnnamedStream{Generation: hex.EncodeToString(answer), OpenedAt: openedAt, ConfirmedAt: o.estimateClusterTime()}
-		}
-		stream.onConfirmed(confirmed)
+		stream.onConfirmed(o.selectStreamKey(key, answer))
 	}
 	if key.Number != 0 && (err == nil || ctx.Err() == nil) {
 		_ = o.root.Remove(getStreamRecordName(key)) // Otherwise it lasts for partialRetention.
@@ -181,7 +175,7 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	}
 	var transfer protocol.Transfer
 	var writeErr error
-	onConfirmed := func(stream confirmedStream) { stream.appendTo(&transfer) }
+	onConfirmed := func(key protocol.StreamKey) { transfer.Streams = []protocol.StreamKey{key} }
 	onWritten := func(err error) {
 		writeErr = err
 		close(written)
@@ -262,7 +256,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 
 // startPart sends the last of parts, which starts at header.Offset.
 func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
-	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(stream confirmedStream) { t.confirmPart(header.Offset, stream) }}
+	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(key protocol.StreamKey) { t.confirmPart(header.Offset, key) }}
 	stream.isPart = header.Status == protocol.StatusPart
 	content := t.file.describeContent(header.TransferID, header.Offset)
 	for _, earlier := range t.takeEarlierContents(content) {
@@ -272,7 +266,7 @@ func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt,
 					_, err = t.findMissingStreams(ctx, protocol.Transfer{Streams: []protocol.StreamKey{key}})
 				}
 				if err == nil {
-					stream.onConfirmed(confirmedStream{key: key})
+					stream.onConfirmed(key)
 				}
 				return err
 			}))
@@ -304,18 +298,12 @@ func (t *partedTransfer) addWriteError(err error) error {
 	return t.writeErr
 }
 
-func (t *partedTransfer) confirmPart(offset int64, stream confirmedStream) {
+func (t *partedTransfer) confirmPart(offset int64, key protocol.StreamKey) {
 	t.updateProgress(func(progress *outboxProgress) {
 		if progress.Streams == nil {
 			progress.Streams = map[int64]protocol.StreamKey{}
 		}
-		progress.ConfirmedOffsets, progress.Streams[offset] = append(progress.ConfirmedOffsets, offset), stream.key
-		if progress.Unnamed == nil {
-			progress.Unnamed = map[int64]protocol.UnnamedStream{}
-		}
-		if delete(progress.Unnamed, offset); stream.key.Number == 0 {
-			progress.Unnamed[offset] = stream.unnamed
-		}
+		progress.ConfirmedOffsets, progress.Streams[offset] = append(progress.ConfirmedOffsets, offset), key
 	})
 }
 

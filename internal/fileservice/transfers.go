@@ -26,8 +26,6 @@ const (
 	maxConcurrentLookups = 16
 	// A part that is older than minRenewedAge when its file is complete gets a new retention.
 	minRenewedAge = time.Minute
-	// maxUnnamedAge is how long the confirmation of a protocol.UnnamedStream counts. Such a stream cannot be renewed.
-	maxUnnamedAge = 7 * 24 * time.Hour
 )
 
 // streamLocation says where the bytes of a confirmed stream are.
@@ -38,7 +36,6 @@ const (
 	locationInbox                          // all of them
 	locationConsumer                       // whole files in a bucket, or anything that a client has taken
 	locationBucket                         // a part that may have gone to a bucket's part directory
-	locationUnnamed                        // the same, for a part that no listing can show because its stream has no key
 )
 
 // locatedTransfer has an info and a location for each stream.
@@ -48,18 +45,13 @@ type locatedTransfer struct {
 	locations []streamLocation
 }
 
-func (t locatedTransfer) needsBucket() bool {
-	return slices.Contains(t.locations, locationBucket) || t.hasUnnamedPart()
-}
-
-func (t locatedTransfer) hasUnnamedPart() bool { return slices.Contains(t.locations, locationUnnamed) }
+func (t locatedTransfer) needsBucket() bool { return slices.Contains(t.locations, locationBucket) }
 
 // transferChecker handles one shard.TransferQuery.
 type transferChecker struct {
 	exportRecorder
-	query      custody.StreamInfo
-	generation string
-	registry   *fleet.Registry
+	query    custody.StreamInfo
+	registry *fleet.Registry
 	// forwarder is nil without a bucket. partNames is the listing of its parts, by source stream.
 	forwarder *forwarder
 	partNames map[string][]string
@@ -73,7 +65,7 @@ func (s *Service) answerQuery(ctx context.Context, query shard.TransferQuery) {
 	scope := recordtable.RecordScope{Customer: query.Info.Spec.Customer, Spacecraft: query.Info.ID.Spacecraft}
 	ctx, cancel := context.WithTimeout(rpc.WithCredential(ctx, rpc.Credential{Customer: scope.Customer}), transferQueryTimeout)
 	defer cancel()
-	states, c := make([]protocol.TransferState, len(query.Transfers)), &transferChecker{query: query.Info, generation: query.Generation, registry: s.GetRegistry()}
+	states, c := make([]protocol.TransferState, len(query.Transfers)), &transferChecker{query: query.Info, registry: s.GetRegistry()}
 	defer func() { query.Finish(states, c.renewedNumbers) }()
 	if c.registry == nil {
 		return
@@ -119,7 +111,7 @@ func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTra
 		return protocol.TransferState{MissingIndexes: missingIndexes}, nil
 	}
 	isStored, err := c.isTransferStored(ctx, transfer.Header.TransferID)
-	if err == nil && !isStored && (missingIndexes != nil || transfer.hasUnnamedPart()) && c.forwarder != nil {
+	if err == nil && !isStored && missingIndexes != nil && c.forwarder != nil {
 		isStored, err = c.hasObject(ctx, *transfer.Header) // The record may have been evicted, or its commit has failed.
 	}
 	if isStored || err != nil {
@@ -168,28 +160,11 @@ func (c *transferChecker) locateStreams(ctx context.Context, transfer protocol.T
 		lastOpenedAt, err = c.findLastMovedPart(ctx) // This follows the lookups, because the record precedes the delivery of a part.
 	}
 	for index, info := range infos {
-		if unnamed, isUnnamed := transfer.Unnamed[index]; isUnnamed {
-			locations[index] = c.locateUnnamedStream(transfer, unnamed, lastOpenedAt)
-		} else if locations[index] == locationConsumer && lastOpenedAt != 0 && info.OpenedAt <= lastOpenedAt {
+		if locations[index] == locationConsumer && lastOpenedAt != 0 && info.OpenedAt <= lastOpenedAt {
 			locations[index] = locationBucket
 		}
 	}
 	return located, err
-}
-
-// locateUnnamedStream cannot look the stream up, so it excludes each cause of a loss: a restore or override, an expiry, a bucket's rule, and a bucket's removal.
-func (c *transferChecker) locateUnnamedStream(transfer protocol.Transfer, stream protocol.UnnamedStream, lastMovedAt fleet.Time) streamLocation {
-	openedAt := c.query.OpenedAt.Add(stream.OpenedAt.Sub(transfer.QueriedAt) - protocol.MaxUnnamedQueryDelay)
-	switch {
-	case stream.Generation != c.generation || transfer.QueriedAt.Sub(stream.ConfirmedAt).Abs() > maxUnnamedAge:
-		return locationUnknown
-	case transfer.Header != nil && c.bucket.URL != "":
-		return locationUnnamed
-	case lastMovedAt != 0 && openedAt <= lastMovedAt:
-		return locationUnknown
-	default:
-		return locationConsumer
-	}
 }
 
 func locateStream(info custody.StreamInfo) streamLocation {

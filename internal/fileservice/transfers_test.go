@@ -17,20 +17,18 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // testTransfer is what an agent keeps of a file with parts.
 type testTransfer struct {
 	testFile
-	parts   [][]byte
-	keys    []protocol.StreamKey
-	unnamed map[int]protocol.UnnamedStream
+	parts [][]byte
+	keys  []protocol.StreamKey
 }
 
 func newTestTransfer(name string) *testTransfer {
 	file := generateFile(name, 2*testPartBytes+100)
-	return &testTransfer{file, file.encodeParts(), make([]protocol.StreamKey, 3), map[int]protocol.UnnamedStream{}}
+	return &testTransfer{file, file.encodeParts(), make([]protocol.StreamKey, 3)}
 }
 
 func (f *exportFixture) sendPart(transfer *testTransfer, index int, isOffered bool) *testStream {
@@ -39,19 +37,10 @@ func (f *exportFixture) sendPart(transfer *testTransfer, index int, isOffered bo
 	return stream
 }
 
-// agentClockOffset is the error of the times in a query.
-const agentClockOffset = 1000 * time.Hour
-
-func (f *exportFixture) sendUnnamedPart(transfer *testTransfer, index int, isOffered bool) {
-	now := f.Now().Add(agentClockOffset)
-	f.addStream(transfer.parts[index], fleet.InboxPort{}, isOffered)
-	transfer.unnamed[index] = protocol.UnnamedStream{OpenedAt: now, ConfirmedAt: now}
-}
-
 func (f *exportFixture) queryTransfer(transfer *testTransfer) (state protocol.TransferState, renewedNumbers []uint64) {
 	info := custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}, Spec: f.streams[0].info.Spec, OpenedAt: f.Now()}
 	f.service.answerQuery(f.t.Context(), shard.TransferQuery{
-		Info: info, Transfers: []protocol.Transfer{{Streams: transfer.keys, Header: &transfer.Receipt, Unnamed: transfer.unnamed, QueriedAt: info.OpenedAt.Add(agentClockOffset)}},
+		Info: info, Transfers: []protocol.Transfer{{Streams: transfer.keys, Header: &transfer.Receipt}},
 		Finish: func(states []protocol.TransferState, numbers []uint64) { state, renewedNumbers = states[0], numbers },
 	})
 	return state, renewedNumbers
@@ -136,71 +125,14 @@ func TestPartsInTheInboxAreSavedAndRenewed(t *testing.T) {
 	f.requireState(transfer, false, 0, 2)
 }
 
-func TestUnnamedPartsCountUntilTheyMayBeLost(t *testing.T) {
-	f, transfer := newExportFixture(t), newTestTransfer("scene")
-	f.sendUnnamedPart(transfer, 0, true)
-	f.setBucket(fleet.Bucket{})
-	f.update(func() { f.now = f.now.Add(time.Hour) })
-	f.sendUnnamedPart(transfer, 1, false)
-	f.requireState(transfer, false, 0, 2) // The former bucket has the first, and release 0.4 has sent the last.
-	f.update(func() { f.now = f.now.Add(maxUnnamedAge - time.Hour) })
-	f.sendUnnamedPart(transfer, 0, false)
-	f.sendUnnamedPart(transfer, 2, false)
-	f.requireState(transfer, true)
-	f.update(func() { f.now = f.now.Add(2 * time.Hour) })
-	beforeRestore := transfer.unnamed[2]
-	beforeRestore.Generation = "01"
-	transfer.unnamed[2] = beforeRestore
-	f.requireState(transfer, false, 1, 2)
-}
-
-func TestUnnamedPartThatHasLeftTheInboxIsMissing(t *testing.T) {
+func TestPartWithoutAKeyIsMissing(t *testing.T) {
 	f, transfer := newExportFixture(t), newTestTransfer("scene")
 	f.setBucket(fleet.Bucket{})
 	for index := range 3 {
-		f.sendUnnamedPart(transfer, index, false)
+		f.sendPart(transfer, index, false)
 	}
-	f.streams[0].info.State = custody.StateExpired // The agent's clock has stood still since.
-	skiptest.ExpectFailure(t, "outbox2-2", func() error {
-		if state, _ := f.queryTransfer(transfer); state.IsSaved {
-			return errors.New("the state has IsSaved, expected the missing part 0")
-		}
-		return nil
-	})
-}
-
-func TestUnnamedPartsInTheInboxAreRenewed(t *testing.T) {
-	f, transfer := newExportFixture(t), newTestTransfer("scene")
-	f.setBucket(fleet.Bucket{})
-	f.sendUnnamedPart(transfer, 0, false)
-	f.streams[0].info.Deadline = f.Now().Add(fleet.InboxRetention)
-	f.update(func() { f.now = f.now.Add(6 * 24 * time.Hour) })
-	f.sendUnnamedPart(transfer, 1, false)
-	f.sendUnnamedPart(transfer, 2, false)
-	skiptest.ExpectFailure(t, "outbox2-3", func() error {
-		if state, renewed := f.queryTransfer(transfer); state.IsSaved && !slices.Contains(renewed, f.streams[0].info.ID.Number) {
-			return fmt.Errorf("the state has IsSaved and the renewed streams are %v, expected that of part 0", renewed)
-		}
-		return nil
-	})
-}
-
-func TestUnnamedPartsInABucketAreSavedOnlyAsAnObject(t *testing.T) {
-	f, transfer := newExportFixture(t), newTestTransfer("scene")
-	for index := range 3 {
-		f.sendUnnamedPart(transfer, index, true)
-	}
-	f.removeObject(f.listParts()[1])
-	f.exportAll()
-	f.requireState(transfer, false)
-	f.update(func() { f.now = f.now.Add(maxUnnamedAge + time.Hour) })
-	f.requireState(transfer, false, 0, 1, 2)
-	for index := range 3 {
-		f.sendUnnamedPart(transfer, index, true)
-	}
-	f.exportAll()
-	f.requireFiles(transfer.testFile)
-	f.requireState(transfer, true)
+	transfer.keys[1] = protocol.StreamKey{}
+	f.requireState(transfer, false, 1)
 }
 
 func TestObjectWhosePartsHaveGoneGetsItsEventOnce(t *testing.T) {
@@ -402,7 +334,7 @@ func TestAgentThatFollowsTheAnswersLosesNoFile(t *testing.T) {
 			})
 			var onBoard []*testTransfer
 			for _, transfer := range transfers {
-				onBoard = append(onBoard, &testTransfer{transfer.testFile, transfer.parts, make([]protocol.StreamKey, len(transfer.parts)), nil})
+				onBoard = append(onBoard, &testTransfer{transfer.testFile, transfer.parts, make([]protocol.StreamKey, len(transfer.parts))})
 			}
 			f.addStream(batch, fleet.InboxPort{}, true)
 			runAgent := func() {

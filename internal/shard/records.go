@@ -47,8 +47,6 @@ type TransferQuery struct {
 	// Info describes the stream that has the query.
 	Info      custody.StreamInfo
 	Transfers []files.Transfer
-	// Generation is the present files.UnnamedStream.Generation.
-	Generation string
 	// Finish must be called once, and does not block. The inbox streams with renewedNumbers get a new retention before the agent gets states.
 	Finish func(states []files.TransferState, renewedNumbers []uint64)
 }

@@ -10,6 +10,6 @@ Found by the author of the [transfer queries](../transfer-queries.md), and repro
 the generation must be the present one, the confirmation at most seven days old, and no removed bucket may have had the part. With a bucket, the object must exist. This replaces `RequiresKeys` and its retry timer.
 A search of the inbox by header was rejected, because it cannot find the parts that `receive --remove` has taken.
 
-**Test.** `TestFileIsSentOnceAndRemovedWhileTheSpacecraftNamesNoStream`, `TestUnnamedPartsCountUntilTheyMayBeLost`, `TestUnnamedPartsInABucketAreSavedOnlyAsAnObject`.
+That lost files too, and [outbox2-2](0.4-outbox2-2.md) has replaced it.
 
-**Cost.** An unnamed part that a bucket's rule removes is sent again only after seven days. One that a user cancels in the inbox is not noticed. With UDP blocked, the age follows the payload's clock, as in 0.4.
+**Test.** `TestFileIsSentOnceAndRemovedWhileTheSpacecraftNamesNoStream`.

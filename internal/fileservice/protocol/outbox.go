@@ -41,6 +41,9 @@ type OutboxReport struct {
 	Classes []OutboxClass `cbor:",omitempty"`
 	// ExpiredFiles are those whose lifetime has ended since the last confirmed report.
 	ExpiredFiles []ExpiredFile `cbor:",omitempty"`
+	// IsKeyRequest marks a message that has no other field. It has the ground confirm each of the payload's streams with EncodeKeyAnswer.
+	// That lasts until a report without AcceptsKeys, because an agent of release 0.4 takes each new answer for a restore.
+	IsKeyRequest, AcceptsKeys bool `cbor:",omitempty"`
 }
 
 // OutboxClass describes the files of one priority that the gateways have yet to confirm.

@@ -1,12 +1,11 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -21,11 +20,9 @@ const (
 	// MaxQueriedTransferCount limits the transfers of one query. With maxKeptIndexCount, it keeps a receipt within one packet.
 	MaxQueriedTransferCount = 32
 	maxKeptIndexCount       = 128
-	// MaxUnnamedQueryDelay is the longest round trip of a query for unnamed parts. The ground takes its arrival for Transfer.QueriedAt.
-	MaxUnnamedQueryDelay = time.Minute
 )
 
-// StreamKey identifies one of a payload's streams to the inbox. It is zero if the spacecraft has not named the stream.
+// StreamKey identifies one of a payload's streams to the inbox. It is zero if neither the spacecraft nor the ground has named the stream, which then counts as missing.
 type StreamKey struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64
@@ -33,12 +30,19 @@ type StreamKey struct {
 	Port uint16
 }
 
-// UnnamedStream is what the agent knows of a confirmed stream that the spacecraft has not named, as behind a NAT. Its times are those of the agent.
-type UnnamedStream struct {
-	_ struct{} `cbor:",toarray"`
-	// Generation is the hexadecimal fleet.EncodeInboxAnswer that preceded the inbox's FIN.
-	Generation            string
-	OpenedAt, ConfirmedAt fleet.Time
+// keyAnswerPrefix starts no result of fleet.EncodeInboxAnswer.
+const keyAnswerPrefix = "\x00\x00"
+
+// EncodeKeyAnswer returns the bytes before the inbox's FIN for a payload that has sent OutboxReport.IsKeyRequest.
+func EncodeKeyAnswer(key StreamKey) []byte { return wire.AppendEncoded([]byte(keyAnswerPrefix), key) }
+
+// ParseKeyAnswer reverses EncodeKeyAnswer. It returns the zero key for any other answer.
+func ParseKeyAnswer(answer []byte) (key StreamKey) {
+	encoded, hasKey := bytes.CutPrefix(answer, []byte(keyAnswerPrefix))
+	if _, err := wire.Decode(encoded, &key); !hasKey || err != nil {
+		return StreamKey{}
+	}
+	return key
 }
 
 // Transfer is one stream of whole files, or the parts of one file.
@@ -47,9 +51,6 @@ type Transfer struct {
 	Streams []StreamKey
 	// Header has the File, modification time and TransferID of the parts. It is nil for whole files.
 	Header *Receipt `cbor:",omitempty"`
-	// Unnamed describes the zero keys in Streams, by index. A zero key without an entry is missing. QueriedAt is the agent's time of the query.
-	Unnamed   map[int]UnnamedStream `cbor:",omitempty"`
-	QueriedAt fleet.Time            `cbor:",omitempty"`
 }
 
 // TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.

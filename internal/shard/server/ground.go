@@ -215,7 +215,7 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 	if flow, isAllowed := g.authorizeFromSpace(spec.DeviceAddress.Addr(), spec.PayloadAddress.Addr()); isAllowed && spec.Customer == flow.Customer.ID {
 		if flow.Device.ID == fleet.InboxDevice {
 			spec.Lifetime = fleet.InboxRetention
-			result.IsAnsweredByLeader = spec.DeviceAddress.Port() == fleet.InboxReportPort.Encode() && g.host.mayLogNewFormats()
+			result.IsAnsweredByLeader = g.host.mayLogNewFormats()
 		}
 		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
 		result.IsDeviceForbidden = shard.IsStreamDenied(registry, result.Engineer, g.BuildID(report.Number), &spec, nil)

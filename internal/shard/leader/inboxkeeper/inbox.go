@@ -33,10 +33,12 @@ type outboxRecord struct {
 	Report files.OutboxReport
 	// Sequence is that of the report's stream, and LastNumber identifies the stream whose events were added last.
 	Sequence, LastNumber uint64
+	// NeedsKeys says that a files.OutboxReport.IsKeyRequest is in effect.
+	NeedsKeys bool `cbor:",omitempty"`
 }
 
 // Keeper serves one queue. On board, it applies the schedule in a header, and keeps the receipts.
-// On the ground, it consumes the agents' reports, answers their queries, and confirms the streams of a restored or overridden shard with fleet.EncodeInboxAnswer.
+// On the ground, it consumes the agents' reports, answers their queries, and confirms each stream.
 type Keeper struct {
 	*leader.Context
 	// receipts is used on board.
@@ -93,7 +95,17 @@ func (k *Keeper) handleStream(number uint64) {
 
 func (k *Keeper) proposeFIN(stream *custody.Stream, onResult func(*custody.Result)) {
 	command := custody.Command{OwnerEpoch: stream.OwnerEpoch, Operation: &custody.Append{Offset: stream.Out.Saved, IsFIN: true}}
-	k.ProposeCommand(stream.ID.Number, command, k.Machine.GetInboxAnswer(stream), onResult)
+	k.ProposeCommand(stream.ID.Number, command, k.buildAnswer(stream), onResult)
+}
+
+// buildAnswer returns the bytes before the inbox's FIN.
+func (k *Keeper) buildAnswer(stream *custody.Stream) []byte {
+	payload := stream.Spec.PayloadAddress
+	record := k.Machine.GetRecord(k.buildOutboxScope(stream.Spec.Customer), payload.Addr().String())
+	if record != nil && !isReportStream(stream) && decodeOutboxRecord(record).NeedsKeys {
+		return files.EncodeKeyAnswer(files.StreamKey{Number: stream.ID.Number, Port: payload.Port()})
+	}
+	return k.Machine.GetInboxAnswer(stream)
 }
 
 // readStart passes handle at least maxBytes of buffer, or all of it. handle must call finishWork.
@@ -163,7 +175,10 @@ func (k *Keeper) applyReport(stream *custody.Stream, data []byte) {
 			events = append(events, event)
 		}
 	}
-	if value.LastNumber = number; stream.Sequence >= value.Sequence {
+	if report.IsKeyRequest {
+		value.NeedsKeys = true
+	} else if value.LastNumber = number; stream.Sequence >= value.Sequence {
+		value.NeedsKeys = value.NeedsKeys && report.AcceptsKeys
 		value.Sequence, value.Report = stream.Sequence, files.OutboxReport{Time: min(cmp.Or(report.Time, now), now), Classes: report.Classes}
 	}
 	record.Value = wire.Encode(value)

@@ -2,11 +2,9 @@ package inboxkeeper
 
 import (
 	"bytes"
-	"encoding/hex"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	files "github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -38,8 +36,7 @@ func (k *Keeper) handleQuery(stream *custody.Stream, data []byte) {
 		return
 	}
 	k.isQuerying[payload] = true
-	generation := hex.EncodeToString(fleet.EncodeInboxAnswer(stream.RegistryVersion, k.Machine.GetOverrideEpoch()))
-	(*handler)(shard.TransferQuery{Info: stream.BuildInfo(), Transfers: transfers, Generation: generation, Finish: func(states []files.TransferState, renewedNumbers []uint64) {
+	(*handler)(shard.TransferQuery{Info: stream.BuildInfo(), Transfers: transfers, Finish: func(states []files.TransferState, renewedNumbers []uint64) {
 		k.HostLoop.Post(func() {
 			delete(k.isQuerying, payload)
 			if stream := k.Queue.GetStream(number); stream != nil && stream.In.End == custody.EndFIN {
