@@ -112,6 +112,24 @@ Such a disk then became the limit, probably because a write of the log holds at 
 The short scenario, with delays of up to 2 s, saturated no gateway and refused nothing. Its drain had not ended after 2 minutes.
 A gateway sees only its own disk, so its bursts still count if only the other replicas' disks are slow.
 
+## A burst was taken for a lack of CPU time
+
+**Problem.** Three gateways of 8 cores [refused 488,000 times beside 2 to 3.4 idle cores](bugs/0.4-scale-2.md). A gateway was saturated if any of 13 resources was 85 % busy in a mean of about two ticks.
+A loop counts as busy while it waits for a processor, so a collection or a burst of downloads set that on every loop at once, and one gateway's report held on all others for 1.3 s.
+The limit then shrank toward a commit delay of 0.1 s, which the write ticks (up to 0.09 s) and the bursts themselves put out of reach. A log of each tick showed limits of 700 to 1,000 small writes at delays of 0.2 to 0.9 s.
+The idle time that this left never ended the saturation, because the next burst renewed it. Listings lengthened the measured delay too.
+
+| Option | Verdict |
+|---|---|
+| Count only a loop's CPU time, not its waits | Not built. A gateway whose processors other programs take would never refuse, and would go silent |
+| Also require that the machine is busy, by `/proc/stat` | Not built. It is one more signal, and a single full loop on a large machine must be answered too |
+| Enter at 95 %, and stay from 85 % | Not built. In a trace of ten fleets the main loop was running or runnable for 97 % of a second, so it could stay above 85 % at any limit |
+| **Judge each resource over the whole second that a request may wait, and a loop at 95 %** | Chosen. A limit that is too small leaves idle time, which ends the saturation, and so the limit grows again |
+
+That is the rule which the section above applied only after a slow write. So the detector of slow disks went, and so did the downloads' own filter: three signals became one.
+I had rejected it because it delays the answer to a real overload. But a request waits for up to a second before its refusal anyway: in the overload scenario the longest wait stayed at 1.5 s.
+The lateness that extends the liveness timeouts still follows the short mean, since it must precede an election.
+
 ## Left
 
 - Waits above 2 s without a fault coincide with the heap's growth and its collection. A gateway then has 30,000 page faults a second, and commits fall to a third for 2 to 3 s.

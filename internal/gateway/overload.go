@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -16,30 +17,30 @@ import (
 
 // This file tells the overload.Limiter whether a gateway lacks CPU time, and reports its state.
 
-// saturationNotification is sent in each tick by a saturated gateway, which slows the commits of all that call it.
+// saturationNotification is sent in each tick by a saturated gateway, which slows the commits of all that call it, and by one in a burst.
 const saturationNotification rpc.Notification[saturationReport] = "gateway.saturation"
 
 type saturationReport struct {
 	// Lateness is that of the tick.
 	Lateness time.Duration `cbor:",omitempty"`
-	// IsDiskBurst is the result of loadMonitor.isDiskBurst.
-	IsDiskBurst bool `cbor:",omitempty"`
+	// IsBurst says that the gateway is busy, but not saturated. The key is that of release 0.4.
+	IsBurst bool `cbor:"IsDiskBurst,omitempty"`
 }
 
 const (
-	// A gateway is saturated while it uses this part of its processors, or one of its loops is running or runnable for this part of the time.
-	// The second condition covers a single hot loop, and processors that other programs take.
-	saturatedUtilization = 0.85
-	// utilizationWeight is the weight of the latest tick in the mean.
-	utilizationWeight = 0.5
+	// A gateway is saturated if it has not caught up for saturationWindow: it has used saturatedProcessorUtilization of its processors,
+	// one of its loops has been running or runnable for saturatedLoopUtilization of that time, or a WireGuard socket has not been empty.
+	// A shorter load is a burst, such as a write tick, a collection, or the work that has waited for a slow disk. See journal/overload.md.
+	saturationWindow                                        = overload.MaxWait
+	saturatedProcessorUtilization, saturatedLoopUtilization = 0.85, 0.95
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
-	// Downloads treat a gateway as saturated once it has been so for half of about saturationWindow, and for saturationMemory longer, in which their backlog drains.
-	saturationWindow, saturationMemory = time.Second, 5 * time.Second
-	// A disk counts as slow for slowDiskMemory after a write has taken slowWriteTime without waiting for a processor.
-	slowWriteTime, slowDiskMemory = 200 * time.Millisecond, 3 * time.Second
+	// Downloads treat a gateway as saturated for saturationMemory longer, in which their backlog drains.
+	saturationMemory = 5 * time.Second
 
-	// A tick that is minLateness or more late on a saturated gateway allows every peer latenessFactor times that much silence, for latenessMemory.
+	// A gateway is busy while a loop or its processors are used for busyShare of the time. The latest tick has utilizationWeight in that mean.
+	busyShare, utilizationWeight = 0.85, 0.5
+	// A tick that is minLateness or more late on a busy gateway allows every peer latenessFactor times that much silence, for latenessMemory.
 	minLateness, latenessMemory, maxSilenceAllowance = 50 * time.Millisecond, 10 * time.Second, 2 * time.Second
 	latenessFactor                                   = 8
 )
@@ -50,11 +51,10 @@ type loadMonitor struct {
 	resources   []resourceLoad
 	sampledAt   time.Duration
 	decideTimer loop.Timer
-	// utilization and sustainedUtilization are those of the busiest resource.
-	utilization, sustainedUtilization    float64
-	saturatedShare                       float64
-	remoteSaturationUntil, slowDiskUntil time.Duration
-	allowance                            silenceAllowance
+	// isBusy and isSaturated are those of the last tick.
+	isBusy, isSaturated   bool
+	remoteSaturationUntil time.Duration
+	allowance             silenceAllowance
 	// getInputDelay is nil until the edge runs. inputDelay is its latest result.
 	getInputDelay func() time.Duration
 	inputDelay    time.Duration
@@ -91,10 +91,37 @@ func (c *Core) wasRecentlySaturated() bool {
 
 // resourceLoad describes a loop, or all processors.
 type resourceLoad struct {
-	readBusyTime func() time.Duration
-	busyTime     time.Duration
-	// sustainedUtilization is the mean over about saturationWindow.
-	utilization, sustainedUtilization float64
+	name                 string
+	readBusyTime         func() time.Duration
+	saturatedUtilization float64
+	// samples start with the newest that is at least saturationWindow old.
+	samples []busySample
+	// burstUtilization is the mean of the last few ticks, and utilization that of samples.
+	burstUtilization, utilization float64
+}
+
+type busySample struct{ time, busyTime time.Duration }
+
+func (s busySample) computeUtilization(earlier busySample) float64 {
+	return min(float64(s.busyTime-earlier.busyTime)/float64(max(s.time-earlier.time, 1)), 1)
+}
+
+func (r *resourceLoad) addSample(now time.Duration) {
+	sample := busySample{now, r.readBusyTime()}
+	r.burstUtilization += utilizationWeight * (sample.computeUtilization(r.samples[len(r.samples)-1]) - r.burstUtilization)
+	r.samples = append(r.samples, sample)
+	for now-r.samples[1].time >= saturationWindow {
+		r.samples = slices.Delete(r.samples, 0, 1)
+	}
+	r.utilization = sample.computeUtilization(r.samples[0])
+}
+
+// addResource counts the time before its call as idle.
+func (m *loadMonitor) addResource(name string, readBusyTime func() time.Duration, saturatedUtilization float64) {
+	now, busyTime := m.core.config.Loop.Now(), readBusyTime()
+	m.resources = append(m.resources, resourceLoad{
+		name: name, readBusyTime: readBusyTime, saturatedUtilization: saturatedUtilization, samples: []busySample{{now - saturationWindow, busyTime}, {now, busyTime}},
+	})
 }
 
 // buildProcessorClock returns a function that returns the CPU time of the process, divided by the processors that it could use at its start.
@@ -106,15 +133,16 @@ func buildProcessorClock() func() time.Duration {
 func (c *Core) startLoadMonitor() {
 	main := c.config.Loop
 	m := &loadMonitor{core: c, sampledAt: main.Now()}
-	for _, target := range append([]loop.Loop{main}, c.config.DataLoops...) {
-		m.resources = append(m.resources, resourceLoad{readBusyTime: target.GetBusyTime})
+	m.addResource("main_loop", main.GetBusyTime, saturatedLoopUtilization)
+	for index, dataLoop := range c.config.DataLoops {
+		m.addResource(fmt.Sprint("data_loop_", index), dataLoop.GetBusyTime, saturatedLoopUtilization)
 	}
 	if c.config.ReadProcessorTime != nil {
-		m.resources = append(m.resources, resourceLoad{readBusyTime: c.config.ReadProcessorTime})
+		m.addResource("processors", c.config.ReadProcessorTime, saturatedProcessorUtilization)
 	}
 	c.Limiter, c.load, m.decideTimer = overload.NewLimiter(main.Now), m, main.NewTimer(m.decideRequests)
 	saturationNotification.Handle(c.Router, func(report saturationReport) {
-		if !report.IsDiskBurst {
+		if !report.IsBurst {
 			m.remoteSaturationUntil = main.Now() + remoteSaturationTimeout
 		}
 		m.allowance.addLateness(main.Now(), report.Lateness)
@@ -123,66 +151,47 @@ func (c *Core) startLoadMonitor() {
 }
 
 // watchEdge may be called from any goroutine.
-func (m *loadMonitor) watchEdge(edgeLoop loop.Loop, getInputDelay func() time.Duration) {
+func (m *loadMonitor) watchEdge(index int, edgeLoop loop.Loop, getInputDelay func() time.Duration) {
 	m.core.config.Loop.Post(func() {
-		m.resources, m.getInputDelay = append(m.resources, resourceLoad{readBusyTime: edgeLoop.GetBusyTime}), getInputDelay
+		m.addResource(fmt.Sprint("edge_loop_", index), edgeLoop.GetBusyTime, saturatedLoopUtilization)
+		m.getInputDelay = getInputDelay
 	})
 }
 
 func (m *loadMonitor) runTick() {
 	c := m.core
 	now := c.config.Loop.Now()
-	// A paused gateway is late too, but was not saturated before.
+	// A paused gateway is late too, but was not busy before.
 	var lateness time.Duration
-	if m.utilization >= saturatedUtilization {
+	if m.isBusy {
 		lateness = now - m.sampledAt - overload.TickInterval
 	}
 	m.allowance.addLateness(now, lateness)
-	m.utilization, m.sustainedUtilization = 0, 0
-	sustainedWeight, maxSample := min(float64(now-m.sampledAt)/float64(saturationWindow), 1), 0.0
-	for index := range m.resources {
-		load := &m.resources[index]
-		busyTime := load.readBusyTime()
-		sample := min(float64(busyTime-load.busyTime)/float64(now-m.sampledAt), 1)
-		load.busyTime, load.utilization = busyTime, load.utilization+utilizationWeight*(sample-load.utilization)
-		load.sustainedUtilization += sustainedWeight * (sample - load.sustainedUtilization)
-		m.utilization, m.sustainedUtilization, maxSample = max(m.utilization, load.utilization), max(m.sustainedUtilization, load.sustainedUtilization), max(maxSample, sample)
-	}
-	if maxSample < saturatedUtilization && c.Replication.GetDiskStallTime() >= max(slowWriteTime, now-m.sampledAt) {
-		m.slowDiskUntil = now + slowDiskMemory
-	}
-	m.recordSaturation(now, sustainedWeight)
-	if m.sampledAt = now; m.getInputDelay != nil {
-		m.inputDelay = m.getInputDelay()
-	}
-	isSaturated := m.utilization >= saturatedUtilization
-	isDiskBurst := m.isDiskBurst(now)
+	m.sampleLoad(now)
 	for _, name := range c.Router.ListLiveGateways() {
-		if isSaturated && name != c.config.Name {
-			saturationNotification.Send(c.Router, name, saturationReport{Lateness: lateness, IsDiskBurst: isDiskBurst})
+		if (m.isBusy || m.isSaturated) && name != c.config.Name {
+			saturationNotification.Send(c.Router, name, saturationReport{Lateness: lateness, IsBurst: !m.isSaturated})
 		}
 	}
 	load := overload.Load{IsSaturated: now < m.remoteSaturationUntil, RoundTrip: c.Router.GetLongestRoundTrip()}
-	if !isDiskBurst {
-		load.IsSaturated, load.InputDelay = load.IsSaturated || isSaturated, m.inputDelay
+	if m.isSaturated {
+		load.IsSaturated, load.InputDelay = true, m.inputDelay
+		c.saturatedUntil.Store(int64(now + saturationMemory))
 	}
 	c.Limiter.Tick(load)
 	m.decideRequests()
 }
 
-// isDiskBurst reports whether a slow disk explains the current load. The work that has waited for a write runs at once, and so saturates
-// the gateway for part of a second, between idle periods. Only a load or a backlog that lasts longer shows a lack of CPU time.
-func (m *loadMonitor) isDiskBurst(now time.Duration) bool {
-	return now < m.slowDiskUntil && m.sustainedUtilization < saturatedUtilization && m.inputDelay < saturationWindow
-}
-
-func (m *loadMonitor) recordSaturation(now time.Duration, weight float64) {
-	var sample float64
-	if m.utilization >= saturatedUtilization {
-		sample = 1
+func (m *loadMonitor) sampleLoad(now time.Duration) {
+	if m.getInputDelay != nil {
+		m.inputDelay = m.getInputDelay()
 	}
-	if m.saturatedShare += weight * (sample - m.saturatedShare); m.saturatedShare >= 0.5 {
-		m.core.saturatedUntil.Store(int64(now + saturationMemory))
+	m.sampledAt, m.isBusy, m.isSaturated = now, false, m.inputDelay >= saturationWindow
+	for index := range m.resources {
+		resource := &m.resources[index]
+		resource.addSample(now)
+		m.isBusy = m.isBusy || resource.burstUtilization >= busyShare
+		m.isSaturated = m.isSaturated || resource.utilization >= resource.saturatedUtilization
 	}
 }
 
@@ -195,7 +204,12 @@ func (m *loadMonitor) decideRequests() {
 func (m *loadMonitor) addMetrics(set *metrics.Set) {
 	status := m.core.Limiter.GetStatus()
 	set.AddCounters("overload", &status.Counters)
-	set.AddGauge("cpu_utilization", "Use of the processors, or of the busiest event loop if that is higher.", m.utilization, nil)
+	var maxUtilization float64
+	for _, resource := range m.resources {
+		maxUtilization = max(maxUtilization, resource.utilization)
+		set.AddGauge("overload_utilization", "Use of the processors, or of an event loop, in the last second.", resource.utilization, metrics.Labels{"resource": resource.name})
+	}
+	set.AddGauge("cpu_utilization", "Use of the processors, or of the busiest event loop if that is higher.", maxUtilization, nil)
 	set.AddGauge("overload_commit_delay_seconds", "Mean time from the admission of customers' traffic to its commit.", status.CommitDelay.Seconds(), nil)
 	set.AddGauge("overload_input_delay_seconds", "Time for which a WireGuard socket has not been empty.", m.inputDelay.Seconds(), nil)
 	set.AddGauge("overload_window_cost", "Work that may wait for its commit, in small writes.", float64(status.WindowCost), nil)

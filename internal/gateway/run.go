@@ -208,8 +208,8 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, err
 	}
-	for _, worker := range customerEdge.Workers {
-		c.load.watchEdge(worker.Loop, server.GetBacklogAge)
+	for index, worker := range customerEdge.Workers {
+		c.load.watchEdge(index, worker.Loop, server.GetBacklogAge)
 	}
 	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)

@@ -78,7 +78,7 @@ func (r *loadRun) runFor(duration time.Duration, isBusy bool) {
 	}
 }
 
-func TestBurstsAfterSlowWritesAreNoOverload(t *testing.T) {
+func TestOnlyALoadThatLastsIsAnOverload(t *testing.T) {
 	for _, test := range []struct {
 		writeTime, idleTime, busyTime time.Duration
 		isOverload                    bool
@@ -86,8 +86,9 @@ func TestBurstsAfterSlowWritesAreNoOverload(t *testing.T) {
 		{400 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, false},
 		{time.Second, 500 * time.Millisecond, 500 * time.Millisecond, false},
 		{3 * time.Second, 2200 * time.Millisecond, 800 * time.Millisecond, false},
+		{time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, false},
 		{time.Second, time.Second, 1500 * time.Millisecond, true},
-		{time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, true},
+		{time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond, true},
 		{time.Second, 0, time.Second, true},
 	} {
 		r := startLoadRun(t)
@@ -101,21 +102,22 @@ func TestBurstsAfterSlowWritesAreNoOverload(t *testing.T) {
 				t.Errorf("with %+v, gateway %d has the status %+v", test, index, status)
 			}
 		}
+		if isSaturated := r.cores[0].wasRecentlySaturated(); isSaturated != test.isOverload {
+			t.Errorf("with %+v, the downloads see isSaturated %t", test, isSaturated)
+		}
 	}
 }
 
-// The write is slow because the gateway runs nothing else during a long burst, which starts within a tick.
-func TestWriteThatWaitsForTheProcessorDoesNotDelaySaturation(t *testing.T) {
-	r := startLoadRun(t)
-	r.disk.writeTime = time.Second
-	mainLoop := r.disk.Loop.(*loop.Virtual)
-	r.scheduler.RunFor(overload.TickInterval - (mainLoop.Now() - r.cores[0].load.sampledAt) - 10*time.Millisecond)
-	r.cores[0].Replication.ProbeDisk()
-	r.scheduler.RunFor(0)
-	mainLoop.Pause()
-	r.runFor(slowWriteTime+50*time.Millisecond, true)
-	mainLoop.Resume()
-	if r.runFor(10*time.Millisecond, true); !r.cores[0].Limiter.GetStatus().IsSaturated {
-		t.Error("the gateway is not saturated although its socket has a backlog")
+func TestLoopIsSaturatedOnlyIfItDoesNotCatchUp(t *testing.T) {
+	for busyPercent, isOverload := range map[time.Duration]bool{90: false, 99: true} {
+		r := startLoadRun(t)
+		start := r.scheduler.Now()
+		r.cores[0].load.addResource("loop", func() time.Duration { return (r.scheduler.Now() - start) * busyPercent / 100 }, saturatedLoopUtilization)
+		r.runFor(3*time.Second, false)
+		for index, core := range r.cores {
+			if status := core.Limiter.GetStatus(); status.RefusedRequests > 0 != isOverload {
+				t.Errorf("with a loop that is %d %% busy, gateway %d has the status %+v", busyPercent, index, status)
+			}
+		}
 	}
 }

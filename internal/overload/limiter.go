@@ -76,6 +76,8 @@ type Limiter struct {
 
 type customer struct {
 	id fleet.CustomerID
+	// isListing marks the share of a customer's listings. They use the room that commits leave, and their time is no commit delay.
+	isListing bool
 	// queues are served in the order of their indexes.
 	queues     [queueCount]list.List
 	queuedCost int
@@ -212,7 +214,8 @@ func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
 type Load struct {
 	// IsSaturated says that some gateway has lacked CPU time.
 	IsSaturated bool
-	// InputDelay is how long packets have waited to be read. It counts as commit delay, so that commits leave the reader enough CPU time.
+	// InputDelay is how long packets have waited to be read, or 0 unless this gateway is saturated.
+	// It counts as commit delay, so that commits leave the reader enough CPU time.
 	InputDelay time.Duration
 	// RoundTrip is the minimum one to the farthest gateway.
 	RoundTrip time.Duration
@@ -227,9 +230,9 @@ func (l *Limiter) Tick(load Load) {
 	l.maxRecentCost, l.backloggedCount = 0, 0
 	l.customers = slices.DeleteFunc(l.customers, func(c *customer) bool {
 		c.recentCost -= c.recentCost / recentCostTicks
-		l.maxRecentCost = max(l.maxRecentCost, c.recentCost)
-		if c.queuedCost > 0 {
-			l.backloggedCount++
+		if !c.isListing {
+			l.maxRecentCost = max(l.maxRecentCost, c.recentCost)
+			l.backloggedCount += min(c.queuedCost, 1)
 		}
 		if c.queues[pausedQueue].Len() > 0 {
 			c.throttledUntil = now + throttleDuration

@@ -228,7 +228,7 @@ func TestBackloggedSocketShrinksTheWindowAlthoughCommitsAreFast(t *testing.T) {
 		for range count {
 			m.Finish(fillWindow(m.Limiter, 0))
 			m.now += TickInterval
-			m.Tick(Load{InputDelay: inputDelay})
+			m.Tick(Load{IsSaturated: inputDelay > 0, InputDelay: inputDelay})
 		}
 		return m.GetStatus()
 	}
@@ -345,5 +345,25 @@ func TestPauseEndsWithTheSaturationAlthoughTheWindowIsFull(t *testing.T) {
 		if verdict := writer.AdmitBytes(100); verdict != tick.expected {
 			t.Errorf("at %s the verdict is %d, expected %d", tick.now, verdict, tick.expected)
 		}
+	}
+}
+
+func TestSlowListingsDoNotShrinkTheWindow(t *testing.T) {
+	m := newModel(0)
+	for range 20 {
+		finishListing, err := m.WaitForListing(t.Context(), 1, 1000)
+		if err != nil {
+			t.Fatal(err)
+		}
+		write := &Request{}
+		m.Submit(write, 1)
+		m.now += targetDelay / 2
+		m.Finish(write)
+		m.now += MaxWait
+		finishListing()
+		m.Tick(Load{IsSaturated: true})
+	}
+	if status := m.GetStatus(); status.CommitDelay != targetDelay/2 || status.WindowCost < restingWindowCost {
+		t.Errorf("status is %+v, expected the commit delay of the writes, and a window of %d", status, restingWindowCost)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	// KindDeferrable follows the customer's other requests, and is never refused, because no byte of it waits
 	// for an answer: the reopening of a TCP window, the next chunk of a blob, or the next attempt of a job.
 	KindDeferrable
+	// kindListing is never refused. Its Customer is the complement of the customer's ID.
+	kindListing
 )
 
 // Verdict is the state of a Request.
@@ -81,13 +83,13 @@ func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) V
 		return request.verdict
 	}
 	c := l.getCustomer(request.Customer)
-	request.charge = charge{owner: c, cost: cost}
+	c.isListing, request.charge = request.Kind == kindListing, charge{owner: c, cost: cost}
 	switch {
 	case c.queuedCost == 0 && l.hasRoom(c):
 		l.admitRequest(request, now)
 	case request.Kind == KindRefusable && l.isQueueFull(c, now) && l.isAboveShare(c, now):
 		l.refuseRequest(request, now)
-	case request.Kind == KindRebuild:
+	case request.Kind == KindRebuild || c.isListing:
 		l.queueRequest(request, rebuildQueue, now)
 	case request.Kind == KindDeferrable:
 		l.queueRequest(request, deferredQueue, now)
@@ -134,7 +136,7 @@ func (l *Limiter) Wait(ctx context.Context, id fleet.CustomerID, kind Kind, cost
 // WaitForListing is Wait for a query of the shards for up to limit items. It is never refused.
 // A customer's listings have a share of their own, because they are how it learns that its traffic is refused.
 func (l *Limiter) WaitForListing(ctx context.Context, id fleet.CustomerID, limit int) (finish func(), err error) {
-	return l.Wait(ctx, ^id, KindRebuild, OpenCost+min(limit/listedItemsPerCost, maxWindowCost))
+	return l.Wait(ctx, ^id, kindListing, OpenCost+min(limit/listedItemsPerCost, maxWindowCost))
 }
 
 func (r *Request) enterQueue(index int) {
@@ -169,14 +171,16 @@ func (l *Limiter) admitRequest(request *Request, now time.Duration) {
 	request.leaveQueue()
 	l.expireCharges(now)
 	request.verdict, request.charge.epoch = Admitted, l.epoch
-	l.addInFlightCost(&request.charge, request.charge.cost, now)
+	l.addInFlightCost(request.charge.owner, l.epoch, request.charge.cost, now)
 	request.charge.owner.recentCost += float64(request.charge.cost)
 	l.counters.AdmittedRequests++
 }
 
-func (l *Limiter) addInFlightCost(held *charge, cost int, now time.Duration) {
-	held.owner.inFlightCosts[held.epoch%2] += cost
-	l.window.addInFlightCost(now, cost)
+func (l *Limiter) addInFlightCost(c *customer, epoch int64, cost int, now time.Duration) {
+	c.inFlightCosts[epoch%2] += cost
+	if !c.isListing {
+		l.window.addInFlightCost(now, cost)
+	}
 }
 
 // releaseCharge admits the customer's next requests, so that commits clock the admissions.
@@ -187,7 +191,7 @@ func (l *Limiter) releaseCharge(held charge, now time.Duration) {
 
 func (l *Limiter) removeCharge(held charge, now time.Duration) {
 	if held.epoch >= l.epoch-1 {
-		l.addInFlightCost(&held, -held.cost, now)
+		l.addInFlightCost(held.owner, held.epoch, -held.cost, now)
 	}
 }
 
@@ -197,8 +201,7 @@ func (l *Limiter) expireCharges(now time.Duration) {
 	for l.epoch = max(l.epoch, current-2); l.epoch < current; {
 		l.epoch++
 		for _, c := range l.customers {
-			l.window.addInFlightCost(now, -c.inFlightCosts[l.epoch%2])
-			c.inFlightCosts[l.epoch%2] = 0
+			l.addInFlightCost(c, l.epoch, -c.inFlightCosts[l.epoch%2], now)
 		}
 	}
 }

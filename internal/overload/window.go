@@ -15,7 +15,7 @@ const (
 	maxWindowGrowth = 1.25
 	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
-	// A gateway is saturated once its reader has been behind for saturatedInputDelay, and its window closes at maxInputDelay.
+	// A saturated gateway queues no refusable request once its reader has been behind for saturatedInputDelay, and its window closes at maxInputDelay.
 	saturatedInputDelay, maxInputDelay = MaxWait / 5, MaxWait / 2
 	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
 	saturationMemory = time.Second
@@ -61,8 +61,7 @@ func (w *window) addInFlightCost(now time.Duration, cost int) {
 
 // update shrinks the window only while CPU time is scarce. With a slow disk or a distant replica, a smaller one would only lose throughput.
 func (w *window) update(now time.Duration, load Load, hasQueue bool) {
-	isSaturated := load.IsSaturated || load.InputDelay >= saturatedInputDelay
-	if isSaturated {
+	if load.IsSaturated {
 		w.saturatedUntil = now + saturationMemory
 	}
 	w.inputDelay = min(load.InputDelay, MaxWait)
@@ -76,9 +75,9 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	switch {
 	case w.isClosed():
 		return
-	case !hasSamples && (hasQueue || isSaturated): // Without commits, a larger window would only lengthen the burst that follows.
+	case !hasSamples && (hasQueue || load.IsSaturated): // Without commits, a larger window would only lengthen the burst that follows.
 		return
-	case isSaturated && goal < w.cost:
+	case load.IsSaturated && goal < w.cost:
 	case !hasQueue:
 		goal = restingWindowCost
 	case !w.isSaturated(now):

@@ -37,9 +37,6 @@ func (h *Host) isDiskStalled() bool {
 	return max(h.log.GetStallTime(), h.reads.GetStallTime()) >= maxDiskStall
 }
 
-// GetDiskStallTime returns how long the log's current write has taken so far.
-func (h *Host) GetDiskStallTime() time.Duration { return h.log.GetStallTime() }
-
 // ProbeDisk writes an empty record unless another write is pending, because only a pending write shows that a disk hangs.
 // The record causes a checkpoint only if it starts a segment.
 func (h *Host) ProbeDisk() {
