@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/bench/history"
+	"github.com/kovarra-orbital/passvpn/internal/bench/maxflow"
+	"github.com/kovarra-orbital/passvpn/internal/sim/workload"
 )
 
 // maxExpeditedFileBytes is the largest file whose delay is scored.
@@ -53,7 +55,7 @@ func (r *run) measureFiles() {
 	r.report.recordWorst("expedited_file_delay", delays...)
 }
 
-// measureRadioYield divides the verified downlink bytes by what the radios could carry, whatever the backhauls and nodes did.
+// measureRadioYield divides the verified downlink bytes by what the radios could carry, whatever the backhauls and nodes did, and by the maximum flow.
 func (r *run) measureRadioYield() {
 	var yields []Measurement
 	var totalBytes, totalCapacity float64
@@ -77,4 +79,27 @@ func (r *run) measureRadioYield() {
 	if r.summarizeYields("downlink_radio_yield", yields); totalCapacity > 0 {
 		r.report.DownlinkRadioYield = new(totalBytes / totalCapacity)
 	}
+	if r.RecorderLimitBytes > 0 {
+		if flowBytes := maxflow.ComputeBytes(r.buildWorkload()); flowBytes > 0 {
+			r.report.DownlinkFlowYield = new(totalBytes / flowBytes)
+		}
+	}
+}
+
+// buildWorkload returns the run's workload, with the times at which its faults really held.
+func (r *run) buildWorkload() *workload.Workload {
+	built := &workload.Workload{Network: r.network.Network}
+	built.Duration, built.GatewayCount, built.RecorderLimitBytes = r.Duration, r.GatewayCount, r.RecorderLimitBytes
+	for _, craft := range r.spacecraft {
+		for _, link := range craft.links {
+			built.Contacts, built.Radio = append(built.Contacts, link.contacts...), append(built.Radio, link.conditions...)
+		}
+		for _, row := range slices.Concat(craft.rows, craft.files) {
+			built.Traffic = append(built.Traffic, *row.Traffic)
+		}
+	}
+	for _, fault := range r.faults.list {
+		built.Faults = append(built.Faults, workload.Fault{Action: fault.Action, Target: fault.Target, At: fault.Start, Duration: fault.End - fault.Start})
+	}
+	return built
 }

@@ -57,6 +57,7 @@ type Report struct {
 	Ingest                *Ingest  `json:"ingest"`
 
 	DownlinkRadioYield    *float64 `json:"downlink_radio_yield"`
+	DownlinkFlowYield     *float64 `json:"downlink_flow_yield"`
 	BackhaulUtilization   *float64 `json:"backhaul_utilization"`
 	ExpeditedFileDelayP99 *float64 `json:"expedited_file_delay_p99_s"`
 	FileAgeP90            *float64 `json:"file_age_p90_s"`

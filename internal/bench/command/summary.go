@@ -59,6 +59,7 @@ func printSummary(output io.Writer, report *check.Report) {
 	printLine("downlink yield", formatYield(report.DownlinkYield))
 	printLine("downlink radio yield", formatFigure("%.4f", report.DownlinkRadioYield))
 	if report.FileAgeP90 != nil {
+		printLine("downlink flow yield", formatFigure("%.4f", report.DownlinkFlowYield))
 		printLine("backhaul utilization", formatFigure("%.3f", report.BackhaulUtilization))
 		printLine("expedited file delay p99", formatFigure("%.3f s", report.ExpeditedFileDelayP99))
 		printLine("file age p90", formatFigure("%.1f s", report.FileAgeP90))

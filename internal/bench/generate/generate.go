@@ -85,6 +85,7 @@ func ListScenarios() []Scenario {
 		{"open-streams", "10,000 streams stay open in a gap while a gateway is killed", addOpenStreams},
 		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
 		{"imaging", "radios of up to 1.6 Gbit/s behind slower backhauls, with recorders and every fault of those", addImaging},
+		{"slow-sites", "spacecraft pass five slow sites, whose recorders fill, lose their disks, or return late or never", addSlowSites},
 		{"overload", "three customers offer up to 4 times what the gateways serve, and a gateway is killed", addOverload},
 	}
 }

@@ -10,6 +10,8 @@ type Header struct {
 	BackhaulDelayMS   float64 `json:"backhaul_delay_ms"`
 	QueueLimitBytes   int64   `json:"queue_limit_bytes"`
 	HasEarlierContact bool    `json:"has_earlier_contact,omitempty"`
+	// RecorderLimitBytes is 0 without recorders.
+	RecorderLimitBytes int64 `json:"recorder_limit_bytes,omitempty"`
 	// HasBucket says that files go on from the inbox to a bucket.
 	HasBucket bool `json:"has_bucket,omitempty"`
 }

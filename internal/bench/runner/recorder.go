@@ -34,7 +34,7 @@ func createRecorder(options Options) (*recorder, error) {
 	}
 	r := &recorder{file: file, writer: history.NewWriter(file, history.Header{
 		Duration: source.Duration, GatewayCount: source.GatewayCount, BackhaulDelayMS: source.BackhaulDelayMS, QueueLimitBytes: source.QueueLimitBytes,
-		HasEarlierContact: source.HasEarlierContact, HasBucket: options.HasBucket,
+		HasEarlierContact: source.HasEarlierContact, RecorderLimitBytes: source.RecorderLimitBytes, HasBucket: options.HasBucket,
 	})}
 	r.setOrigin(time.Now())
 	for _, contact := range slices.Concat(listEarlierContacts(source), source.Contacts) {

@@ -125,20 +125,7 @@ func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, pas
 	}
 	f.startRadio(passes)
 	for _, name := range f.ListGateways() {
-		nodeLoop, network := f.addNode(name, fleet.RoleGateway)
-		routes := backhaul.New(backhaul.Config{Loop: nodeLoop, Network: network, Clock: f, Control: f})
-		config := GroundConfig{Loop: nodeLoop, Clock: f, Control: f, Backhaul: routes, Keys: groundKeys}
-		if !f.isStagingDisabled {
-			config.StagingLead = DefaultStagingLead
-		}
-		f.gateways[name] = NewGround(config)
-		routes.OnRouteChange(f.gateways[name].ObserveRoutes)
-		routes.OnHolderChange(f.gateways[name].ObserveRoutes)
-		routes.OnDelivery(f.gateways[name].ReceiveDelivery)
-		routes.OnInventory(f.gateways[name].ReceiveInventory)
-		routes.OnDownlink(f.gateways[name].ReceiveDownlink)
-		routes.OnSpoolStatus(f.gateways[name].ReceiveSpoolStatus)
-		f.OnChange(f.gateways[name].ObservePlan)
+		f.gateways[name] = f.startGateway(name, groundKeys)
 	}
 	for _, record := range f.registry.Stations {
 		f.startStation(station.CoreConfig{Name: record.Name})
@@ -146,6 +133,24 @@ func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, pas
 	f.startSpacecraft(1)
 	f.startLeader("gateway-1", 5)
 	return f
+}
+
+func (f *fixture) startGateway(name string, keys session.Keys) *Ground {
+	nodeLoop, network := f.addNode(name, fleet.RoleGateway)
+	routes := backhaul.New(backhaul.Config{Loop: nodeLoop, Network: network, Clock: f, Control: f})
+	config := GroundConfig{Loop: nodeLoop, Clock: f, Control: f, Backhaul: routes, Keys: keys}
+	if !f.isStagingDisabled {
+		config.StagingLead = DefaultStagingLead
+	}
+	ground := NewGround(config)
+	routes.OnRouteChange(ground.ObserveRoutes)
+	routes.OnHolderChange(ground.ObserveRoutes)
+	routes.OnDelivery(ground.ReceiveDelivery)
+	routes.OnInventory(ground.ReceiveInventory)
+	routes.OnDownlink(ground.ReceiveDownlink)
+	routes.OnSpoolStatus(ground.ReceiveSpoolStatus)
+	f.OnChange(ground.ObservePlan)
+	return ground
 }
 
 func (f *fixture) startStation(config station.CoreConfig) {
