@@ -100,7 +100,7 @@ func (s *stream) rebuildConnection() error {
 		if !p.isPayload() {
 			// If the flow is in use, the peer has replaced this connection.
 			if s.resetting, err = p.network.stack.Reset(record, progress, s.info.IsRefused); err == nil {
-				s.resetting.SetObserver(s.handleConnEvents)
+				s.resetting.SetObserver(s)
 			}
 		}
 		if s.info.IsRefused {

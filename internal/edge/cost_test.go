@@ -36,18 +36,19 @@ type instantAttachment struct {
 	shard.EdgeAttachment
 	info     custody.StreamInfo
 	status   shard.Status
-	observer func()
+	observer shard.StatusObserver
 }
 
 func (a *instantAttachment) Write(offset uint64, data []byte) {
 	a.status.Saved = offset + uint64(len(data))
-	a.observer()
+	a.observer.HandleStatusChange()
 }
 
 func (a *instantAttachment) GetInfo() *custody.StreamInfo              { return &a.info }
 func (a *instantAttachment) PeekStatus() shard.Status                  { return a.status }
-func (a *instantAttachment) SetObserver(observer func())               { a.observer = observer }
+func (a *instantAttachment) SetObserver(observer shard.StatusObserver) { a.observer = observer }
 func (*instantAttachment) Detach(_ shard.Detachment, done func(error)) { done(nil) }
+func (*instantAttachment) Prefetch(int)                                {}
 func (*instantAttachment) Close()                                      {}
 
 // inlineLoop runs posted callbacks when the test says so, without the allocations of a virtual loop.

@@ -155,9 +155,14 @@ func (e *Edge) queueStream(s *stream) {
 }
 
 func (e *Edge) runQueuedSteps(maxCount int) (hasMore bool) {
-	for ; maxCount > 0 && e.nextStreamIndex < len(e.queuedStreams); maxCount-- {
-		e.queuedStreams[e.nextStreamIndex].runStep()
-		e.nextStreamIndex++
+	for maxCount > 0 && e.nextStreamIndex < len(e.queuedStreams) {
+		batch := e.queuedStreams[e.nextStreamIndex:]
+		batch = batch[:min(len(batch), maxCount, prefetchCount)]
+		prefetchStreams(batch)
+		for _, s := range batch {
+			s.runStep()
+		}
+		e.nextStreamIndex, maxCount = e.nextStreamIndex+len(batch), maxCount-len(batch)
 	}
 	if 2*e.nextStreamIndex >= len(e.queuedStreams) {
 		e.queuedStreams, e.nextStreamIndex = slices.Delete(e.queuedStreams, 0, e.nextStreamIndex), 0

@@ -27,13 +27,17 @@ func (unreportedAttachment) Detach(_ shard.Detachment, done func(error)) { done(
 type lateAttachment struct {
 	shard.EdgeAttachment
 	startRead func()
+	observer  shard.StatusObserver
 }
 
-func (a *lateAttachment) SetObserver(observer func()) {
-	a.EdgeAttachment.SetObserver(func() {
-		a.startDueRead()
-		observer()
-	})
+func (a *lateAttachment) SetObserver(observer shard.StatusObserver) {
+	a.observer = observer
+	a.EdgeAttachment.SetObserver(a)
+}
+
+func (a *lateAttachment) HandleStatusChange() {
+	a.startDueRead()
+	a.observer.HandleStatusChange()
 }
 
 func (a *lateAttachment) startDueRead() {

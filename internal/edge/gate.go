@@ -71,7 +71,7 @@ func (g *Gateway) sendPackets(packets [][]byte) {
 		return
 	}
 	g.counters[suspendedPackets] += uint64(len(packets))
-	if device := g.devices[address]; device != nil {
+	if device := g.getDevice(address); device != nil {
 		g.getWithheldOutput(device).addPackets(tunnel.ClonePackets(packets))
 	}
 }
@@ -81,7 +81,7 @@ func (g *Gateway) runWhenTransmitting(p *peer, callback func()) {
 		callback()
 		return
 	}
-	output := g.getWithheldOutput(g.devices[p.address])
+	output := g.getWithheldOutput(g.getDevice(p.address))
 	output.onRelease = append(output.onRelease, callback)
 }
 

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
 	"github.com/kovarra-orbital/passvpn/internal/edge/transmitgate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -64,7 +64,7 @@ type Gateway struct {
 	config  GatewayConfig
 	tunnel  Tunnel
 	network *netInterface
-	devices map[netip.Addr]*ownedDevice
+	devices idmap.Map[uint32, ownedDevice] // by tunnel.ToAddressKey
 	gate    transmitgate.Gate
 	// deviceGates has the *transmitgate.DeviceState of each of devices, for mayTransmit.
 	deviceGates sync.Map
@@ -101,7 +101,7 @@ type ownedDevice struct {
 func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err error) {
 	count := len(group.Workers)
 	g = &Gateway{
-		group: group, config: config, tunnel: config.Tunnel, devices: map[netip.Addr]*ownedDevice{}, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
+		group: group, config: config, tunnel: config.Tunnel, trials: map[netip.Addr]time.Time{}, loads: map[string]handover.Load{},
 		adoptionSlots: lifetime.SlotPool{FreeCount: maxPendingAdoptions}, idleHandshakes: rate.NewLimiter(idleHandshakeRate/rate.Limit(count), idleHandshakeBurst/count),
 	}
 	if g.Edge, err = newEdge(config.Config, g); err != nil {
@@ -109,7 +109,7 @@ func newGateway(config GatewayConfig, group *GatewayGroup) (g *Gateway, err erro
 	}
 	g.limiter, g.unhealthyAt, g.holderSeenAt = config.Limiter, g.getTime(), g.getTime()
 	g.gate.Start(config.Loop.Now, config.Timing)
-	g.network = &netInterface{device: g.tunnel, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: g.tunnel.HasUnverifiedPeers}
+	g.network = &netInterface{device: g.tunnel, findPeer: g.recordActivity, prefetchPeers: g.prefetchDevices, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: g.tunnel.HasUnverifiedPeers}
 	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true, DefersConflicts: true}); err != nil {
 		return nil, err
 	}
@@ -144,7 +144,17 @@ func (g *Gateway) requestSession(p *peer) time.Duration {
 
 // listDevices sorts by ID.
 func (g *Gateway) listDevices() []*ownedDevice {
-	return slices.SortedFunc(maps.Values(g.devices), func(a, b *ownedDevice) int { return cmp.Compare(a.device, b.device) })
+	devices := make([]*ownedDevice, 0, g.devices.Len())
+	for _, device := range g.devices.Iterate {
+		devices = append(devices, device)
+	}
+	slices.SortFunc(devices, func(a, b *ownedDevice) int { return cmp.Compare(a.device, b.device) })
+	return devices
+}
+
+// getDevice returns nil unless this worker owns or claims the device at address.
+func (g *Gateway) getDevice(address netip.Addr) *ownedDevice {
+	return g.devices.Get(tunnel.ToAddressKey(address))
 }
 
 func (g *Gateway) listPeers() (peers []*peer) {
@@ -163,7 +173,7 @@ func (g *Gateway) findDeviceAddress(id fleet.DeviceID) netip.Addr {
 }
 
 func (g *Gateway) getPeer(address netip.Addr) *peer {
-	if device := g.devices[address]; device != nil {
+	if device := g.getDevice(address); device != nil {
 		return device.peer
 	}
 	return nil
@@ -171,7 +181,7 @@ func (g *Gateway) getPeer(address netip.Addr) *peer {
 
 // recordActivity returns the peer that sent an authenticated message, and claims it if it is new.
 func (g *Gateway) recordActivity(address netip.Addr) *peer {
-	device := g.devices[address]
+	device := g.getDevice(address)
 	// A message that was opened before its session was freed claims nothing: only a new handshake can.
 	if device == nil && !g.tunnel.HasUnverifiedPeers() && g.tunnel.GetEndpoint(address).IsValid() {
 		device = g.addDevice(g.config.Registry().GetDeviceByAddress(address), nil)
@@ -194,7 +204,7 @@ func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) 
 	if record == nil || record.IsRevoked || g.group.getWorker(record.Address) != g {
 		return nil
 	}
-	if device := g.devices[record.Address]; device != nil {
+	if device := g.getDevice(record.Address); device != nil {
 		device.claim.nextAdoption = cmp.Or(device.claim.nextAdoption, adopted)
 		g.advanceClaim(device)
 		return device
@@ -203,7 +213,7 @@ func (g *Gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) 
 	if engineer := g.config.Registry().GetEngineer(record.Engineer); engineer != nil {
 		device.customer = engineer.Customer
 	}
-	g.devices[record.Address] = device
+	g.devices.Set(tunnel.ToAddressKey(record.Address), device)
 	g.deviceGates.Store(record.Address, &device.DeviceState)
 	device.RunAtEnd(func() { g.removeDevice(device) })
 	g.startClaim(device, adopted)
@@ -217,5 +227,5 @@ func (g *Gateway) removeDevice(device *ownedDevice) {
 	g.misdirected.freeTimes[device.device] = g.getTime()
 	g.tunnel.Disconnect(device.address)
 	g.deviceGates.Delete(device.address)
-	delete(g.devices, device.address)
+	g.devices.Delete(tunnel.ToAddressKey(device.address))
 }

@@ -88,7 +88,7 @@ func (g *Gateway) recoverMisdirectedDevices() {
 // recoverDevice starts no handshake if the device was heard after message, or if message may have been in flight when its session was freed.
 func (g *Gateway) recoverDevice(id fleet.DeviceID, message misdirectedMessage) (isStarted bool) {
 	address := g.findDeviceAddress(id)
-	switch device := g.devices[address]; {
+	switch device := g.getDevice(address); {
 	case !address.IsValid():
 		return false
 	case device != nil:

@@ -23,6 +23,8 @@ type netInterface struct {
 	stack  *tcp.Stack
 	// findPeer returns the peer that may send from source, or nil.
 	findPeer func(source netip.Addr) *peer
+	// prefetchPeers, if set, precedes the calls of findPeer for up to prefetchCount packets.
+	prefetchPeers func(packets [][]byte)
 	// sendPackets retains no packet.
 	sendPackets func(packets [][]byte)
 	// serveLocally, if set, returns true for a datagram that the edge answers itself.
@@ -68,7 +70,10 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 	n.edge.counters[receivedPackets] += uint64(len(packets))
 	n.edge.counters[receivedBatches]++
 	var sender *peer
-	for _, packet := range packets {
+	for index, packet := range packets {
+		if index%prefetchCount == 0 && n.prefetchPeers != nil {
+			n.prefetchPeers(packets[index:min(index+prefetchCount, len(packets))])
+		}
 		ip := header.IPv4(packet)
 		if !ip.IsValid(len(packet)) || !getDestination(ip).IsGlobalUnicast() {
 			n.edge.counters[malformedPackets]++

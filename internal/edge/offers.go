@@ -83,11 +83,11 @@ func (p *peer) runProbe(target dialorder.Target, done func(isAnswered, isOpen bo
 		return
 	}
 	timer.Reset(p.timing.ProbeTimeout)
-	conn.SetObserver(func(tcp.Events) {
+	conn.SetObserver(tcp.ObserverFunc(func(tcp.Events) {
 		if _, isFinished, _ := conn.GetHandshake(); isFinished {
 			timer.Reset(0)
 		}
-	})
+	}))
 }
 
 // probeTargets continues while the class needs probes. Each round takes Timing.ProbeTimeout, and looks for a target that answers and has offers.

@@ -133,7 +133,7 @@ func (g *Gateway) startVerification() {
 // began at suspendedAt, and adopts the devices that an earlier process of this gateway owned.
 func (g *Gateway) verifyOwnership(run *lifetime.Scope, suspendedAt int64, done func(error)) {
 	unverified := map[fleet.DeviceID]*ownedDevice{}
-	for _, device := range g.devices {
+	for _, device := range g.devices.Iterate {
 		if device.isClaimed() {
 			unverified[device.device] = device
 		}

@@ -25,16 +25,18 @@ var errStopped = errors.New("the edge has stopped")
 type peer struct {
 	lifetime.Scope
 	endCause error
-	edge     *Edge
-	timing   *timeouts.Timing
-	network  *netInterface
-	address  netip.Addr
+	// Each packet and step uses the fields from edge through deferredResets.
+	edge    *Edge
+	timing  *timeouts.Timing
+	network *netInterface
+	address netip.Addr
 	// device and customer are 0 for a payload.
 	device   fleet.DeviceID
 	customer fleet.CustomerID
 
 	// epoch is 0 for a payload, and before the claim. isListed says that the flows of existing connections are reserved.
 	epoch              uint64
+	deferredResets     []pendingReset
 	isListed           bool
 	onClaim, onListing []func()
 	// connect, if not nil, starts the peer's WireGuard handshake.
@@ -55,8 +57,7 @@ type peer struct {
 	pacer         dialpace.Pacer
 	confirmations map[confirmationClass][]*pump
 	// resets has the connections that repeat a RST for no stream.
-	resets         map[*tcp.Conn]bool
-	deferredResets []pendingReset
+	resets map[*tcp.Conn]bool
 
 	// fragments are those from the peer, and outputFragments those for it.
 	fragments, outputFragments reassembly.Reassembler
@@ -163,7 +164,7 @@ func (p *peer) reserveStream(id fleet.StreamID) *stream {
 	if p.streams[id] != nil {
 		return nil
 	}
-	p.streams[id] = &stream{peer: p, id: id}
+	p.streams[id] = &stream{edge: p.edge, peer: p, id: id}
 	return p.streams[id]
 }
 

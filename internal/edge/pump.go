@@ -57,12 +57,14 @@ func (s *stream) startPump() state {
 	if p.startConfirmation(); s.isProvisional {
 		s.peer.runAfterClaim(s.queueStep)
 	}
-	return func() state {
-		if isEnded, err := p.advanceConnection(); isEnded {
-			return p.endWithReset(err)
-		}
-		return nil
+	return p.runState
+}
+
+func (p *pump) runState() state {
+	if isEnded, err := p.advanceConnection(); isEnded {
+		return p.endWithReset(err)
 	}
+	return nil
 }
 
 // stopPump precedes the end of the connection.

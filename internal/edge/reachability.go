@@ -41,7 +41,7 @@ func (g *Gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort, isFlo
 		if !g.trials[address].Equal(start) {
 			return
 		}
-		if delete(g.trials, address); g.devices[address] == nil && !g.tunnel.AwaitsConfirmation(address) {
+		if delete(g.trials, address); g.getDevice(address) == nil && !g.tunnel.AwaitsConfirmation(address) {
 			g.tunnel.Disconnect(address)
 		}
 	})

@@ -129,7 +129,7 @@ func (p *peer) repeatReset(reset pendingReset, done func()) {
 	}
 	startedAt := p.edge.getTime()
 	p.resets[conn] = true
-	conn.SetObserver(func(tcp.Events) {
+	conn.SetObserver(tcp.ObserverFunc(func(tcp.Events) {
 		if !conn.IsClosed() {
 			return
 		}
@@ -140,7 +140,7 @@ func (p *peer) repeatReset(reset pendingReset, done func()) {
 			}
 			done()
 		})
-	})
+	}))
 }
 
 // deferReset has sendDeferredResets repeat a RST, for one more period.

@@ -106,3 +106,7 @@ func (f *fixture) serveSpacecraft(service testService, device tunnel.Device) {
 func (f *fixture) listenOnSocket() tunnel.Device {
 	return requireValue(tunnel.ListenSocket(f.socketPath))
 }
+
+type statusObserverFunc func()
+
+func (f statusObserverFunc) HandleStatusChange() { f() }

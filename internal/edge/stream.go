@@ -20,19 +20,23 @@ type state func() state
 //	attach.go --> rebuild ----------------+--> pump.go --> reset.go --> ending.go
 //	          \-> dial.go, acceptance.go -/
 type stream struct {
-	peer *peer
-	id   fleet.StreamID
-	// flow is zero until it is reserved.
-	flow tcp.Flow
+	// queueStep uses the first cache line, and a step of a pump the fields through cancelRead.
+	edge *Edge
+	// While isCalling is set, no step runs.
+	isQueued, isCalling, isEnded bool
+	// isProvisional says that the attachment preceded the claim, so it fences no other gateway.
+	isProvisional bool
+	// isDenied ends the connection with shard.ErrForbidden.
+	isDenied bool
+	// dialer and pump are nil outside their states.
+	pump   *pump
+	dialer *dialer
+	peer   *peer
+	conn   *tcp.Conn
 	// attachment and info are nil until the attachment is committed.
 	attachment shard.EdgeAttachment
 	info       *custody.StreamInfo
-	conn       *tcp.Conn
-	// request, if not nil, is the SYN that conn will answer.
-	request *tcp.Request
-	// dialer and pump are nil outside their states.
-	dialer *dialer
-	pump   *pump
+	id         fleet.StreamID
 
 	state state
 	// now and status are those at the start of the step.
@@ -40,27 +44,27 @@ type stream struct {
 	status shard.Status
 	// wakeAt is the earliest time that the step has waited for. timer fires at timerDeadline. Both may be zero.
 	wakeAt, timerDeadline time.Time
-	timer                 loop.Timer
-	// While isCalling is set, no step runs. callErr is the result of the latest call.
-	isQueued, isCalling, isEnded bool
-	callErr                      error
 
 	// order is nil unless the peer has yet to accept the connection.
 	order *queuedDial
-	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login.
-	ticket *dialpace.Ticket
 	// login is nil unless the connection may be an SSH session with a payload.
 	login *savedLogin
-	// firstBytes, if not empty, is the start of the stream, which has yet to be written to conn.
-	firstBytes []byte
 	// cancelRead is nil unless a read is in progress.
 	cancelRead func()
+
+	timer loop.Timer
+	// callErr is the result of the latest call.
+	callErr error
+	// flow is zero until it is reserved.
+	flow tcp.Flow
+	// request, if not nil, is the SYN that conn will answer.
+	request *tcp.Request
+	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login.
+	ticket *dialpace.Ticket
+	// firstBytes, if not empty, is the start of the stream, which has yet to be written to conn.
+	firstBytes []byte
 	// startOffset is the offset of the first byte that the pump writes to conn.
 	startOffset uint64
-	// isProvisional says that the attachment preceded the claim, so it fences no other gateway.
-	isProvisional bool
-	// isDenied ends the connection with shard.ErrForbidden.
-	isDenied bool
 
 	// stop is set once the connection is ending. resetting, if not nil, repeats its RST.
 	stop        custody.Stop
@@ -72,7 +76,7 @@ type stream struct {
 func (s *stream) setAttachment(attachment shard.EdgeAttachment, epoch uint64, first state) {
 	s.attachment, s.info, s.state, s.isProvisional = attachment, attachment.GetInfo(), first, epoch == 0 && !s.peer.isPayload()
 	s.isDenied = s.peer.edge.side.isDenied(s.info)
-	attachment.SetObserver(s.queueStep)
+	attachment.SetObserver(s)
 	s.queueStep()
 }
 
@@ -80,12 +84,16 @@ func (s *stream) setAttachment(attachment shard.EdgeAttachment, epoch uint64, fi
 func (s *stream) setConn(conn *tcp.Conn, err error) error {
 	if err == nil {
 		s.conn = conn
-		conn.SetObserver(s.handleConnEvents)
+		conn.SetObserver(s)
 	}
 	return err
 }
 
-func (s *stream) handleConnEvents(changes tcp.Events) {
+// HandleStatusChange implements shard.StatusObserver.
+func (s *stream) HandleStatusChange() { s.queueStep() }
+
+// HandleEvents implements tcp.Observer.
+func (s *stream) HandleEvents(changes tcp.Events) {
 	if changes != tcp.EventWritable || s.pump != nil && len(s.pump.delivery.parts) > 0 {
 		s.queueStep()
 	}
@@ -95,7 +103,7 @@ func (s *stream) handleConnEvents(changes tcp.Events) {
 func (s *stream) queueStep() {
 	if !s.isQueued && !s.isEnded {
 		s.isQueued = true
-		s.peer.edge.queueStream(s)
+		s.edge.queueStream(s)
 	}
 }
 
@@ -103,13 +111,15 @@ func (s *stream) runStep() {
 	if s.isQueued = false; s.isEnded || s.isCalling || s.state == nil {
 		return
 	}
-	s.now, s.status, s.wakeAt = s.peer.edge.getTime(), s.attachment.PeekStatus(), time.Time{}
+	s.now, s.status, s.wakeAt = s.edge.getTime(), s.attachment.PeekStatus(), time.Time{}
 	if s.isDenied && s.status.Err == nil {
 		s.status.Err = shard.ErrForbidden
 	}
 	for !s.isEnded && !s.isCalling {
 		next := s.endCutDial()
-		if next == nil {
+		if s.pump != nil { // The closure of its state would be one more cache miss.
+			next = s.pump.runState()
+		} else if next == nil {
 			next = s.state()
 		}
 		if next == nil {

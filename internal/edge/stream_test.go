@@ -248,7 +248,7 @@ func (s pausedService) Attach(id fleet.StreamID, epoch uint64, done func(shard.E
 				done(pausedAttachment{attachment, s}, nil)
 			}
 		}
-		attachment.SetObserver(finishIfComplete)
+		attachment.SetObserver(statusObserverFunc(finishIfComplete))
 		finishIfComplete()
 	})
 }
@@ -263,9 +263,9 @@ func (a pausedAttachment) PeekStatus() shard.Status {
 	return status
 }
 
-func (a pausedAttachment) SetObserver(observer func()) {
+func (a pausedAttachment) SetObserver(observer shard.StatusObserver) {
 	a.EdgeAttachment.SetObserver(observer)
-	a.service.runAfterWait(func() { <-a.service.resumed }, observer)
+	a.service.runAfterWait(func() { <-a.service.resumed }, observer.HandleStatusChange)
 }
 
 func TestPausedUploadIsHeldBackAndTrickled(t *testing.T) {

@@ -66,7 +66,10 @@ type EdgeAttachment interface {
 	// PeekStatus returns the latest status.
 	PeekStatus() Status
 	// SetObserver has observer called after each change of the status. Changes may share a call.
-	SetObserver(observer func())
+	SetObserver(observer StatusObserver)
+	// Prefetch prefetches one level of the memory that PeekStatus and Write use. level counts from 0 up to PrefetchLevelCount,
+	// and each reads the memory of the previous one. See package prefetch.
+	Prefetch(level int)
 	// GetClusterTime returns the time with which to compare Status.ReadDeadlines, or 0.
 	GetClusterTime() fleet.Time
 
@@ -91,3 +94,9 @@ type EdgeAttachment interface {
 	SaveConnection(request custody.Attach, done func(error))
 	Detach(request Detachment, done func(error))
 }
+
+// PrefetchLevelCount is the number of levels of EdgeAttachment.Prefetch.
+const PrefetchLevelCount = 3
+
+// StatusObserver follows an EdgeAttachment. If it is a pointer, the first cache line of its object is prefetched.
+type StatusObserver interface{ HandleStatusChange() }

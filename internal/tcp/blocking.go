@@ -78,7 +78,7 @@ func (s *BlockingStack) startConn(start func() (*Conn, error)) (*BlockingConn, e
 		return nil, err
 	}
 	c := &BlockingConn{stack: s, conn: conn}
-	conn.SetObserver(c.handleEvents)
+	conn.SetObserver(ObserverFunc(c.handleEvents))
 	return c, nil
 }
 

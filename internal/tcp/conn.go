@@ -11,11 +11,22 @@ import (
 type Conn struct {
 	stack    *Stack
 	machine  machine
-	observer func(Events)
+	observer Observer
+	// nextWithKey belongs to connTable.
+	nextWithKey *Conn
 	// timer fires at timerDeadline, which is not after the machine's deadline.
 	timer         loop.Timer
 	timerDeadline time.Duration
 }
+
+// Observer follows a Conn. If it is a pointer, Stack.Input prefetches the first cache line of its object.
+type Observer interface{ HandleEvents(changes Events) }
+
+// ObserverFunc is a function as an Observer.
+type ObserverFunc func(changes Events)
+
+// HandleEvents implements Observer.
+func (f ObserverFunc) HandleEvents(changes Events) { f(changes) }
 
 // startStep must be followed by finishStep.
 func (c *Conn) startStep() *machine {
@@ -32,7 +43,7 @@ func (c *Conn) finishStep() {
 	}
 	if changes&eventClosed != 0 {
 		c.timer.Stop()
-		delete(c.stack.conns, m.record.Flow)
+		c.stack.conns.removeConn(c)
 	}
 	if deadline < c.timerDeadline {
 		c.timerDeadline = deadline
@@ -43,7 +54,7 @@ func (c *Conn) finishStep() {
 		c.observer, m.sender.isExpired = nil, nil // TIME-WAIT must not retain the observer's memory.
 	}
 	if observer != nil && changes != 0 {
-		observer(changes)
+		observer.HandleEvents(changes)
 	}
 }
 
@@ -59,7 +70,7 @@ func (c *Conn) handleTimer() {
 
 // SetObserver has observer called after each change, until the connection has ended and no RST awaits its confirmation.
 // It runs within the call that made the change, and must not use the Stack.
-func (c *Conn) SetObserver(observer func(Events)) { c.observer = observer }
+func (c *Conn) SetObserver(observer Observer) { c.observer = observer }
 
 // GetState returns the latest state.
 func (c *Conn) GetState() State { return c.machine.getState() }

@@ -48,7 +48,7 @@ func (s *Stack) InputICMP(packet []byte) bool {
 	if !isValid || s.config.IsInputAuthenticated && parsed.source != parsed.flow.Peer.Addr() {
 		return false
 	}
-	switch conn := s.conns[parsed.flow]; {
+	switch conn := s.conns.findConn(parsed.flow); {
 	case conn != nil && parsed.code == header.ICMPv4FragmentationNeeded:
 		conn.runStep(func(m *machine) { m.handleFragmentationNeeded(parsed.sequence, parsed.mtu) })
 	case conn != nil && parsed.code == header.ICMPv4HostUnreachable && s.config.IsEndHost:

@@ -138,7 +138,7 @@ func (s *Stack) isRefusedSYN(inbound *segment) bool {
 // addRequest returns nil if the flow has a request or a connection, or at a limit.
 func (s *Stack) addRequest(inbound *segment) *Request {
 	flow := inbound.getInboundFlow()
-	if s.isClosed || s.requests[flow] != nil || s.conns[flow] != nil {
+	if s.isClosed || s.requests[flow] != nil || s.conns.findConn(flow) != nil {
 		return nil
 	}
 	if len(s.requests) >= maxRequests || s.requestCountByPeer[flow.Peer.Addr()] >= maxRequestsPerPeer {

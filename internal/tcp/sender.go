@@ -198,7 +198,7 @@ func (s *Stack) IsPacketExpired(packet []byte) bool {
 	if !outbound.parsePacket(packet, false) || len(outbound.data) == 0 {
 		return false
 	}
-	conn := s.conns[Flow{Local: outbound.source, Peer: outbound.destination}]
+	conn := s.conns.findConn(Flow{Local: outbound.source, Peer: outbound.destination})
 	if conn == nil {
 		return true
 	}

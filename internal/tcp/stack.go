@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -99,7 +100,7 @@ type Stack struct {
 	malformedPackets, requestDrops uint64
 
 	isClosed           bool
-	conns              map[Flow]*Conn
+	conns              connTable
 	requests           map[Flow]*Request
 	requestCountByPeer map[netip.Addr]int
 	// refusals has the requests whose RST is being repeated.
@@ -126,7 +127,7 @@ func New(config Config, clock Clock, handlers Handlers) (*Stack, error) {
 		sharedState:        sharedState{config: config, budget: memoryBudget{limitBytes: cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)}},
 		clock:              clock,
 		handlers:           handlers,
-		conns:              map[Flow]*Conn{},
+		conns:              connTable{multiplier: mathrand.Uint64()},
 		requests:           map[Flow]*Request{},
 		refusals:           map[Flow]*Request{},
 		requestCountByPeer: map[netip.Addr]int{},
@@ -138,7 +139,7 @@ func (s *Stack) Close() {
 	s.isClosed = true
 	clear(s.requests)
 	clear(s.refusals)
-	for _, conn := range s.conns {
+	for _, conn := range s.conns.listConns() {
 		conn.Drop()
 		conn.runStep((*machine).endTimeWait)
 	}
@@ -168,7 +169,10 @@ func (s *Stack) Input(packets [][]byte) {
 	storage, _ := runPool.Get().(*[maxRunSegments]segment)
 	defer runPool.Put(storage)
 	run := storage[:0]
-	for _, packet := range packets {
+	for index, packet := range packets {
+		if index%prefetchCount == 0 {
+			s.conns.prefetchConns(packets[index:min(index+prefetchCount, len(packets))])
+		}
 		var next segment
 		if !next.parsePacket(packet, !s.config.IsInputAuthenticated) {
 			s.malformedPackets++
@@ -191,7 +195,7 @@ func canShareRun(first, next *segment) bool {
 
 func (s *Stack) dispatchRun(run []segment) {
 	isHandled := false
-	if conn := s.conns[run[0].getInboundFlow()]; conn != nil {
+	if conn := s.conns.findConn(run[0].getInboundFlow()); conn != nil {
 		conn.runStep(func(m *machine) { isHandled = m.handleRun(run) })
 	}
 	if !isHandled {
@@ -214,7 +218,7 @@ func (s *Stack) newRecord(flow Flow) Record {
 		LocalISN:       binary.BigEndian.Uint32(hash[:]) + uint32(now.UnixNano()>>6),
 		LocalTimestamp: uint32(now.UnixMilli()),
 	}
-	if previous := s.conns[flow]; previous != nil {
+	if previous := s.conns.findConn(flow); previous != nil {
 		record.LocalISN = previous.getSuccessorISN()
 	}
 	return record
@@ -271,20 +275,21 @@ func (s *Stack) addConn(record Record, progress Progress, isRecovered bool) (*Co
 		return nil, err
 	}
 	flow := record.Flow
-	if previous := s.conns[flow]; previous != nil {
+	if previous := s.conns.findConn(flow); previous != nil {
 		previous.runStep((*machine).endTimeWait)
 	}
 	if s.isClosed {
 		return nil, ErrClosed
 	}
-	if s.conns[flow] != nil {
+	if s.conns.findConn(flow) != nil {
 		return nil, ErrFlowInUse
 	}
 	if request := s.requests[flow]; request != nil {
 		s.deleteRequest(request)
 	}
 	conn := &Conn{stack: s, machine: newMachine(&s.sharedState, s.clock.Now(), record, progress, isRecovered), timerDeadline: noDeadline}
-	conn.timer, s.conns[flow] = s.clock.NewTimer(conn.handleTimer), conn
+	conn.timer = s.clock.NewTimer(conn.handleTimer)
+	s.conns.addConn(conn)
 	delete(s.refusals, flow)
 	s.openCount++
 	return conn, nil

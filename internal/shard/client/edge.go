@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
@@ -18,7 +17,8 @@ import (
 // edgeService posts an edge's calls to the loops of their hosts, and the results back.
 type edgeService struct {
 	*Node
-	loop loop.Loop
+	loop    loop.Loop
+	changes changeList
 
 	// mutex orders each result before or after Close.
 	mutex    sync.RWMutex
@@ -27,7 +27,9 @@ type edgeService struct {
 
 // NewEdgeService returns the service for an edge on edgeLoop.
 func (n *Node) NewEdgeService(edgeLoop loop.Loop) shard.EdgeService {
-	return &edgeService{Node: n, loop: edgeLoop}
+	s := &edgeService{Node: n, loop: edgeLoop}
+	s.changes.reportChanges = s.changes.callObservers
+	return s
 }
 
 func (s *edgeService) Close() {
@@ -167,56 +169,4 @@ func (s *edgeService) PutRecord(put custody.PutRecord, done func(error)) {
 	host.config.Loop.Post(func() {
 		host.SendCommand(command, s.getCallOptions(), func(_ protocol.StreamReply, err error) { finish(err) })
 	})
-}
-
-// edgeAttachment is a Handle for an edge's loop.
-type edgeAttachment struct {
-	*Handle
-	service *edgeService
-	// isChangePosted says that the edge's loop has yet to call observer.
-	isChangePosted atomic.Bool
-	observer       func()
-}
-
-// newEdgeAttachment runs on the handle's loop.
-func newEdgeAttachment(service *edgeService, handle *Handle) *edgeAttachment {
-	a := &edgeAttachment{Handle: handle, service: service}
-	reportChange := func() {
-		if a.isChangePosted.Store(false); a.observer != nil {
-			a.observer()
-		}
-	}
-	handle.SetObserver(func() {
-		if !a.isChangePosted.Swap(true) {
-			service.loop.PostFrom(handle.host.config.Loop, reportChange)
-		}
-	})
-	return a
-}
-
-func (a *edgeAttachment) GetInfo() *custody.StreamInfo { return &a.info }
-func (a *edgeAttachment) SetObserver(observer func())  { a.observer = observer }
-func (a *edgeAttachment) CloseUnclaimed()              { a.host.config.Loop.Post(a.offerToOwner) }
-
-func (a *edgeAttachment) Read(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
-	var cancelRead func() // It belongs to the handle's loop.
-	isCancelled := false
-	finish := forwardResult(a.service, func(data []byte, err error) {
-		if !isCancelled {
-			done(data, err)
-		}
-	})
-	a.host.config.Loop.Post(func() { cancelRead = a.StartRead(offset, maxBufferedBytes, finish) })
-	return func() {
-		isCancelled = true
-		a.host.config.Loop.Post(func() { cancelRead() })
-	}
-}
-
-func (a *edgeAttachment) SaveConnection(request custody.Attach, done func(error)) {
-	a.host.config.Loop.Post(func() { a.StartSaveConnection(request, a.service.forwardError(done)) })
-}
-
-func (a *edgeAttachment) Detach(request shard.Detachment, done func(error)) {
-	a.StartDetach(request, a.service.forwardError(done))
 }

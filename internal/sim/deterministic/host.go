@@ -138,7 +138,7 @@ func (h *host) startApplication(k *socket, addresses tcp.Flow, conn *tcp.Conn) {
 	a.timer, k.isActive = h.loop.NewTimer(a.advanceApplication), true
 	conn.SetSendBufferBytes(sendBufferBytes)
 	conn.Commit(math.MaxInt64, false, slowWindowBytes)
-	conn.SetObserver(func(tcp.Events) { a.timer.Reset(0) })
+	conn.SetObserver(tcp.ObserverFunc(func(tcp.Events) { a.timer.Reset(0) }))
 }
 
 func (a *application) advanceApplication() {
