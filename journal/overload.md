@@ -130,6 +130,12 @@ That is the rule which the section above applied only after a slow write. So the
 I had rejected it because it delays the answer to a real overload. But a request waits for up to a second before its refusal anyway: in the overload scenario the longest wait stayed at 1.5 s.
 The lateness that extends the liveness timeouts still follows the short mean, since it must precede an election.
 
+## The checker excused a failover's silence
+
+It left out 10 s at each end of a gateway fault, and allowed 10 s more, so a writer could be silent for 20 s. The bound is now the documented 8 s and 0.5 s for the path, and only a lost majority, a full disk or an outage of the clients' path suspends it.
+Fifteen short scenarios kept it at a load average of 100 to 250. At 400, with the runner itself starved, seven of thirteen broke this or an older rule.
+An `unconfirmed` event also counted as a cut, which [hid a reset reply](bugs/0.4-tunnels2-1.md). It now does so only if the outcome is not `delivered`.
+
 ## Left
 
 - Waits above 2 s without a fault coincide with the heap's growth and its collection. A gateway then has 30,000 page faults a second, and commits fall to a third for 2 to 3 s.

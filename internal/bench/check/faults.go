@@ -20,6 +20,8 @@ type faultSchedule struct {
 	failover intervalSet
 	// unstable is the time in which the ground may not work: after a gateway fault begins or ends, and without a majority.
 	unstable, stable intervalSet
+	// quorate is the time in which clients reach a majority that can write. It includes the fault of a single gateway.
+	quorate intervalSet
 	// isolatedByGateway is the time in which a running gateway may have reached no majority.
 	isolatedByGateway map[string]intervalSet
 	// majorityLost is the time in which a shard may have had no majority at all.
@@ -65,7 +67,7 @@ func (f *faultSchedule) buildIndexes(network *groundNetwork) {
 		}
 	}
 	var outages []history.Fault
-	unstable := network.listAccessOutages()
+	var transitions []interval
 	f.isolatedByGateway = map[string]intervalSet{}
 	for _, fault := range slices.Concat(f.list, network.listPartitions()) {
 		if !workload.IsGateway(fault.Target) {
@@ -73,7 +75,7 @@ func (f *faultSchedule) buildIndexes(network *groundNetwork) {
 		}
 		withRecovery := intervalSet{{fault.Start, fault.End + recoverySeconds}}
 		f.failover = f.failover.uniteSet(withRecovery)
-		unstable = append(unstable, interval{fault.Start, fault.Start + recoverySeconds}, interval{fault.End, fault.End + recoverySeconds})
+		transitions = append(transitions, interval{fault.Start, fault.Start + recoverySeconds}, interval{fault.End, fault.End + recoverySeconds})
 		if isPartition(fault.Action) {
 			f.isolatedByGateway[fault.Target] = f.isolatedByGateway[fault.Target].uniteSet(withRecovery)
 		}
@@ -86,8 +88,9 @@ func (f *faultSchedule) buildIndexes(network *groundNetwork) {
 	}
 	slices.SortStableFunc(outages, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
 	f.majorityLost = listMajorityLosses(outages)
-	f.unstable = f.majorityLost.uniteSet(f.gatewayDiskFull).uniteSet(unstable)
-	f.stable = f.unstable.computeComplement()
+	unavailable := f.majorityLost.uniteSet(f.gatewayDiskFull).uniteSet(network.listAccessOutages())
+	f.unstable = unavailable.uniteSet(transitions)
+	f.stable, f.quorate = f.unstable.computeComplement(), unavailable.computeComplement()
 }
 
 // selectIntervals returns the time in which target had a fault whose action matches.

@@ -12,6 +12,8 @@ const (
 	restartSeconds = 5.0
 	// demotionSeconds is how long a silent gateway may stay a voter. Another's orderly shutdown demotes it at once.
 	demotionSeconds = 75.0
+	// minTolerantGatewayCount gateways have a majority without any one of them.
+	minTolerantGatewayCount = 3
 )
 
 // listMajorityLosses returns the time in which a shard may have had no majority. outages are sorted by their start.

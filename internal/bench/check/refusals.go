@@ -5,6 +5,8 @@ import "github.com/kovarra-orbital/passvpn/internal/bench/history"
 const (
 	// refusalWindowSeconds is the length from which a zero window is a refusal and not flow control.
 	refusalWindowSeconds = 10.0
+	// maxSilenceSeconds is the documented 8 s in which a write is answered, and 0.5 s for the path to the client.
+	maxSilenceSeconds = 8.5
 	// probeIntervalSeconds and maxProbeCount set how often the accounting is consulted during a zero window.
 	probeIntervalSeconds = 1.0
 	maxProbeCount        = 10_000
@@ -68,11 +70,15 @@ func (r *run) checkZeroWindow(row *row, window interval) {
 	}
 }
 
-// checkSilentStalls finds bytes that were neither acknowledged nor refused by a zero window.
+// checkSilentStalls finds bytes that were neither acknowledged nor refused by a zero window. The fault of one gateway excuses none.
 func (r *run) checkSilentStalls(row *row) {
+	answering := r.faults.quorate
+	if r.GatewayCount < minTolerantGatewayCount {
+		answering = r.faults.stable
+	}
 	sending := newIntervalSet(row.findSendingInterval()).clipToWindow(interval{row.firstByteAt, r.Duration})
-	for gap := range row.iterateWaits(row.acknowledged, sending.intersectSet(r.faults.stable).subtractSet(row.listZeroWindows())) {
-		if gap.getLength() >= refusalWindowSeconds {
+	for gap := range row.iterateWaits(row.acknowledged, sending.intersectSet(answering).subtractSet(row.listZeroWindows())) {
+		if gap.getLength() >= maxSilenceSeconds {
 			r.report.addViolation(PromiseP3, "%v got neither an ACK nor a zero window from %.3f s to %.3f s", row, gap.start, gap.end)
 			return
 		}

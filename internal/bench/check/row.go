@@ -187,15 +187,18 @@ func (r *row) findEventTime(kinds ...string) float64 {
 }
 
 // findCutTime returns when the sender learned that the stream would not be delivered whole, or never.
+// An unconfirmed event counts only if the stream's outcome confirms the cut.
 func (r *row) findCutTime() float64 {
-	cutAt := r.findEventTime(kindUnconfirmed)
 	for _, outcome := range r.listOutcomes() {
 		if outcome.Kind != kindDelivered {
-			cutAt = min(cutAt, outcome.time)
+			return min(outcome.time, r.findEventTime(kindUnconfirmed))
 		}
 	}
-	return cutAt
+	return never
 }
+
+// findReportTime returns when the sender learned that the stream might not be delivered whole, or never.
+func (r *row) findReportTime() float64 { return min(r.findCutTime(), r.findEventTime(kindUnconfirmed)) }
 
 // findArrivalTime returns when the payload had read all that the client sends, or never.
 func (r *row) findArrivalTime() float64 {

@@ -25,7 +25,7 @@ func (r *run) checkStream(row *row) {
 	if row.findArrivalTime() != never && row.payloadFINAt == never && !isCut && row.clientResetAt == never {
 		r.report.addViolation(PromiseP1, "%v arrived whole, but its FIN did not", row)
 	}
-	if row.connectedAt != never && min(row.clientResetAt, row.clientFINAt) == never && (isCut || row.findEventTime(kindReplyExpired) != never) {
+	if row.connectedAt != never && min(row.clientResetAt, row.clientFINAt) == never && (row.findReportTime() != never || row.findEventTime(kindReplyExpired) != never) {
 		r.report.addViolation(PromiseOutcome, "%v was reported cut, but its client got neither a FIN nor a RST", row)
 	}
 	if row.clientResetAt != never && !isCut && row.findEventTime(kindReplyExpired) == never && !r.hasSpacecraftFault(row, isDiskLoss, row.clientResetAt) {
@@ -107,7 +107,7 @@ func (r *run) checkOutcomeOffsets(row *row, outcome notice) {
 func (r *run) checkOutcomeCause(row *row, outcome notice) {
 	switch outcome.Kind {
 	case kindExpired:
-		if reportedAt := row.findCutTime(); reportedAt < row.startedAt+row.Lifetime-clockToleranceSeconds {
+		if reportedAt := row.findReportTime(); reportedAt < row.startedAt+row.Lifetime-clockToleranceSeconds {
 			r.report.addViolation(PromiseP5, "%v expired at %.3f s, before the end of its lifetime of %g s", row, reportedAt, row.Lifetime)
 		}
 		if len(row.acceptTimes) > 0 && min(row.payloadResetAt, row.payloadFINAt) == never && !r.hasSpacecraftFault(row, isDiskLoss, never) {

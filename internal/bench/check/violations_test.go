@@ -44,10 +44,28 @@ func (f *fixture) leaveEmptyStream() {
 	extra.StreamID, extra.SavedBytes = "1-ff", 0
 }
 
+// stallUploadAtFault kills gateways from 130 s to 140 s, and acknowledges an upload of 130 s at acknowledgedAt.
+func (f *fixture) stallUploadAtFault(acknowledgedAt float64, gateways ...string) {
+	for _, name := range gateways {
+		f.addFault(history.ActionKill, name, 130, 140)
+	}
+	f.startBulkPush(130).connectClient(130).addObservation(history.TypeAcknowledged, acknowledgedAt, 1e6).deliverBytes(210, 211)
+}
+
+// deliverUnconfirmedPull delivers a request at the end of the pass, which is unconfirmed until the drain.
+func (f *fixture) deliverUnconfirmedPull() *rowFixture {
+	pull := f.saveRow(history.KindPull, 1000, 109).setLifetime(30)
+	requestBytes := history.GetUplinkBytes(pull.Traffic)
+	return pull.acceptConnection(110).addObservation(history.TypeDelivered, 110, requestBytes).addObservation(history.TypePayloadFIN, 110, requestBytes).
+		reportEvent(kindUnconfirmed, 140, 0).reportEvent(kindDelivered, 211, requestBytes)
+}
+
 var plantedViolations = []struct {
 	promise, detail string
 	plant           func(f *fixture)
 }{
+	{PromiseP1, "stopped at offset 0 without an event", func(f *fixture) { f.deliverUnconfirmedPull().addObservation(history.TypeClientReset, 210, 0) }},
+	{PromiseOutcome, "was reset at 210.000 s", func(f *fixture) { f.deliverUnconfirmedPull().addObservation(history.TypeClientReset, 210, 0) }},
 	{PromiseP1, "wrong content", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeMismatch, 11, 5) }},
 	{PromiseP1, "on 2 connections", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).acceptConnection(20) }},
 	{PromiseP1, "on 2 connections", func(f *fixture) {
@@ -114,6 +132,7 @@ var plantedViolations = []struct {
 	{PromiseP3, "without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).addObservation(history.TypeRefused, 130, 0) }},
 	{PromiseP3, "200.000 s without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).blockClient() }},
 	{PromiseP3, "neither an ACK nor a zero window", func(f *fixture) { f.startBulkPush(130).connectClient(130) }},
+	{PromiseP3, "from 130.000 s to 139.000 s", func(f *fixture) { f.stallUploadAtFault(139, "gateway-1") }},
 	{PromiseP3, "no ICMP error", func(f *fixture) { f.sendDatagram(20).reportEvent(kindRefused, 21, 0) }},
 	{PromiseP3, "over its limit", func(f *fixture) { f.fillQueue(65e6) }},
 	{PromiseP3, "held 65000000 undelivered bytes", func(f *fixture) {
@@ -372,6 +391,13 @@ var allowedBehaviours = map[string]func(f *fixture){
 		f.saveCommand(109).setLifetime(30).acceptConnection(110).addObservation(history.TypeDelivered, 110, 100).
 			reportEvent(kindUnconfirmed, 140, 0).addObservation(history.TypeClientReset, 140, 0).
 			addObservation(history.TypePayloadReset, 210, 0).reportEvent(kindExpired, 211, 100)
+	},
+	"reply to a request that was unconfirmed": func(f *fixture) { f.deliverUnconfirmedPull().sendReply(210, 211) },
+	"ACK within 8 s of a gateway fault":       func(f *fixture) { f.stallUploadAtFault(138, "gateway-1") },
+	"no ACK without a majority":               func(f *fixture) { f.stallUploadAtFault(145, "gateway-1", "gateway-2") },
+	"no ACK while the only gateway is down": func(f *fixture) {
+		f.header.GatewayCount = 1
+		f.stallUploadAtFault(145, "gateway-1")
 	},
 	"expiry in a failed pass": func(f *fixture) {
 		f.addLoss(10, 110, 1)

@@ -22,7 +22,7 @@ const (
 
 // checkDeadlines checks that each saved byte was delivered or reported by its deadline (P5).
 func (r *run) checkDeadlines(row *row) {
-	reportedAt := min(row.findCutTime(), r.endAt)
+	reportedAt := min(row.findReportTime(), r.endAt)
 	for _, saved := range row.acknowledged {
 		deadline := saved.time + row.Lifetime
 		dueAt := r.faults.stable.advanceTime(deadline, reportDelaySeconds)
@@ -46,7 +46,7 @@ func (r *run) checkUplinkPassUsed(craft *spacecraft, pass interval) {
 	oldest := [2]map[string]waiter{{}, {}}
 	for _, row := range craft.rows {
 		savedAt := row.acknowledged.findTime(row.delivered.getValueAt(pass.end+maxLateSeconds) + 1)
-		if savedAt >= pass.end || min(savedAt+row.Lifetime, row.findCutTime()-reportDelaySeconds) < pass.end {
+		if savedAt >= pass.end || min(savedAt+row.Lifetime, row.findReportTime()-reportDelaySeconds) < pass.end {
 			continue
 		}
 		group := oldest[row.getPriorityRank()/rankBulk]

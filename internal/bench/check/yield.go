@@ -84,16 +84,16 @@ func findUplinkBacklog(row *row) interval {
 	case row.isDatagram() && end == never:
 		// Nothing shows when a lost datagram was transmitted.
 		return interval{}
-	case row.findCutTime() != never:
+	case row.findReportTime() != never:
 		deadline := row.acknowledged.findTime(row.delivered.getLastValue()+1) + row.Lifetime
-		end = min(end, deadline, row.findCutTime())
+		end = min(end, deadline, row.findReportTime())
 	}
 	return interval{row.startedAt, end}
 }
 
 // findDownlinkBacklog starts a pull's backlog when its request first had an uplink, so that a delayed request lowers the yield.
 func (s *spacecraft) findDownlinkBacklog(row *row) interval {
-	end := min(row.received.findTime(row.Bytes), row.findCutTime(), row.findEventTime(kindReplyExpired))
+	end := min(row.received.findTime(row.Bytes), row.findReportTime(), row.findEventTime(kindReplyExpired))
 	if row.findArrivalTime() == never {
 		end = min(end, findUplinkBacklog(row).end)
 	}
