@@ -11,6 +11,7 @@ import (
 	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -61,6 +62,8 @@ func ComputeWriteCost(byteCount uint64) int {
 // Limiter is safe for concurrent use. A nil Limiter admits everything.
 type Limiter struct {
 	readTime func() time.Duration
+	// mayThrottle is false only if no customer's throttledUntil lies ahead. An ACK then needs no lock.
+	mayThrottle atomic.Bool
 
 	mutex  sync.Mutex
 	window window
@@ -197,6 +200,11 @@ func (l *Limiter) hasOverdueDeferral(c *customer, now time.Duration) bool {
 	return oldest != nil && now-oldest.Value.(*Request).queuedAt >= l.window.computeMaxWait()
 }
 
+func (l *Limiter) throttleCustomer(c *customer, now time.Duration) {
+	c.throttledUntil = now + throttleDuration
+	l.mayThrottle.Store(true)
+}
+
 // isThrottled reports whether the next bytes of c are likely to be refused. A closed window adds half to
 // the cost of a write, so closing them for shorter waits would keep the gateways saturated.
 func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
@@ -243,6 +251,7 @@ func (l *Limiter) Tick(load Load) {
 		}
 		return isIdle
 	})
+	l.mayThrottle.Store(slices.ContainsFunc(l.customers, func(c *customer) bool { return now < c.throttledUntil }))
 	l.window.update(now, load, l.backloggedCount > 0)
 }
 

@@ -367,3 +367,20 @@ func TestSlowListingsDoNotShrinkTheWindow(t *testing.T) {
 		t.Errorf("status is %+v, expected the commit delay of the writes, and a window of %d", status, restingWindowCost)
 	}
 }
+
+func BenchmarkSmallWrite(b *testing.B) {
+	start := time.Now()
+	limiter := NewLimiter(func() time.Duration { return time.Since(start) })
+	b.RunParallel(func(iterations *testing.PB) {
+		writers := make([]Writer, 50_000)
+		for index := range writers {
+			writers[index].Limiter, writers[index].Request.Customer = limiter, fleet.CustomerID(index%1000)
+		}
+		for end := uint64(1); iterations.Next(); end++ {
+			writer := &writers[end*7919%uint64(len(writers))]
+			writer.AdmitBytes(writer.admittedEnd + 100)
+			writer.CloseWindow()
+			writer.RecordSaved(writer.admittedEnd)
+		}
+	})
+}

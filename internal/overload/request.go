@@ -163,7 +163,8 @@ func (l *Limiter) refuseRequest(request *Request, now time.Duration) {
 	if request.leaveQueue(); request.Kind == KindPausable {
 		request.enterQueue(pausedQueue)
 	}
-	request.verdict, request.charge.owner.throttledUntil = Refused, now+throttleDuration
+	request.verdict = Refused
+	l.throttleCustomer(request.charge.owner, now)
 	l.counters.RefusedRequests++
 }
 

@@ -2,7 +2,7 @@ package overload
 
 import "slices"
 
-// Writer admits the successive writes of one stream. Offsets count a FIN as one byte. It is not safe for concurrent use.
+// Writer admits the successive writes of one stream. Offsets count a FIN as one byte. It is not safe for concurrent use, and must not be copied after its first write.
 type Writer struct {
 	// Limiter may be nil.
 	Limiter *Limiter
@@ -12,8 +12,9 @@ type Writer struct {
 	admittedEnd uint64
 	// isWaiting says that Request is not idle.
 	isWaiting bool
-	// unsaved has the admitted writes that have not been saved, in order.
-	unsaved []admittedWrite
+	// unsaved has the admitted writes that have not been saved, in order. It starts in firstUnsaved, which saves a cache miss.
+	unsaved      []admittedWrite
+	firstUnsaved [1]admittedWrite
 	// reopening is nil until the first CloseWindow. isClosed says that it is not idle.
 	reopening *Request
 	isClosed  bool
@@ -45,6 +46,9 @@ func (w *Writer) AdmitBytes(end uint64) Verdict {
 	}
 	verdict := l.submitRequest(&w.Request, ComputeWriteCost(end-w.admittedEnd), now)
 	if w.isWaiting = verdict != Admitted; !w.isWaiting {
+		if len(w.unsaved) == 0 {
+			w.unsaved = w.firstUnsaved[:0]
+		}
 		w.admittedEnd, w.unsaved, w.Request.verdict = end, append(w.unsaved, admittedWrite{end, w.Request.charge}), Idle
 	}
 	return verdict
@@ -69,7 +73,7 @@ func (w *Writer) RecordSaved(saved uint64) {
 // They then wait in their sender, which merges them and retransmits nothing.
 func (w *Writer) CloseWindow() (isClosed bool) {
 	l := w.Limiter
-	if l == nil || w.isClosed {
+	if l == nil || w.isClosed || !l.mayThrottle.Load() {
 		return false
 	}
 	now := l.readTime()
@@ -83,7 +87,8 @@ func (w *Writer) CloseWindow() (isClosed bool) {
 		w.reopening = &Request{Customer: c.id, Kind: KindDeferrable, Notify: w.Request.Notify}
 	}
 	l.submitRequest(w.reopening, 1, now)
-	w.isClosed, c.throttledUntil = true, now+throttleDuration
+	w.isClosed = true
+	l.throttleCustomer(c, now)
 	l.counters.RefusedRequests++
 	return true
 }
