@@ -191,6 +191,7 @@ These decisions shape everything else.
 
 | Page | Decision | Main number |
 |---|---|---|
+| [Rescue mode for a disk](disk-rescue.md) | A slot whose disk takes no writes changes to rescue mode by itself | |
 | [The spacecraft's supervisor](spacecraft-supervisor.md) | It always runs, and tells damage from an installation | |
 | [Spacecraft updates](spacecraft-updates.md) | A job to a built-in payload, and a read-only trial under the installed executable | One changed statement: 38 kB of uplink, and a pause of 1.0 s |
 | [OIDC](oidc.md) | A sign-in is one command of the control group, and an address is reused only within its account | 10,000 CI sign-ins, 30 at a time, leave 31 devices |

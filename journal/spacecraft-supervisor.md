@@ -38,5 +38,5 @@ So the fallback is a merge: the earlier link settings, with the current payloads
 
 ## What it cannot cover
 
-The installed executable's own code, and the certificate and key with which the process reaches its modem, have no second copy.
+The installed executable's own code has no second copy.
 A spacecraft that was launched with 0.4 keeps 0.4's supervisor, because no update replaces it.

@@ -43,3 +43,35 @@ func TestStatusNamesTheSpacecraftWithAFullDisk(t *testing.T) {
 	f.setFreeBytes(ampleDiskBytes, "sat-001")
 	waitUntil(f.ctx, t, "status no longer names sat-001", func() bool { return !hasProblem() })
 }
+
+func TestSpacecraftWhoseDiskTakesNoWriteInstallsAnUpdate(t *testing.T) {
+	f := startClusterWithSpacecraftDisk(t)
+	f.openPass()
+	f.requireUpdateState(f.startScriptUpdate("sat-001", f.writeWrapper("")), api.JobInstalled, "")
+	spacecraftNode, err := f.GetNode("sat-001")
+	requireSuccess(t, err)
+	f.setFreeBytes(0, "sat-001")
+	// The update frees the space. Its size exceeds the rest of the log's last page.
+	script := fmt.Sprintf("mount -o remount,size=%d '%s'\n# %x", int64(ampleDiskBytes), spacecraftNode.DataDirectory, generateContent(64<<10))
+	f.requireUpdateState(f.startScriptUpdate("sat-001", f.writeWrapper(script)), api.JobInstalled, "")
+	if f.isInRescueMode() {
+		t.Error("status still reports rescue mode")
+	}
+}
+
+func TestSpacecraftLeavesRescueModeOnceItsDiskTakesWrites(t *testing.T) {
+	f := startClusterWithSpacecraftDisk(t)
+	f.openPass()
+	f.requireEcho()
+	f.setFreeBytes(0, "sat-001")
+	for range 8 { // Together they exceed the rest of the log's last page.
+		f.sendStream("sat-001:7", generateContent(2000))
+	}
+	waitUntil(f.ctx, t, "status reports rescue mode", f.isInRescueMode)
+	requireText(t, f.getSpacecraftVersion(), "rescue: the disk of data_dir or counter_file is full")
+	f.setFreeBytes(ampleDiskBytes, "sat-001")
+	f.requireEcho()
+	if version := f.getSpacecraftVersion(); strings.Contains(version, ", ") {
+		t.Errorf("the version is %q, expected neither rescue mode nor a fallback", version)
+	}
+}

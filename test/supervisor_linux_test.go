@@ -79,6 +79,13 @@ func startSupervisedSpacecraft(t *testing.T) *supervisedSpacecraft {
 	return s
 }
 
+func (s *supervisedSpacecraft) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(s.getConfigPath("sat-001")), path)
+}
+
 func (s *supervisedSpacecraft) restartAfter(action func()) {
 	s.stopNodes(syscall.SIGTERM, "sat-001")
 	action()
@@ -104,7 +111,7 @@ func TestSpacecraftTakesUpdateAfterFaultOfEachFile(t *testing.T) {
 			// The first fault comes before any update.
 			for _, pattern := range []string{
 				directory + "/config.json", directory + "/config.slots/supervision", directory + "/config.slots/executable-*", directory + "/config.slots/state-copy",
-				s.config.CounterFile, directory + "/config.slots/state", directory + "/config.slots",
+				s.config.CounterFile, directory + "/config.slots/state", s.resolvePath(s.config.CertificateFile), s.resolvePath(s.config.PrivateKeyFile), directory + "/config.slots",
 			} {
 				t.Log("the fault is in", pattern)
 				var undoFunctions []func()

@@ -340,6 +340,9 @@ func TestUpdateCrossesDataDiskThatCustomersHaveFilled(t *testing.T) {
 	f.openPass()
 	build := f.writeWrapper("# " + base64.StdEncoding.EncodeToString(generateContent(1<<20)))
 	f.requireUpdateState(f.startScriptUpdate("sat-001", build), api.JobInstalled, "")
+	f.setFreeBytes(6<<20, "sat-001") // A customer's upload is no longer offered to its server.
+	build = f.writeWrapper(fmt.Sprintf("# %x", generateContent(256<<10)))
+	f.requireUpdateState(f.startScriptUpdate("sat-001", build), api.JobInstalled, "")
 }
 
 func TestDeploymentUpdatesWithConnectionOpen(t *testing.T) {

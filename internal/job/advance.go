@@ -81,6 +81,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 		return s.replaceArchive(ctx, t, receipt)
 	}
 	if outcome := t.interpretReceipt(receipt); outcome.State == api.JobExpired {
+		t.IsInDoubt = t.IsInDoubt && !t.isUpdate() // A spacecraft answers so only for a serial above all that it has tried.
 		return s.finishTransfer(ctx, t, t.markDoubt(outcome))
 	} else if outcome.State != "" {
 		if t.IsInDoubt = false; outcome.State.IsInstalled() || outcome.State == api.JobCompleted {

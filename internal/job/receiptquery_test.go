@@ -36,3 +36,12 @@ func TestReceiptOfAnUpdateIsQueriedAfterTheDeadline(t *testing.T) {
 		t.Errorf("the update is %+v, expected installed", transfer.Outcome)
 	}
 }
+
+func TestUpdateThatExpiredOnBoardIsNotInDoubt(t *testing.T) {
+	f := startPayloadFixture(t)
+	transfer := f.createJob(f.newUpdate(1))
+	transfer.setDeadline(f.Clock.Now())
+	if transfer = f.deliverStream(f.takeSteps(f.deliverStream(transfer, 0)), protocol.StatusExpired); transfer.State != api.JobExpired || transfer.IsInDoubt {
+		t.Errorf("the update is %+v with IsInDoubt %t, expected expired", transfer.Outcome, transfer.IsInDoubt)
+	}
+}

@@ -43,7 +43,7 @@ type Runtime struct {
 // NewRuntime loads the identity, creates and locks the data directory unless its path is empty, binds
 // the node's addresses and starts to dial its peers. The caller must call Close.
 func NewRuntime(config Config, role fleet.Role) (*Runtime, error) {
-	identity, err := loadIdentity(config, role)
+	identity, err := LoadIdentity(config, role)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +166,8 @@ func (r *Runtime) ReadWallClock() time.Time {
 	return time.Now().Round(0).Add(time.Duration(r.wallClockOffset.Load()))
 }
 
-func loadIdentity(config Config, role fleet.Role) (*pki.Identity, error) {
+// LoadIdentity reads the identity files of config, which must be those of its name and of role.
+func LoadIdentity(config Config, role fleet.Role) (*pki.Identity, error) {
 	var contents [3]string
 	for index, path := range []string{config.CAFile, config.CertificateFile, config.PrivateKeyFile} {
 		content, err := os.ReadFile(path)

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/update"
 )
 
@@ -22,10 +23,14 @@ const (
 	successOutput = "passed\n"
 	// A slot that carries traffic writes one of these to its stdout in each update.HeartbeatInterval.
 	heartbeatAlive, heartbeatContact byte = '.', '+'
+	// exitNotice is its last byte. A process cannot finish its exit while one of its threads waits for a stalled disk.
+	exitNotice byte = 0x04
 	// stopTimeout exceeds the time that a slot takes to stop.
 	stopTimeout = handshakeTimeout + shutdownTimeout + 5*time.Second
 	// A child's message is taken from this much of the end of its stderr.
 	maxOutputBytes = 64 << 10
+	// launchVariable has the launch of a child that has restarted itself, and so has already read its stdin.
+	launchVariable = "PASSVPN_SLOT_LAUNCH"
 )
 
 // tailBuffer keeps the last maxOutputBytes.
@@ -51,6 +56,9 @@ func (b *tailBuffer) findMessage() (message string) {
 
 var errExitZero = errors.New("ended with exit status 0")
 
+// errUnkillable is that of a process with a thread in uninterruptible sleep. It keeps its files and locks, but runs no more code.
+var errUnkillable = errors.New("was killed, but still waits for a device")
+
 // runReadOnlyStep runs a trial or a check. Its timeout is on the monotonic clock, so it needs no time from the ground.
 func runReadOnlyStep(ctx context.Context, arguments []string, slot update.Slot, timeout time.Duration) error {
 	limited, cancel := context.WithTimeout(ctx, timeout)
@@ -75,7 +83,7 @@ func runChild(ctx, kill context.Context, arguments []string, launch update.Launc
 	defer cancel()
 	var stderr tailBuffer
 	child := exec.CommandContext(kill, arguments[0], arguments[1:]...)
-	child.Stdout, child.Stderr, child.WaitDelay = stdout, io.MultiWriter(&stderr, ignoringWriter{os.Stderr}), time.Second
+	child.Stdout, child.Stderr, child.WaitDelay = io.MultiWriter(stdout, exitNoticeWriter(cancel)), io.MultiWriter(&stderr, ignoringWriter{os.Stderr}), time.Second
 	stdin, err := child.StdinPipe()
 	if err != nil {
 		return fmt.Errorf("did not start: %w", err)
@@ -85,9 +93,19 @@ func runChild(ctx, kill context.Context, arguments []string, launch update.Launc
 		_ = stdin.Close()
 		time.AfterFunc(stopTimeout, cancel)
 	})()
-	runtime.LockOSThread() // The kernel kills the child when this thread ends.
-	defer runtime.UnlockOSThread()
-	switch err := runInProcessGroup(child); {
+	finished := node.StartTask(func() {
+		runtime.LockOSThread() // The kernel kills the child when this thread ends.
+		defer runtime.UnlockOSThread()
+		err = runInProcessGroup(child)
+	})
+	select {
+	case <-finished:
+	case <-kill.Done():
+		if !node.WaitForTask(finished, abandonTimeout) {
+			return errUnkillable
+		}
+	}
+	switch {
 	case err == nil:
 		return errExitZero
 	case child.Process == nil:
@@ -99,7 +117,11 @@ func runChild(ctx, kill context.Context, arguments []string, launch update.Launc
 
 // readLaunch is the child's side of runChild. It calls stop at the end of stdin.
 func readLaunch(stop func()) (launch update.Launch, _ error) {
-	if err := json.NewDecoder(os.Stdin).Decode(&launch); err != nil {
+	var input io.Reader = os.Stdin
+	if text, isRestart := os.LookupEnv(launchVariable); isRestart {
+		input = strings.NewReader(text)
+	}
+	if err := json.NewDecoder(input).Decode(&launch); err != nil {
 		return launch, fmt.Errorf("read the slot from stdin: %w", err)
 	}
 	go func() {
@@ -109,6 +131,15 @@ func readLaunch(stop func()) (launch update.Launch, _ error) {
 	return launch, nil
 }
 
+// restartChild replaces a child's process by one with the same launch, so its parent counts no failure.
+func restartChild(launch update.Launch) error {
+	text, err := json.Marshal(launch)
+	if err := cmp.Or(err, os.Setenv(launchVariable, string(text))); err != nil {
+		return err
+	}
+	return fmt.Errorf("execute %s: %w", os.Args[0], executeProgram(os.Args))
+}
+
 // heartbeatWriter is the stdout of a slot that carries traffic.
 type heartbeatWriter chan<- bool
 
@@ -116,6 +147,16 @@ func (w heartbeatWriter) Write(data []byte) (int, error) {
 	select {
 	case w <- bytes.IndexByte(data, heartbeatContact) >= 0:
 	default:
+	}
+	return len(data), nil
+}
+
+// exitNoticeWriter calls itself once a child has had time to exit.
+type exitNoticeWriter func()
+
+func (kill exitNoticeWriter) Write(data []byte) (int, error) {
+	if bytes.IndexByte(data, exitNotice) >= 0 {
+		time.AfterFunc(abandonTimeout, kill)
 	}
 	return len(data), nil
 }

@@ -1,33 +1,51 @@
 package spacecraft
 
 import (
-	"context"
-	"os"
-	"sync/atomic"
+	"sync"
 
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/update"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// diskActivity keeps a process that waits for a slow disk from being taken for a hung one. A start has no loop yet that could answer.
-type diskActivity struct{ startedCount, finishedCount atomic.Uint64 }
-
-// sendHeartbeats sends one after each interval in which an operation was in progress, until ctx ends.
-func (a *diskActivity) sendHeartbeats(ctx context.Context) {
-	for finishedCount := uint64(0); sleep.For(ctx, update.HeartbeatInterval) == nil; finishedCount = a.finishedCount.Load() {
-		if a.startedCount.Load() > finishedCount {
-			_, _ = os.Stdout.Write([]byte{heartbeatAlive}) // The process ends with its reader.
-		}
-	}
+// diskActivity tells a slow disk from a stalled one, and both from a hung process. It counts ticks, so a suspended machine is no stall.
+type diskActivity struct {
+	mutex sync.Mutex
+	// pendingCounts has the number of unfinished operations by the tick in which they started.
+	pendingCounts map[int]int
+	tick          int
+	hasFinished   bool
 }
 
 func (a *diskActivity) trackOperation() (finish func()) {
-	a.startedCount.Add(1)
-	return func() { a.finishedCount.Add(1) }
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.pendingCounts == nil {
+		a.pendingCounts = map[int]int{}
+	}
+	startTick := a.tick
+	a.pendingCounts[startTick]++
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.pendingCounts[startTick]--; a.pendingCounts[startTick] == 0 {
+			delete(a.pendingCounts, startTick)
+		}
+		a.hasFinished = true
+	}
 }
 
-// trackedDirectory counts the opens, reads and syncs of its files.
+// advanceTick reports whether an operation was in progress during the tick that ends, and for how many ticks the oldest unfinished one has been.
+func (a *diskActivity) advanceTick() (wasActive bool, oldestTickCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.tick++
+	for startTick := range a.pendingCounts {
+		oldestTickCount = max(oldestTickCount, a.tick-startTick)
+	}
+	wasActive, a.hasFinished = a.hasFinished || oldestTickCount > 0, false
+	return wasActive, oldestTickCount
+}
+
+// trackedDirectory tracks each call that can wait for the disk.
 type trackedDirectory struct {
 	*vfs.Directory
 	activity *diskActivity
@@ -51,9 +69,29 @@ func (d trackedDirectory) OpenWriter(name string, size int64) (vfs.Writer, error
 	return trackedWriter{writer, d.activity}, nil
 }
 
+func (d trackedDirectory) ListFiles() ([]string, error) {
+	defer d.activity.trackOperation()()
+	return d.Directory.ListFiles()
+}
+
+func (d trackedDirectory) Remove(name string) error {
+	defer d.activity.trackOperation()()
+	return d.Directory.Remove(name)
+}
+
+func (d trackedDirectory) Rename(oldName, newName string) error {
+	defer d.activity.trackOperation()()
+	return d.Directory.Rename(oldName, newName)
+}
+
 func (d trackedDirectory) SyncDirectory() error {
 	defer d.activity.trackOperation()()
 	return d.Directory.SyncDirectory()
+}
+
+func (d trackedDirectory) GetFreeBytes() (uint64, error) {
+	defer d.activity.trackOperation()()
+	return d.Directory.GetFreeBytes()
 }
 
 type trackedReader struct {
@@ -71,7 +109,17 @@ type trackedWriter struct {
 	activity *diskActivity
 }
 
+func (w trackedWriter) Write(data []byte) (int, error) {
+	defer w.activity.trackOperation()()
+	return w.Writer.Write(data)
+}
+
 func (w trackedWriter) Sync() error {
 	defer w.activity.trackOperation()()
 	return w.Writer.Sync()
+}
+
+func (w trackedWriter) Close() error {
+	defer w.activity.trackOperation()()
+	return w.Writer.Close()
 }

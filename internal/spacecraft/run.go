@@ -18,14 +18,37 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 	"github.com/kovarra-orbital/passvpn/internal/update"
-	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
 const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, 10 * time.Second, 20 * time.Second
 
-// serveTraffic runs a slot until ctx ends, or until the trial of an update is due, which the parent then finds in the state.
-func (c *Command) serveTraffic(ctx context.Context, config Config, launch update.Launch) error {
+// runSlot runs a slot until ctx ends, or until the trial of an update is due, which the parent then finds in the state.
+func (c *Command) runSlot(ctx context.Context, config Config, launch update.Launch) error {
+	if launch.Rescued != nil {
+		return c.serveTraffic(ctx, config, launch, &slotRun{abandoned: context.Background()})
+	}
+	rescue := diskRescue{probeDisks: config.probeDisks, sendHeartbeat: func() { writeHeartbeat(heartbeatAlive) }, logger: c.logger}
+	rescue.serve = func(ctx context.Context, run *slotRun, rescueCause error) error {
+		selected := launch
+		if rescueCause != nil {
+			selected.Rescued, selected.FallbackCause = &launch.Slot, rescueCause.Error()
+		}
+		return c.serveTraffic(ctx, config, selected, run)
+	}
+	needsRestart, err := rescue.runSlot(ctx)
+	if !needsRestart || ctx.Err() != nil {
+		return err
+	}
+	if state, _ := loadStoredState(c.storePath); state.IsTrialDue() { // It was stored while rescue mode stopped.
+		return err
+	}
+	c.logger.Info("rescue mode has ended")
+	return restartChild(launch)
+}
+
+// serveTraffic opens the saved data and serves the payloads, or with launch.Rescued only updates.
+func (c *Command) serveTraffic(ctx context.Context, config Config, launch update.Launch, run *slotRun) error {
 	startedAt := time.Now()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -34,37 +57,31 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 		return err
 	}
 	launch.Config = string(configText)
-	common, isRescue := config.Config, launch.Rescued != nil
+	common, isRescue := selectIdentity(config.Config, c.storePath, c.logger), launch.Rescued != nil
 	if isRescue { // It must start although any of these cannot be opened. The payloads' bytes would be acknowledged, but not saved.
 		common.DataDirectory, common.PprofAddress, config.MetricsAddress, config.Payloads = "", "", "", nil
 	}
+	finishLock := run.activity.trackOperation()
 	runtime, err := node.NewRuntime(common, fleet.RoleSpacecraft)
-	if err != nil {
+	if finishLock(); err != nil {
 		return err
 	}
 	defer runtime.Close()
-	var activity diskActivity
-	var dataFS vfs.FS = vfs.NewMemory()
-	if directory, err := vfs.OpenDirectory(config.DataDirectory); err == nil {
-		defer directory.Close()
-		dataFS = trackedDirectory{directory, &activity}
-	} else if !isRescue {
+	defer context.AfterFunc(run.abandoned, runtime.Transport.Close)() // Rescue mode needs the modem, although this call may be blocked on the disk.
+	go saveIdentityCopy(common, c.storePath, c.logger)
+	var files savedFiles
+	if isRescue {
+		files = config.openRescueFiles()
+	} else if files, err = config.openSavedFiles(&run.activity, runtime.Logger); err != nil {
 		return err
 	}
-	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
-	defer closeCounterFile()
-	witness, closeWitness := node.OpenWitness(config.DataDirectory, runtime.Logger)
-	defer closeWitness()
+	defer files.close()
 	machineBootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, each process waits for the ground's time.
-	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	loopContext, stopLoop := context.WithCancel(run.abandoned)
 	defer stopLoop()
 	var fatalErr error
-	if counterDirectory, isOpen := counterFile.FS.(*vfs.Directory); isOpen {
-		counterFile.FS = trackedDirectory{counterDirectory, &activity}
-	}
-	go activity.sendHeartbeats(loopContext)
 	core, err := NewCore(CoreConfig{
-		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: dataFS, CounterFile: counterFile, Witness: witness, MachineBootID: string(machineBootID),
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: files.data, CounterFile: files.counter, Witness: files.witness, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
 		SoftwareVersion: describeVersion(launch), isRescue: isRescue,
 		OnFatal: func(err error) {
@@ -72,7 +89,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 			stopLoop()
 		},
 	})
-	if err != nil {
+	if err := cmp.Or(err, run.abandoned.Err()); err != nil {
 		return err
 	}
 	if err := runtime.ServeMetrics(config.MetricsAddress, core.addCounters); err != nil {
@@ -107,7 +124,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 		core.Shards.FlushDatagrams(flushContext)
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
-	go updates.sendHeartbeats(loopContext)
+	go run.sendHeartbeats(loopContext, runtime.Loop, func() *coreState { return core.sampleState(isRescue) })
 	runtime.Run(loopContext)
 	return errors.Join(fatalErr, payloadEdge.Close())
 }

@@ -42,6 +42,7 @@ type Command struct {
 	lock      io.Closer
 	// isStoreWritable is as of the start of the installed executable.
 	isStoreWritable bool
+	logger          *slog.Logger
 }
 
 // AddFlags takes the StringVar method of a flag set, and returns the names of the flags that only other steps use.
@@ -61,7 +62,7 @@ func (c *Command) Run(ctx context.Context) (err error) {
 	if err := cmp.Or(err, os.Chdir(filepath.Dir(c.ConfigPath))); err != nil {
 		return err
 	}
-	c.storePath = strings.TrimSuffix(c.ConfigPath, ".json") + ".slots"
+	c.storePath, c.logger = strings.TrimSuffix(c.ConfigPath, ".json")+".slots", slog.New(slog.NewTextHandler(os.Stderr, nil))
 	switch c.Step {
 	case stepStart:
 		return c.superviseSlots(ctx, update.CauseStart)
@@ -110,8 +111,7 @@ func (c *Command) describeInstallation() (found update.Installation) {
 
 // superviseSlots fails only if nothing could run: another process has the store, or the first configuration is invalid.
 func (c *Command) superviseSlots(ctx context.Context, cause update.Cause) error {
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	store, err := c.selectStore(logger)
+	store, err := c.selectStore(c.logger)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (c *Command) superviseSlots(ctx context.Context, cause update.Cause) error 
 			return runReadOnlyStep(ctx, c.buildArguments(slot, step), supervisor.ResolveConfig(slot), timeout)
 		}
 	}
-	supervisor.Selector = &update.Selector{Store: store, RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: logger}
+	supervisor.Selector = &update.Selector{Store: store, RunTrial: runStep(stepTrial), CheckData: runStep(stepCheck), Logger: c.logger}
 	storeContext, abandonStore := context.WithCancel(ctx)
 	defer abandonStore()
 	supervisor.RunSlot = func(ctx, kill context.Context, launch update.Launch, heartbeats chan<- bool) error {
@@ -179,9 +179,10 @@ func (c *Command) runAsChild(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if c.Step == stepRun {
-		return c.serveTraffic(ctx, config, launch)
+		defer writeHeartbeat(exitNotice)
+		return c.runSlot(ctx, config, launch)
 	}
-	if err = runTrial(ctx, config, c.Step == stepTrial); err == nil {
+	if err = c.runTrial(ctx, config, c.Step == stepTrial); err == nil {
 		_, err = os.Stdout.WriteString(successOutput)
 	}
 	return err

@@ -66,6 +66,16 @@ func probeWrite(directory vfs.FS) error {
 	return cmp.Or(writer.Close(), directory.Remove(name))
 }
 
+// loadStoredState is for a child, whose parent has the lock.
+func loadStoredState(path string) (update.State, error) {
+	directory, err := vfs.OpenDirectory(path)
+	if err != nil {
+		return update.State{}, err
+	}
+	defer directory.Close()
+	return update.Store{FS: directory}.LoadState()
+}
+
 func (s lockedStore) getSerial() int64 {
 	state, _ := s.LoadState() // The supervisor logs the error.
 	return state.Serial

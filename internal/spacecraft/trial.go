@@ -24,8 +24,8 @@ import (
 var errStepFinished = errors.New("the step has finished")
 
 // runTrial returns nil once it has opened the saved data and the payloads' devices and, with needsConfirmation, the ground has confirmed it.
-func runTrial(ctx context.Context, config Config, needsConfirmation bool) error {
-	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
+func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation bool) error {
+	runtime, err := node.NewRuntime(selectIdentity(config.Config, c.storePath, c.logger), fleet.RoleSpacecraft)
 	if err != nil {
 		return err
 	}

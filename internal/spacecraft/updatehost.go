@@ -79,18 +79,6 @@ func (u *updateHost) startReceiver(ctx context.Context) (tunnel.Device, error) {
 	return edgeEnd, nil
 }
 
-// sendHeartbeats tells the installed executable that the loop responds, until ctx ends.
-func (u *updateHost) sendHeartbeats(ctx context.Context) {
-	for ctx.Err() == nil {
-		heartbeat := heartbeatAlive
-		if hasContact, _ := loop.Call(ctx, u.runtime.Loop, u.core.Link.HasContact); hasContact {
-			heartbeat = heartbeatContact
-		}
-		_, _ = os.Stdout.Write([]byte{heartbeat}) // The process ends with its reader.
-		_ = sleep.For(ctx, update.HeartbeatInterval)
-	}
-}
-
 // openStore opens the store once. The parent process has its lock.
 // If the store has failed since the parent selected it, this process stops, and the next one answers the request.
 func (u *updateHost) openStore() (_ update.Store, err error) {

@@ -136,7 +136,7 @@ func (r *Receiver) settleState(store Store) (State, error) {
 		r.Logger.Error("replacing a damaged state", "error", err)
 		return state, nil
 	case state.Phase == phaseConfirmed && r.RescueCause != "":
-		state.settleUpdate("no earlier version can read the saved data, so the spacecraft waits in rescue mode for a further update: " + r.RescueCause)
+		state.settleUpdate("the new version was kept, but the spacecraft is in rescue mode: " + r.RescueCause)
 		state.Outcomes[len(state.Outcomes)-1].IsKept = true
 	case state.Phase == phaseConfirmed:
 		state.settleUpdate("")

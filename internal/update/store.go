@@ -71,6 +71,9 @@ func (s *State) settleUpdate(failure string) {
 	s.Outcomes = append(s.Outcomes[max(len(s.Outcomes)+1-maxOutcomeCount, 0):], outcome{Serial: s.Serial, Failure: protocol.BuildFailure(errors.New(failure)).Message})
 }
 
+// IsTrialDue reports whether a slot has stored an update that the installed executable has yet to try.
+func (s *State) IsTrialDue() bool { return s.Phase == phaseTrial }
+
 // hasConfirmedUpdateAfter reports whether the slot of an update with a higher serial has become the current one.
 func (s *State) hasConfirmedUpdateAfter(serial int64) bool {
 	return s.Phase == phaseConfirmed && s.Serial > serial || slices.ContainsFunc(s.Outcomes, func(known outcome) bool {

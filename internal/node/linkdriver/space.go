@@ -113,6 +113,9 @@ func (s *Space) HasContact() bool {
 	return s.pacer != nil && s.endpoint.HasContact(s.config.Loop.Now())
 }
 
+// HasUpdateStream is that of link.Space, and false before Start.
+func (s *Space) HasUpdateStream() bool { return s.pacer != nil && s.endpoint.HasUpdateStream() }
+
 // spaceEndpoint implements pacer.Endpoint.
 type spaceEndpoint struct {
 	*link.Space

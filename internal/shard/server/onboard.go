@@ -136,7 +136,8 @@ func (o *onboardSide) MustDelayOffer(stream *custody.Stream, isAwaited bool) boo
 	needsReader := in.Saved == 0 && o.receiver.Pressure.IsPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
 	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
-	lacksSpace := in.IsReceiving() && !isCommand && !isAwaited && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
+	isUpdate := stream.Spec.Customer == fleet.OperatorCustomer                         // Its server has no timeout, and a commit that waits for space starts rescue mode.
+	lacksSpace := in.IsReceiving() && !isCommand && !isUpdate && !isAwaited && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
 	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0
 }
 
