@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"edge", "shard", "history", "fileservice", "blob", "oci", "oidc", "job", "update", "delta"},
 	{"custody", "admission", "link", "hop", "segment", "segmentcache", "route", "forwarder", "control", "grant", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "overload", "tunnel", "tcp", "radio", "transport", "clock"},
-	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit", "prefetch", "idmap"},
+	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit", "bytepool", "prefetch", "idmap"},
 	{"api"},
 }
 

@@ -117,7 +117,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	if !s.IsReceiving {
 		return segment.ResultAccepted
 	}
-	data := chunk.StreamData{Number: s.Number, Offset: received.Offset, Data: received.Data, Deadlines: received.Deadlines}
+	data := chunk.StreamData{Number: s.Number, Offset: received.Offset, Data: received.Data, Memory: delivery.Memory, Deadlines: received.Deadlines}
 	end := data.Offset + uint64(len(data.Data))
 	if g.inbox.ReceiveFacts(s, &received.Facts, end); end <= s.ContiguousEnd {
 		return segment.ResultAccepted

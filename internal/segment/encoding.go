@@ -3,6 +3,7 @@ package segment
 import (
 	"math"
 
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -24,7 +25,7 @@ func (d *Delivery) Encode() [][]byte {
 	return wire.JoinItems(wire.AppendBytes(wire.AppendBytes(header, d.Station), string(d.Contact)), d.Segments)
 }
 
-// DecodeDelivery parses a message of KindDelivery. The segments alias message.
+// DecodeDelivery parses a message of KindDelivery. The segments alias message, and the caller is the user of Delivery.Memory.
 func DecodeDelivery(message []byte) (*Delivery, error) {
 	reader := wire.NewReader(message[min(1, len(message)):])
 	d := &Delivery{Spacecraft: wire.ReadUnsigned[fleet.SpacecraftID](&reader), Epoch: wire.ReadUnsigned[uint64](&reader)}
@@ -32,7 +33,7 @@ func DecodeDelivery(message []byte) (*Delivery, error) {
 	d.RequestCount, d.SentBytes = wire.ReadUnsigned[uint64](&reader), wire.ReadUnsigned[uint64](&reader)
 	d.Deadline = fleet.Time(reader.ReadVarint(math.MaxInt64))
 	d.Station, d.Contact = string(reader.ReadBytes()), fleet.ContactID(reader.ReadBytes())
-	d.Segments = reader.ReadItems()
+	d.Segments, d.Memory = reader.ReadItems(), bytepool.NewShared(message)
 	_, err := reader.GetRemainder()
 	return d, err
 }

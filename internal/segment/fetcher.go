@@ -36,7 +36,8 @@ const (
 
 // Consumer takes the segments of a Fetcher, in order for each stream.
 type Consumer interface {
-	// ReceiveSegment takes ownership of sealed, a segment of delivery, which starts with label in labelBytes bytes.
+	// ReceiveSegment may overwrite sealed, a segment of delivery, which starts with label in labelBytes bytes.
+	// To keep it, the consumer must become a user of delivery.Memory.
 	ReceiveSegment(delivery *Delivery, label *Label, sealed []byte, labelBytes int) Result
 	// GetPosition leaves IsRewound false.
 	GetPosition(stream uint64) Position
@@ -135,8 +136,9 @@ func (f *Fetcher) startEpoch(s *subscription) {
 	}
 }
 
-// ReceiveDelivery gives the segments to the consumer. Call Advance afterwards.
+// ReceiveDelivery gives the segments to the consumer, and releases delivery.Memory. Call Advance afterwards.
 func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *Delivery) {
+	defer delivery.Memory.Release()
 	index := slices.IndexFunc(f.subscriptions, func(s *subscription) bool { return s.holder == holder && s.epoch == delivery.Epoch })
 	if index < 0 {
 		return

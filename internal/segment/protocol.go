@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -124,6 +125,8 @@ type Delivery struct {
 	Station  string
 	Contact  fleet.ContactID
 	Segments [][]byte
+	// Memory, unless nil, is the received message that contains the segments.
+	Memory *bytepool.Shared
 }
 
 // Query asks a holder which parts of Ranges it has. It needs no subscription.

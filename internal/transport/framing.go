@@ -3,6 +3,9 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 )
 
 const (
@@ -10,6 +13,8 @@ const (
 	headerBytes = 5
 	// flagHasSuccessor, in the length, says that a small message follows at once. The receiver handles both in one turn of its loop.
 	flagHasSuccessor = 1 << 31
+	// prefetchBytes is the content of a usual packet.
+	prefetchBytes = 1500
 )
 
 type messageHeader [headerBytes]byte
@@ -30,6 +35,9 @@ func (h *messageHeader) allocateMessage(class Class, limitBytes int) (inboundMes
 	length := binary.BigEndian.Uint32(h[1:]) &^ flagHasSuccessor
 	if length > uint32(limitBytes) {
 		return inboundMessage{}, fmt.Errorf("message length is %d, expected at most %d", length, limitBytes)
+	}
+	if Protocol(h[0]) == ProtocolHolder { // No other handler releases its messages.
+		return inboundMessage{class, ProtocolHolder, bytepool.AllocateBytes(int(length))}, nil
 	}
 	return inboundMessage{class, Protocol(h[0]), make([]byte, length)}, nil
 }
@@ -62,5 +70,7 @@ func (a *messageAssembler) addBytes(data []byte, deliver func(inboundMessage)) (
 			a.message, a.headerCount, a.contentCount = inboundMessage{}, 0, 0
 		}
 	}
+	// A reused message is in no cache. This load overlaps the decryption of the next packet.
+	prefetch.LoadSpareCapacity(a.message.content[:a.contentCount], prefetchBytes)
 	return nil
 }

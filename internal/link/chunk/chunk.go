@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -53,6 +54,8 @@ var ErrMalformed = errors.New("malformed chunk")
 type StreamData struct {
 	Number, Offset uint64
 	Data           []byte
+	// Memory, unless nil, contains Data. Whoever keeps Data must become its user.
+	Memory *bytepool.Shared
 	// Origin is zero unless the bytes were staged.
 	Origin Origin
 	// Carrier is zero unless the bytes come from a holder.

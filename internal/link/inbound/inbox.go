@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -80,15 +81,16 @@ type Stream struct {
 	isOpenedForInbox bool
 	// IsRefused is as in segmentcache.Progress.
 	IsRefused bool
-	// contiguous holds the bytes not yet saved, which end at ContiguousEnd.
-	contiguous      [][]byte
-	contiguousBytes int
-	ContiguousEnd   uint64
-	NextSaveAt      time.Duration
-	lastOrder       reportOrder
-	peerSaved       uint64
-	carrier         passlog.Carrier
-	Durable         uint64
+	// contiguous holds the bytes not yet saved, which end at ContiguousEnd. contiguousMemory has the StreamData.Memory of each element.
+	contiguous       [][]byte
+	contiguousMemory []*bytepool.Shared
+	contiguousBytes  int
+	ContiguousEnd    uint64
+	NextSaveAt       time.Duration
+	lastOrder        reportOrder
+	peerSaved        uint64
+	carrier          passlog.Carrier
+	Durable          uint64
 	// KnownSaved and KnownEnd are, on the ground, the most that a report or a data segment has told custody.
 	KnownSaved uint64
 	KnownEnd   custody.End
@@ -147,7 +149,7 @@ func (i *Inbox) UpdateStream(number uint64, view *custody.LinkStream) {
 	s.Durable = view.Report.Durable
 	// Durable overtakes the link when the last saves of an earlier session are committed.
 	if durable := view.Report.Durable; durable > s.ContiguousEnd || !s.IsReceiving {
-		s.contiguous, s.contiguousBytes, s.ContiguousEnd = nil, 0, durable
+		s.contiguous, s.contiguousMemory, s.contiguousBytes, s.ContiguousEnd = nil, nil, 0, durable
 	}
 	if i.DrainReordered(s); s.GetProgress() != before {
 		i.onProgress(s)
@@ -316,6 +318,7 @@ func (i *Inbox) AppendContiguous(s *Stream, next chunk.StreamData) {
 	}
 	s.addDeadlines(next.Deadlines)
 	s.contiguous, s.ContiguousEnd = append(s.contiguous, data), s.ContiguousEnd+uint64(len(data))
+	s.contiguousMemory = append(s.contiguousMemory, next.Memory.AddUser())
 	if s.contiguousBytes += len(data); s.contiguousBytes+len(data) > saveBytes {
 		i.saveContiguous(s)
 	}
@@ -332,8 +335,12 @@ func (i *Inbox) saveContiguous(s *Stream) {
 	i.saveReports()
 	i.saveDeadlines(s)
 	i.Store.SaveData(s.Number, s.ContiguousEnd-uint64(s.contiguousBytes), bytes.Join(s.contiguous, nil))
+	for _, memory := range s.contiguousMemory {
+		memory.Release()
+	}
 	clear(s.contiguous)
-	s.contiguous, s.contiguousBytes = s.contiguous[:0], 0
+	clear(s.contiguousMemory)
+	s.contiguous, s.contiguousMemory, s.contiguousBytes = s.contiguous[:0], s.contiguousMemory[:0], 0
 }
 
 // getSaveDeadline is immediate for the last bytes that the peer is known to have.

@@ -164,7 +164,7 @@ func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segme
 		r.host.Counters.DroppedDirectSegments.Add(1)
 		return segment.ResultInvalid
 	}
-	if !buffer.addSegment(received.Offset, received.Data) {
+	if !buffer.addSegment(received.Offset, received.Data, delivery.Memory) {
 		return segment.ResultGap
 	}
 	if h, carrier := buffer.handle, (passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}); carrier != buffer.carrier {

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -67,5 +69,31 @@ func TestHolderIsRewoundWhenALeaderLosesBufferedBytes(t *testing.T) {
 		return slices.Equal(request.Positions, []segment.Position{{Stream: 2, Committed: 1, Next: 1001, IsRewound: true}})
 	}) {
 		t.Errorf("none of %d requests rewinds the stream to offset 1000", len(holders.requests))
+	}
+}
+
+// A client can acknowledge bytes that the edge has yet to write, if an earlier gateway has sent them.
+func TestSegmentIsReusedOnlyAfterTheEdgeHasFinishedWithIt(t *testing.T) {
+	const segmentBytes = 1000
+	for _, test := range []struct {
+		name                                      string
+		readOffset, markedOffset, committedOffset uint64
+		isReused                                  bool
+	}{
+		{"written and acknowledged", segmentBytes, segmentBytes, 0, true},
+		{"acknowledged before it is written", 0, segmentBytes, 0, false},
+		{"acknowledged to another gateway", segmentBytes, 0, segmentBytes, false},
+	} {
+		handle, _ := startDirectDownload(0)
+		buffer, data := handle.direct.buffer, bytes.Repeat([]byte{7}, segmentBytes)
+		memory := bytepool.NewShared(data)
+		buffer.addSegment(0, data, memory)
+		memory.Release()
+		handle.ReadDirect(test.readOffset, segmentBytes)
+		handle.progress.Offset, buffer.leaderStatus.Delivered = test.markedOffset, test.committedOffset
+		buffer.releaseAckedSegments()
+		if isReused := data[0] != 7; isReused != test.isReused || len(buffer.segments) != 0 {
+			t.Errorf("%s: isReused is %t with %d segments left, expected %t with none", test.name, isReused, len(buffer.segments), test.isReused)
+		}
 	}
 }

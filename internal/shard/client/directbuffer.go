@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/bytepool"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -44,12 +46,15 @@ type directBuffer struct {
 	// ackedOffset is the client's progress. At progressAt, it last rose or was at the read limit.
 	ackedOffset uint64
 	progressAt  time.Duration
-	timer       loop.Timer
+	// readOffset is the argument of the last ReadDirect. The handle's mutex guards it.
+	readOffset uint64
+	timer      loop.Timer
 }
 
 type heldSegment struct {
 	offset     uint64
 	data       []byte
+	memory     *bytepool.Shared
 	receivedAt time.Duration
 }
 
@@ -133,7 +138,7 @@ func (b *directBuffer) getNextOffset() uint64 {
 }
 
 // addSegment reports false if earlier bytes are missing.
-func (b *directBuffer) addSegment(offset uint64, data []byte) bool {
+func (b *directBuffer) addSegment(offset uint64, data []byte, memory *bytepool.Shared) bool {
 	h, next := b.handle, b.getNextOffset()
 	if offset > next || offset+uint64(len(data)) <= next {
 		return offset <= next
@@ -146,7 +151,7 @@ func (b *directBuffer) addSegment(offset uint64, data []byte) bool {
 	b.chargeBytes(len(data))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, h.host.config.Loop.Now()}), next+uint64(len(data))
+	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, memory.AddUser(), h.host.config.Loop.Now()}), next+uint64(len(data))
 	return true
 }
 
@@ -170,13 +175,16 @@ func (b *directBuffer) releaseAckedSegments() {
 	b.releaseSegments(b.findSegment(offset))
 }
 
-// releaseSegments removes the first count segments.
+// releaseSegments removes the first count segments. It leaves those that the edge may still read to the garbage collector.
 func (b *directBuffer) releaseSegments(count int) {
 	for _, released := range b.segments[:count] {
 		b.chargeBytes(-len(released.data))
 	}
 	b.handle.mutex.Lock()
 	defer b.handle.mutex.Unlock()
+	for _, released := range b.segments[:min(count, b.findSegment(min(b.readOffset, b.handle.progress.Offset)))] {
+		released.memory.Release()
+	}
 	clear(b.segments[:count])
 	b.segments = b.segments[count:]
 }
@@ -248,10 +256,18 @@ func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
 	return status
 }
 
-// ReadDirect implements Attachment.
-func (h *Handle) ReadDirect(offset, maxBytes uint64) (parts [][]byte) {
+// ReadDirect implements shard.EdgeAttachment. A byte's memory is reused once the offsets of both MarkDelivered and the last ReadDirect are beyond it.
+func (h *Handle) ReadDirect(offset, maxBytes uint64) [][]byte {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if b := h.direct.buffer; b != nil {
+		b.readOffset = offset
+	}
+	return h.listDirectParts(offset, maxBytes)
+}
+
+// listDirectParts runs on the loop, or with the mutex held.
+func (h *Handle) listDirectParts(offset, maxBytes uint64) (parts [][]byte) {
 	b := h.direct.buffer
 	if b == nil || len(b.segments) == 0 || offset < b.segments[0].offset {
 		return nil
@@ -272,8 +288,9 @@ func (h *Handle) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]b
 // StartRead is Attachment.Read for code on the loop. Bytes that a leader has lost can arrive again in
 // the buffer, so a read that waits for the leader also waits for those.
 func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
-	if parts := h.ReadDirect(offset, maxBufferedBytes); len(parts) > 0 {
-		timer := h.host.config.Loop.NewTimer(func() { done(parts[0], nil) })
+	if parts := h.listDirectParts(offset, maxBufferedBytes); len(parts) > 0 {
+		data := bytes.Clone(parts[0]) // The caller owns it.
+		timer := h.host.config.Loop.NewTimer(func() { done(data, nil) })
 		timer.Reset(0)
 		return timer.Stop
 	}
@@ -282,7 +299,7 @@ func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, er
 		done(data, err)
 	})
 	h.direct.retryRead = func() {
-		if len(h.ReadDirect(offset, maxBufferedBytes)) > 0 {
+		if len(h.listDirectParts(offset, maxBufferedBytes)) > 0 {
 			cancel()
 			cancelRead = h.StartRead(offset, maxBufferedBytes, done)
 		}
