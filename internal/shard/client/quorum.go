@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 )
 
 const (
@@ -15,8 +16,8 @@ const (
 	electionTimeout = 10 * time.Second
 	// A leader that is heard but does not answer for SlowLeaderTimeout cannot hear this gateway, or has no quorum of working disks.
 	SlowLeaderTimeout = 30 * time.Second
-	// StallTimeout is the longest that a writer waits for an answer, whatever keeps its shard from committing.
-	StallTimeout = 8 * time.Second
+	// StallTimeout is the longest that a writer waits for an answer after its admission, whatever keeps its shard from committing.
+	StallTimeout = 8*time.Second - overload.MaxWait
 )
 
 // quorumTimer decides when a sender is told that its shard does not commit: after callTimeout without a quorum, and otherwise after maxDelay.

@@ -17,8 +17,8 @@ func TestQuorumTimerRefusesEarlyOnlyWithoutAQuorum(t *testing.T) {
 		maxDelay, expectedTimeout time.Duration
 	}{
 		{false, "dead", SlowLeaderTimeout, 5 * time.Second}, {false, "dead", StallTimeout, 5 * time.Second},
-		{false, "gateway", SlowLeaderTimeout, 10 * time.Second}, {false, "gateway", StallTimeout, 8 * time.Second},
-		{true, "gateway", SlowLeaderTimeout, 30 * time.Second}, {true, "gateway", StallTimeout, 8 * time.Second},
+		{false, "gateway", SlowLeaderTimeout, 10 * time.Second}, {false, "gateway", StallTimeout, 7 * time.Second},
+		{true, "gateway", SlowLeaderTimeout, 30 * time.Second}, {true, "gateway", StallTimeout, 7 * time.Second},
 	} {
 		registry := fleet.NewRegistry(fleet.Records{
 			Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: shardID}}, Groups: []fleet.Placement{{Group: shardID, Replicas: []string{test.replica}}},

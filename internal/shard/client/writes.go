@@ -61,10 +61,14 @@ func (h *Handle) buildAppend(body []byte) protocol.AppendRequest {
 
 func (h *Handle) finishAppend(appended *protocol.AppendReply, err error) {
 	reply := protocol.StreamReply{Failure: appended.Failure, Status: &appended.Status, Version: appended.Version}
-	h.writes.endStall()
+	isLast := h.writes.pendingCount == 1 && h.writes.queuedBytes == 0
+	if isLast { // Otherwise only progress restarts the timer, since the writer hears nothing else.
+		h.writes.endStall()
+	}
 	if h.acceptReply(reply, reply.GetError(err)); !h.isClosed {
-		h.writes.pendingCount--
-		h.writes.stallTimer.stop()
+		if h.writes.pendingCount--; isLast {
+			h.writes.stallTimer.stop()
+		}
 		if !h.holdForNextTick() {
 			h.flushWrites()
 		}
