@@ -98,3 +98,18 @@ Eight of the field's backhauls, saturated both ways, with a kill, a pause, a par
 | With data segments, which need none | 1.00 | 1.31 | 1.62 |
 
 Every station then met its target, and the longest halt was 1.83 s, at 610 ms. ACKs halted for at most 0.51 s, and connections for 0.9 s. The live command delay had a p99 of 0.22 s.
+
+## A lost flight and a long timeout
+
+**Problem.** A gateway loses the bytes that it has received but not committed. The client's round trip includes the commit, so on slow disks Linux waited 10 to 40 s
+before it repeated them ([queries-4](bugs/0.4-queries-4.md)). The first guess was a missing zero window. A capture showed that the new owner had no byte to answer for.
+
+| Option | Verdict |
+|---|---|
+| More ICMP errors | They undo only a backoff, and most waits were a first timeout or a loss probe |
+| Duplicate ACKs | Linux ignores those without a SACK block |
+| "Fragmentation needed" for one byte less | On paper: it retransmits at once, but lowers the path's MTU for 10 minutes |
+| A zero window | On paper: it satisfies a checker, and the sender still waits |
+| **A SACK block for bytes that the connection does not have** | Chosen. RFC 2018 makes the sender keep them. Linux repeats the earlier bytes at once, and the claimed ones half a round trip after the ACK number stops there |
+
+The block is sent after 2 s, the longest timeout of `connect`'s own TCP. With `rto_min` at 120 s, a kernel's flight arrives in 3 s. A flight of one segment cannot be requested, because Linux ignores a block that starts at the ACK number.

@@ -10,37 +10,39 @@ import (
 )
 
 const (
-	// The newest maxWithheldBytes for each device are sent after a suspension.
-	maxWithheldBytes = 32 << 10
-	// A packet of up to maxACKBytes counts as one byte. A device can have thousands of connections that each wait for an ACK.
-	maxACKBytes = 80
+	// For each device, the newest maxWithheldBytes of larger packets, and the newest maxWithheldACKCount packets
+	// of up to maxACKBytes, are sent after a suspension. A device can have thousands of connections that each wait for an ACK.
+	maxWithheldBytes    = 32 << 10
+	maxWithheldACKCount = 32 << 10
+	maxACKBytes         = 80
 )
 
 // withheldOutput is what waits for the end of a device's suspension. Dropping it would
 // leave the recovery to retransmissions, whose backoff outlasts the suspension.
 type withheldOutput struct {
-	packets   [][]byte
-	byteCount int
-	onRelease []func()
-}
-
-func countWithheldBytes(packet []byte) int {
-	if len(packet) <= maxACKBytes {
-		return 1
-	}
-	return len(packet)
+	// acks has the small packets. A download must not displace them, because the edge repeats its own data, but no ACK.
+	packets, acks [][]byte
+	byteCount     int
+	onRelease     []func()
 }
 
 // addPackets takes ownership of packets.
 func (w *withheldOutput) addPackets(packets [][]byte) {
 	for _, packet := range packets {
-		w.packets, w.byteCount = append(w.packets, packet), w.byteCount+countWithheldBytes(packet)
+		if len(packet) > maxACKBytes {
+			w.packets, w.byteCount = append(w.packets, packet), w.byteCount+len(packet)
+		} else if w.acks = append(w.acks, packet); len(w.acks) > maxWithheldACKCount {
+			w.acks[0], w.acks = nil, w.acks[1:]
+		}
 	}
 	for w.byteCount > maxWithheldBytes {
-		w.byteCount -= countWithheldBytes(w.packets[0])
+		w.byteCount -= len(w.packets[0])
 		w.packets[0], w.packets = nil, w.packets[1:]
 	}
 }
+
+// listPackets has the small packets last, so that no FIN or RST overtakes data.
+func (w *withheldOutput) listPackets() [][]byte { return slices.Concat(w.packets, w.acks) }
 
 // mayTransmit may be called from any goroutine. The tunnel may still hold packets
 // from before a suspension, so it sends none until sendPackets could admit new ones.
@@ -87,7 +89,7 @@ func (g *Gateway) runWhenTransmitting(p *peer, callback func()) {
 
 // getWithheldOutput must be followed by an addition to its result.
 func (g *Gateway) getWithheldOutput(device *ownedDevice) *withheldOutput {
-	if device.withheld.packets == nil && device.withheld.onRelease == nil {
+	if device.withheld.packets == nil && device.withheld.acks == nil && device.withheld.onRelease == nil {
 		g.withheld = append(g.withheld, device)
 	}
 	return &device.withheld
@@ -101,7 +103,7 @@ func (g *Gateway) releaseWithheldOutput() {
 		case device.IsEnded:
 		case g.mayTransmitTo(device.address):
 			device.withheld = withheldOutput{}
-			g.sendUnexpired(output.packets)
+			g.sendUnexpired(output.listPackets())
 			lifetime.RunCallbacks(&output.onRelease)
 		default:
 			g.withheld = append(g.withheld, device)

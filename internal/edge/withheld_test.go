@@ -16,9 +16,15 @@ func TestSuspensionKeepsAnACKForEachOfThousandsOfConnections(t *testing.T) {
 	const connectionCount = 8000
 	var withheld withheldOutput
 	for port := range uint16(connectionCount) {
-		withheld.addPackets([][]byte{buildDataSegment(port, 0, 0)})
+		withheld.addPackets([][]byte{buildDataSegment(port, 0, 0), buildDataSegment(port, 0, 1000)})
 	}
-	if count := len(withheld.packets); count != connectionCount {
-		t.Errorf("%d ACKs are withheld, expected %d", count, connectionCount)
+	ackCount := 0
+	for _, packet := range withheld.listPackets() {
+		if len(packet) <= maxACKBytes {
+			ackCount++
+		}
+	}
+	if ackCount != connectionCount || withheld.byteCount > maxWithheldBytes {
+		t.Errorf("%d ACKs are withheld beside %d bytes of a download, expected %d and at most %d", ackCount, withheld.byteCount, connectionCount, maxWithheldBytes)
 	}
 }

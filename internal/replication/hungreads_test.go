@@ -33,6 +33,9 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 	if actual := hung.host.GetDiskState(); actual != DiskStalled {
 		c.failTest("the disk state is %d, expected DiskStalled", actual)
 	}
+	if hung.host.IsStalledAlone() {
+		c.failTest("IsStalledAlone is true for a disk that completes its writes, so its clients would move and lose their bytes in flight")
+	}
 }
 
 func TestBackfillLeavesASourceWhoseReadsHang(t *testing.T) {

@@ -124,7 +124,7 @@ type groupSummary struct {
 }
 
 func (h *Host) publishProgress() {
-	summary, isStalled := &progressSummary{groups: make(map[fleet.GroupID]groupSummary, len(h.groups))}, h.getDisk(h.id).IsStalled
+	summary, isStalled := &progressSummary{groups: make(map[fleet.GroupID]groupSummary, len(h.groups))}, h.sampleFreeBytes() == 0 || h.log.GetStallTime() >= maxDiskStall
 	for id, g := range h.groups {
 		next := groupSummary{unlimitedBytes, g.isStale()}
 		if g.election.leadingTicks > 0 || g.leadingTerm != 0 {
@@ -149,7 +149,8 @@ func (h *Host) GetGroupFreeBytes(id fleet.GroupID) uint64 {
 // IsReplicaStale reports whether this node's replica of group id has lost its leader, cannot follow it, or lacks bodies. It may be called from any goroutine.
 func (h *Host) IsReplicaStale(id fleet.GroupID) bool { return h.progress.Load().groups[id].isStale }
 
-// IsStalledAlone reports whether this node's disk is stalled, while that of a peer does. It may be called from any goroutine.
+// IsStalledAlone reports whether this node's disk completes no write, while that of a peer does. It may be called from any goroutine.
+// Stalled reads do not count: the node still follows the registry, and its clients' reads go to the leaders.
 func (h *Host) IsStalledAlone() bool { return h.progress.Load().isStalledAlone }
 
 // DiskState says what a node's disk takes. Higher values are worse.

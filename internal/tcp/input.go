@@ -76,6 +76,7 @@ func (m *machine) handleSegments(run []segment) {
 		if m.phase == phaseSynchronizing {
 			m.finishSynchronizing(inbound)
 		}
+		m.lostFlight.extendTo(offset + int64(len(inbound.data)))
 		m.receiveSegment(inbound, offset, remainingBytes, index+1 < len(run) && inbound.isContinuedBy(&run[index+1]))
 		remainingBytes, isPeerAlive = remainingBytes-len(inbound.data), true
 	}

@@ -108,6 +108,8 @@ type machine struct {
 	prober   prober
 	gap      gapDetector
 	aborting abortState
+	// lostFlight is nil unless the peer of a rebuilt connection has yet to retransmit.
+	lostFlight *lostFlight
 }
 
 // newMachine returns a connection that has sent nothing. The caller counts it in openCount.
@@ -141,7 +143,7 @@ func (m *machine) finishStep() (output *packetBatch, changes Events, deadline ti
 	m.publishState()
 	output, changes = m.output, m.events
 	m.output, m.events = nil, 0
-	return output, changes, min(m.prober.deadline, m.sender.getDeadline(), m.receiver.getPartialACKDeadline())
+	return output, changes, min(m.prober.deadline, m.sender.getDeadline(), m.receiver.getPartialACKDeadline(), m.lostFlight.getDeadline())
 }
 
 func (m *machine) handleDeadlines() {
@@ -157,6 +159,9 @@ func (m *machine) handleDeadlines() {
 	}
 	if m.now >= m.receiver.getPartialACKDeadline() {
 		m.sendWithheldACKs()
+	}
+	if m.now >= m.lostFlight.getDeadline() {
+		m.requestRetransmission()
 	}
 	if m.sender.flight != nil {
 		m.handleSenderDeadlines()

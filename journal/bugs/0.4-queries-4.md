@@ -1,6 +1,12 @@
-# queries-4: uploads get no answer for up to 26 s on slow disks after gateway faults
+# With slow disks and gateway faults, uploads had no ACK for tens of seconds
 
-- **Found by:** a model tester. It is open, and has no test.
-- **Symptom:** Three gateways had disks of 8 MB/s and a memory limit of 256 MiB, under TCP and API uploads, slow readers and datagrams from payloads. One lost its disk, and another was restarted 20 s later. In four runs, 10 to 26 connections had neither an ACK nor a zero window for over 12 s, and up to 26 s. Release 0.4 had one such connection in each of three runs, for up to 20 s. A kill instead of the lost disk gave 8. Without faults, the longest silence was 4 s. No byte was lost.
-- **Cause:** Unknown. In the one run whose logs were read, the shards changed leaders nine times in 10 s. Few of the silent connections had an `outcome_unknown` event, so their stall timer had not expired.
-- **To try:** Capture one connection, to tell whether its client is waiting to retransmit. `Handle.finishAppend` restarts the stall timer at every reply, even one that saved nothing new. The window of [saturation-1](0.4-saturation-1.md) spaces the ACKs, which lengthens the client's retransmission timeout.
+Found by a model tester.
+
+- **Symptom.** On disks of 8 MB/s, with a wipe and a stop in turn, 10 to 26 uploads had neither an ACK nor a zero window for over 12 s. Release 0.4 had one. On a busier machine it was 17 to 55, for up to 95 s.
+- **Causes.** A capture of the clients' packets showed three.
+  1. The fix of [replicas-10](0.4-replicas-10.md) timed a job of up to 32 reads, and 16 jobs share the disk. So a working disk counted as stalled, which failed the health check. `connect` then moved every 2 to 4 s, and each move lost the bytes in flight.
+  2. Slow commits had raised the kernel's retransmission timeout to between 10 and 40 s. The ICMP errors of a rebuild undo only its backoff.
+  3. While a gateway was suspended, a download displaced the withheld ACKs.
+- **Fix.** Each read is timed by itself, and only stalled writes fail the health check. A rebuilt connection [requests its lost bytes](../failover-stalls.md#a-lost-flight-and-a-long-timeout) with a SACK block. Withheld ACKs have their own limit.
+- **Test.** `TestStallTimeIsThatOfOneReadAndNotOfItsJob`, `TestLeaderWhoseReadsHangHandsOver`, `TestLinuxSenderWithALongTimeoutRepeatsItsFlightToARebuiltConnection`, `TestSuspensionKeepsAnACKForEachOfThousandsOfConnections`.
+- **Cost.** A sender that gets that SACK block repeats its bytes half a round trip later, in slow start.

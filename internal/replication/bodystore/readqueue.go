@@ -2,6 +2,7 @@ package bodystore
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -29,9 +30,11 @@ type ReadQueue struct {
 	// reads has those that wait or are in progress.
 	reads   map[wal.Location]*bodyRead
 	waiting []*bodyRead
-	// jobStartTimes has an element for each job in progress, in ascending order.
-	jobStartTimes []time.Duration
+	jobs    []*readJob
 }
+
+// readJob is a job in progress. readStartedAt is the time.Duration at which it began its latest read.
+type readJob struct{ readStartedAt atomic.Int64 }
 
 type bodyRead struct {
 	location wal.Location
@@ -55,18 +58,23 @@ func (q *ReadQueue) AddRead(location wal.Location, done func([]byte, error)) {
 	q.startJobs()
 }
 
-// GetStallTime returns how long the oldest job in progress has taken so far.
-func (q *ReadQueue) GetStallTime() time.Duration {
-	if len(q.jobStartTimes) == 0 {
+// GetStallTime returns how long the oldest read in progress has taken so far. All jobs share the disk, so a whole one can take seconds on a disk that works.
+func (q *ReadQueue) GetStallTime() (stallTime time.Duration) {
+	if len(q.jobs) == 0 {
 		return 0
 	}
-	return q.loop.Now() - q.jobStartTimes[0]
+	now := q.loop.Now()
+	for _, job := range q.jobs {
+		stallTime = max(stallTime, now-time.Duration(job.readStartedAt.Load()))
+	}
+	return stallTime
 }
 
 func (q *ReadQueue) startJobs() {
-	for len(q.jobStartTimes) < maxReadJobCount && len(q.waiting) > 0 {
-		startTime := q.loop.Now()
-		q.jobStartTimes = append(q.jobStartTimes, startTime)
+	for len(q.jobs) < maxReadJobCount && len(q.waiting) > 0 {
+		job := &readJob{}
+		job.readStartedAt.Store(int64(q.loop.Now()))
+		q.jobs = append(q.jobs, job)
 		var batch []*bodyRead
 		limitBytes := uint64(maxJobReadBytes)
 		if len(q.waiting) > maxReadJobCount {
@@ -79,12 +87,13 @@ func (q *ReadQueue) startJobs() {
 		q.loop.RunInBackground(func() {
 			for _, read := range batch {
 				read.body, read.err = q.readBody(read.location)
+				job.readStartedAt.Store(int64(q.loop.Now()))
 			}
-		}, func() { q.finishJob(batch, startTime) })
+		}, func() { q.finishJob(job, batch) })
 	}
 }
 
-func (q *ReadQueue) finishJob(batch []*bodyRead, startTime time.Duration) {
+func (q *ReadQueue) finishJob(job *readJob, batch []*bodyRead) {
 	for _, read := range batch {
 		if delete(q.reads, read.location); read.err == nil && len(read.readers) > 1 {
 			q.onSharedRead(read.location, read.body)
@@ -93,7 +102,7 @@ func (q *ReadQueue) finishJob(batch []*bodyRead, startTime time.Duration) {
 			done(read.body, read.err)
 		}
 	}
-	index := slices.Index(q.jobStartTimes, startTime)
-	q.jobStartTimes = slices.Delete(q.jobStartTimes, index, index+1)
+	index := slices.Index(q.jobs, job)
+	q.jobs = slices.Delete(q.jobs, index, index+1)
 	q.startJobs()
 }

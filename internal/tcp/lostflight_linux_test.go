@@ -1,0 +1,39 @@
+package tcp
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+// Slow commits raise a sender's timeout as rto_min does here.
+func TestLinuxSenderWithALongTimeoutRepeatsItsFlightToARebuiltConnection(t *testing.T) {
+	t.Parallel()
+	const credit = 1 << 20
+	f, ctx := newKernelFixture(t, Config{}, map[string]string{"tcp_early_retrans": "0"}), newTestContext(t)
+	f.runShell(fmt.Sprintf("ip route add %v dev splice0 rto_min 120s", localAddress.Addr()))
+	first, record := f.startHandshake(1)
+	first.Establish()
+	expected, sender := generateBytes(1, 10_000), f.acceptConnection()
+	_, err := sender.Write(expected)
+	requireNoError(t, err)
+	for receivedCount := 0; receivedCount < len(expected); {
+		_, data, err := first.Read(ctx)
+		requireNoError(t, err)
+		receivedCount += len(data)
+	}
+	first.Drop()
+
+	rebuilt, err := f.stack.Rebuild(record, Progress{Credit: credit})
+	requireNoError(t, err)
+	var actual []byte
+	for len(actual) < len(expected) {
+		_, data, err := rebuilt.Read(ctx)
+		requireNoError(t, err)
+		actual = append(actual, data...)
+		rebuilt.Commit(uint64(len(actual)), false, credit)
+	}
+	if !bytes.Equal(actual, expected) {
+		t.Fatalf("the rebuilt connection read %d bytes that differ from the %d sent", len(actual), len(expected))
+	}
+}

@@ -1,0 +1,29 @@
+package tcp
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRebuiltConnectionRequestsALostFlightUntilItsFirstBytesArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const saved, sent = 1000, 9000
+		s := newScript(t, Config{})
+		_, err := s.stack.Rebuild(s.record, Progress{Saved: saved, Credit: 1 << 16})
+		requireNoError(t, err)
+		s.sendData(sent, "")
+		s.discardOutput()
+		for _, expectedStart := range []int64{5000, 3000} {
+			time.Sleep(maxRetransmissionTimeout - time.Millisecond)
+			s.expectNoOutput()
+			s.expectACK(saved, expectedStart, sent)
+		}
+		s.sendData(1<<17+saved-4, "data") // beyond the window
+		s.discardOutput()
+		s.expectACK(saved, 1<<14+saved, 1<<17+saved)
+		s.sendData(saved, "data")
+		time.Sleep(maxLostFlightSACKCount * maxRetransmissionTimeout)
+		s.expectNoOutput()
+	})
+}
