@@ -7,9 +7,27 @@ import (
 
 // Stream is one side's record of a stream. Only package statemachine modifies it.
 type Stream struct {
-	ID       fleet.StreamID
-	Sequence uint64
-	Spec     Spec
+	// An append reads only the fields up to Out, and its status those up to In. They are adjacent, so that they take few cache lines.
+	ID         fleet.StreamID
+	Sequence   uint64
+	Spec       Spec
+	OwnerEpoch uint64 `cbor:",omitempty"`
+	// State, like Reason and EndedAt, is kept on the ground only.
+	State    State
+	ActiveAt fleet.Time `cbor:",omitempty"`
+	// DemotedFrom is the earlier priority of a stream that is scheduled last because it is abandoned.
+	DemotedFrom               *fleet.Priority `cbor:",omitempty"`
+	IsEstablished, IsDetached bool            `cbor:",omitempty"`
+	// IsAbandoned is as in StreamInfo.
+	IsAbandoned bool `cbor:",omitempty"`
+	// IsConnectOverdue is, on board, that of Report.
+	IsConnectOverdue bool `cbor:",omitempty"`
+	// IsLinkDone says that the peer has no record of the stream and never will.
+	IsLinkDone bool `cbor:",omitempty"`
+	dialState
+	Out Outbound
+	In  Inbound
+
 	Engineer fleet.EngineerID `cbor:",omitempty"`
 	Device   fleet.DeviceID   `cbor:",omitempty"`
 	Key      string           `cbor:",omitempty"`
@@ -32,32 +50,25 @@ type Stream struct {
 	// PriorityRequests has the SetPriority.RequestID of the latest changes of priority, newest first. Snapshots share the array.
 	PriorityRequests []uint64 `cbor:",omitempty"`
 
-	Connection                []byte `cbor:",omitempty"`
-	OwnerEpoch                uint64 `cbor:",omitempty"`
-	IsEstablished, IsDetached bool   `cbor:",omitempty"`
+	Connection []byte `cbor:",omitempty"`
 	// IsRefused is that of StreamInfo.
 	IsRefused bool `cbor:",omitempty"`
 	// WasAttached says that an Attach command has been applied.
 	WasAttached bool `cbor:",omitempty"`
 
-	// State, Reason and EndedAt are kept on the ground only.
-	State                       State
-	Reason                      string     `cbor:",omitempty"`
-	OpenedAt, ActiveAt, EndedAt fleet.Time `cbor:",omitempty"`
+	Reason            string     `cbor:",omitempty"`
+	OpenedAt, EndedAt fleet.Time `cbor:",omitempty"`
 	// EstimatedPassEnd is the end of the pass in which delivery was last expected.
 	EstimatedPassEnd fleet.Time `cbor:",omitempty"`
 	// FinishedAt is the time of the last command on a finished stream, and 0 for an unfinished one.
 	FinishedAt fleet.Time `cbor:",omitempty"`
 
-	// ExpectedBytes is as in Open, and IsAbandoned as in StreamInfo.
+	// ExpectedBytes is as in Open.
 	ExpectedBytes uint64 `cbor:",omitempty"`
-	IsAbandoned   bool   `cbor:",omitempty"`
 	// IsRetained keeps delivered outbound bytes readable until their deadline, or until the stream is cancelled.
 	IsRetained bool `cbor:",omitempty"`
 	// IsAnsweredByLeader leaves the inbox's FIN to the leader, which may first have to answer a query in the stream.
 	IsAnsweredByLeader bool `cbor:",omitempty"`
-	// DemotedFrom is the earlier priority of a stream that is scheduled last because it is abandoned.
-	DemotedFrom *fleet.Priority `cbor:",omitempty"`
 	// ScheduleSequence, unless 0, replaces Sequence in the order of transmission. Only Command.ScheduleInbox sets it.
 	ScheduleSequence uint64 `cbor:",omitempty"`
 	// IsOrderedByFirstUse says that the stream takes its position in the order of connections when it ceases to be tentative.
@@ -72,10 +83,6 @@ type Stream struct {
 	OrderPriority *fleet.Priority `cbor:",omitempty"`
 	// ReplyPriority is the priority that a user has set since the first release. On board it schedules the reply, while Spec.Priority orders the connection.
 	ReplyPriority OptionalPriority `cbor:",omitempty"`
-
-	dialState
-	Out Outbound
-	In  Inbound
 
 	IsReleased bool `cbor:",omitempty"`
 	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
@@ -92,12 +99,8 @@ type Stream struct {
 	ConnectBoot uint64 `cbor:",omitempty"`
 	// IsConnectDeadlineRaised says, on the ground, that the spacecraft may have an earlier Spec.ConnectDeadline.
 	IsConnectDeadlineRaised bool `cbor:",omitempty"`
-	// IsConnectOverdue is, on board, that of Report.
-	IsConnectOverdue bool `cbor:",omitempty"`
 	// IsPeerKnown says that the peer has reported on the stream.
 	IsPeerKnown bool `cbor:",omitempty"`
-	// IsLinkDone says that the peer has no record of the stream and never will.
-	IsLinkDone bool `cbor:",omitempty"`
 	// ConnectAfter is the peer's Report.After.
 	ConnectAfter uint64 `cbor:",omitempty"`
 	// ConnectExpiries has the used Expiries of the peer's Report.Wait. Snapshots share the array.

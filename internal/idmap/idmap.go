@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	minSlotCount = 4
+	minSlotCount, maxPrefetchedSlotCount = 4, 32
 	// At most 1/growthDivisor of the slots are used. The array shrinks below 1/shrinkDivisor.
 	growthDivisor, shrinkDivisor = 2, 16
 )
@@ -120,4 +120,9 @@ func (m *Map[ID, Value]) ListIDs() []ID {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// PrefetchAll is Prefetch for every ID of a small map.
+func (m *Map[ID, Value]) PrefetchAll() {
+	prefetch.LoadSlice(m.slots[:min(len(m.slots), maxPrefetchedSlotCount)])
 }

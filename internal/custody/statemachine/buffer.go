@@ -59,8 +59,8 @@ func anchorDeadline(deadline, latestStart fleet.Time) fleet.Time {
 
 // IterateBodies yields the Index of each extent, datagram and chunk of a blob, in no order.
 func (m *Machine) IterateBodies(yield func(uint64) bool) {
-	for _, queue := range m.queues {
-		for _, stream := range queue.streams {
+	for _, queue := range m.queues.Iterate {
+		for _, stream := range queue.streams.Iterate {
 			for _, extents := range [...][]custody.Extent{stream.Out.Extents, stream.In.Extents} {
 				if slices.ContainsFunc(extents, func(extent custody.Extent) bool { return extent.Index != custody.SourceIndex && !yield(extent.Index) }) {
 					return

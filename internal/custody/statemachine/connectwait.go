@@ -48,7 +48,7 @@ func (m *Machine) addConnectWait(stream *custody.Stream, report *custody.Report)
 		if count := len(expiries); count == 0 || count < custody.MaxExpiryCount && deadline > expiries[count-1].Deadline {
 			expiries = expiries[:count+1]
 		}
-		earlier = m.queues[stream.ID.Spacecraft].findFixedStreamBefore(m.buildOrderKey(stream).class, getSpanStart(earlier))
+		earlier = m.queues.Get(stream.ID.Spacecraft).findFixedStreamBefore(m.buildOrderKey(stream).class, getSpanStart(earlier))
 		last := &expiries[len(expiries)-1]
 		*last = custody.PredecessorExpiry{Deadline: max(last.Deadline, deadline), After: getNumber(earlier)}
 	}
@@ -65,7 +65,7 @@ func (t *transaction) applyConnectWait(stream *custody.Stream, report *custody.R
 	if wait := &report.Wait; wait.Dependency != 0 && stream.GetOrderDependency() == 0 {
 		stream.Dependency, stream.IsDependencyReleased, stream.OrderPosition = wait.Dependency, true, wait.OrderPosition
 	}
-	if dependency := t.queue.streams[stream.Dependency]; stream.Dependency != 0 && (report.Wait.IsDependencyDelivered || dependency != nil && isDeliveredOnBoard(dependency)) {
+	if dependency := t.queue.streams.Get(stream.Dependency); stream.Dependency != 0 && (report.Wait.IsDependencyDelivered || dependency != nil && isDeliveredOnBoard(dependency)) {
 		t.resolveDependency(stream, dependencyOutcome{IsDelivered: true})
 	}
 }

@@ -38,7 +38,7 @@ func (m *Machine) IsCounted(command *custody.Command) bool {
 
 // FindHighestGroundNumber returns the highest number of an unfinished ground-opened stream, or 0.
 func (q *Queue) FindHighestGroundNumber() (highest uint64) {
-	for number := range q.streams {
+	for number := range q.streams.Iterate {
 		highest = max(highest, custody.GetGroundNumber(number))
 	}
 	return highest

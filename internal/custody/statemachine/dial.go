@@ -45,7 +45,7 @@ func retractConnection(s *custody.Stream) {
 
 func (t *transaction) retractConnections(numbers []uint64) {
 	for _, number := range numbers {
-		if stream := t.queue.streams[number]; stream != nil && (stream.IsRetractable || stream.AwaitsAcceptance) && !stream.IsDetached {
+		if stream := t.queue.streams.Get(number); stream != nil && (stream.IsRetractable || stream.AwaitsAcceptance) && !stream.IsDetached {
 			t.updateStream(stream, func() { retractConnection(stream) })
 		}
 	}

@@ -136,7 +136,7 @@ func (t *transaction) attachEdge(stream *custody.Stream, command *custody.Attach
 		t.result.Failure = custody.FailureCut
 	case command.IsEstablished && stream.IsConnectOverdue:
 		t.result.Failure = custody.FailureConnectOverdue
-	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
+	case command.After != 0 && (t.queue.streams.Get(command.After) == nil || !t.queue.streams.Get(command.After).IsEstablished):
 		t.result.Failure = custody.FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:
 		stream.IsRetractable, stream.AwaitsAcceptance = command.IsEstablished && !stream.IsEstablished, command.AwaitsAcceptance

@@ -147,7 +147,7 @@ func (m *Machine) deleteFinished(stream *custody.Stream) {
 
 // loadStream returns a stream that the transaction may modify, even a finished one, or nil.
 func (t *transaction) loadStream(number uint64) *custody.Stream {
-	if stream := t.queue.streams[number]; stream != nil {
+	if stream := t.queue.streams.Get(number); stream != nil {
 		t.preserveStream(stream)
 		return stream
 	}
@@ -158,14 +158,14 @@ func (t *transaction) loadStream(number uint64) *custody.Stream {
 		t.insertStream(&stream)
 		t.loadedNumbers = append(t.loadedNumbers, number)
 	}
-	return t.queue.streams[number]
+	return t.queue.streams.Get(number)
 }
 
 // storeFinishedStreams ends a transaction.
 func (t *transaction) storeFinishedStreams() {
 	for _, numbers := range [...][]uint64{t.loadedNumbers, t.result.Changed} {
 		for _, number := range numbers {
-			if stream := t.queue.streams[number]; stream != nil && isFinished(stream) {
+			if stream := t.queue.streams.Get(number); stream != nil && isFinished(stream) {
 				t.deleteStream(stream)
 				t.insertFinished(*stream, t.now)
 			} else if stream != nil {

@@ -26,13 +26,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody/blobtable"
 	"github.com/kovarra-orbital/passvpn/internal/custody/recordtable"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 )
 
 // Machine is one replica of a shard. It is not safe for concurrent use.
 type Machine struct {
 	shard     fleet.GroupID
 	isOnBoard bool
-	queues    map[fleet.SpacecraftID]*Queue
+	queues    idmap.Map[fleet.SpacecraftID, Queue]
 	devices   map[fleet.DeviceID]custody.DeviceOwner
 	history   history
 	records   recordtable.Table
@@ -54,7 +55,6 @@ type Machine struct {
 func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 	return &Machine{
 		shard: shard, isOnBoard: isOnBoard,
-		queues:      map[fleet.SpacecraftID]*Queue{},
 		devices:     map[fleet.DeviceID]custody.DeviceOwner{},
 		finished:    btree.NewG(treeDegree, hasFinishedEarlier),
 		connections: map[fleet.DeviceID]map[fleet.StreamID]*custody.Stream{},
@@ -190,7 +190,7 @@ func (m *Machine) indexConnection(stream *custody.Stream, isPresent bool) {
 
 func (m *Machine) insertStream(stream *custody.Stream) {
 	queue := m.GetQueue(stream.ID.Spacecraft)
-	queue.streams[stream.ID.Number] = stream
+	queue.streams.Set(stream.ID.Number, stream)
 	if stream.Key != "" {
 		queue.streamsByKey[streamKey{stream.Engineer, stream.Key}] = stream
 	}
@@ -202,13 +202,13 @@ func (m *Machine) deleteStream(stream *custody.Stream) {
 	queue := m.GetQueue(stream.ID.Spacecraft)
 	m.indexStream(stream, -1)
 	queue.index.moveStream(stream, m.buildIndexKeys(stream), indexKeys{})
-	delete(queue.streams, stream.ID.Number)
+	queue.streams.Delete(stream.ID.Number)
 	delete(queue.streamsByKey, streamKey{stream.Engineer, stream.Key})
 }
 
 // GetStream returns a stream, or nil.
 func (m *Machine) GetStream(id fleet.StreamID) *custody.Stream {
-	if queue := m.queues[id.Spacecraft]; queue != nil {
+	if queue := m.queues.Get(id.Spacecraft); queue != nil {
 		return queue.GetStream(id.Number)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 )
 
 // A slow client has each TCP segment committed by itself, and every extent costs memory.
@@ -14,8 +15,19 @@ const maxSpareExtentCount = 20
 
 // IterateUsage yields what each customer holds in each queue, read-only and in no order.
 func (m *Machine) IterateUsage(yield func(fleet.CustomerID, *admission.Usage) bool) {
-	for _, queue := range m.queues {
-		for customer, usage := range queue.usage {
+	for _, queue := range m.queues.Iterate {
+		prefetch.LoadObject(&queue.usage)
+	}
+	for _, queue := range m.queues.Iterate {
+		queue.usage.PrefetchAll()
+	}
+	for _, queue := range m.queues.Iterate {
+		for _, usage := range queue.usage.Iterate {
+			prefetch.LoadObject(usage)
+		}
+	}
+	for _, queue := range m.queues.Iterate {
+		for customer, usage := range queue.usage.Iterate {
 			if !yield(customer, usage) {
 				return
 			}

@@ -154,13 +154,13 @@ func (t *transaction) reportSuccessors(stream *custody.Stream, before, after ord
 	count := 0
 	t.queue.index.connectOrder.AscendRange(before, orderKey{class: before.class}, func(later orderKey) bool {
 		t.result.Changed, count = append(t.result.Changed, later.number), count+1
-		return count < maxSpanCount && t.queue.streams[later.number].Spec.ConnectDeadline < stream.Spec.ConnectDeadline
+		return count < maxSpanCount && t.queue.streams.Get(later.number).Spec.ConnectDeadline < stream.Spec.ConnectDeadline
 	})
 }
 
 // findFixedStreamBefore returns the last stream of class with a fixed position below position, or nil.
 func (q *Queue) findFixedStreamBefore(class orderClass, position uint64) *custody.Stream {
-	return q.streams[findNeighbor(q.index.connectOrder.DescendLessOrEqual, orderKey{class: class, isFixed: true, position: position - 1})]
+	return q.streams.Get(findNeighbor(q.index.connectOrder.DescendLessOrEqual, orderKey{class: class, isFixed: true, position: position - 1}))
 }
 
 // findPredecessor is findFixedStreamBefore for the class and position of stream.
@@ -169,7 +169,7 @@ func (m *Machine) findPredecessor(stream *custody.Stream) *custody.Stream {
 	if key.number == 0 {
 		return nil
 	}
-	return m.queues[stream.ID.Spacecraft].findFixedStreamBefore(key.class, key.position)
+	return m.queues.Get(stream.ID.Spacecraft).findFixedStreamBefore(key.class, key.position)
 }
 
 // listUnfixedPredecessors returns the first limit streams between the result of findPredecessor and stream.
@@ -183,7 +183,7 @@ func (t *transaction) listUnfixedPredecessors(stream *custody.Stream, limit int)
 		start.position = predecessor.GetOrderPosition()
 	}
 	t.queue.index.connectOrder.AscendRange(start, key, func(earlier orderKey) bool {
-		streams = append(streams, t.queue.streams[earlier.number])
+		streams = append(streams, t.queue.streams.Get(earlier.number))
 		return len(streams) < limit
 	})
 	return streams

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -61,13 +60,13 @@ func (t *transaction) recordRestarts(count uint64) {
 
 // overrideQueues fails all pending uplink traffic, since the lost commands may have delivered or cancelled any of it.
 func (t *transaction) overrideQueues() {
-	for _, spacecraft := range slices.Sorted(maps.Keys(t.queues)) {
-		t.queue = t.queues[spacecraft]
+	for _, spacecraft := range t.queues.ListIDs() {
+		t.queue = t.queues.Get(spacecraft)
 		// Only a new session tells the spacecraft to mark the streams that the lost commands may have delivered.
 		t.queue.lastBoot.DataSalt = 0
 		// A dependent comes before its dependency, whose failure would report that no byte is in doubt.
-		for _, number := range slices.Backward(slices.Sorted(maps.Keys(t.queue.streams))) {
-			stream := t.queue.streams[number]
+		for _, number := range slices.Backward(t.queue.streams.ListIDs()) {
+			stream := t.queue.streams.Get(number)
 			t.updateStream(stream, func() { t.overrideStream(stream) })
 		}
 		t.storeFinishedStreams()

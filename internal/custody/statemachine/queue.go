@@ -10,15 +10,20 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/passlog"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 )
 
 const treeDegree = 16
 
 // Queue holds one spacecraft's streams and datagrams. Only Machine modifies it.
 type Queue struct {
+	// Each append reads the fields up to passLog. usage is derived from streams and datagrams.
+	streams idmap.Map[uint64, custody.Stream]
+	usage   idmap.Map[fleet.CustomerID, admission.Usage]
+	passLog passlog.Log
+
 	spacecraft   fleet.SpacecraftID
 	lastSequence uint64
-	streams      map[uint64]*custody.Stream
 	// finished has the streams that are neither in streams nor archived.
 	finished      map[uint64]*custody.Stream
 	datagrams     map[custody.Class][]custody.Datagram
@@ -32,14 +37,12 @@ type Queue struct {
 	savedUptime custody.BootUptime
 	// stoppedBoot, on board, is the ShutdownProof of the streams without a record.
 	stoppedBoot uint64
-	passLog     passlog.Log
 	// restartSequence is the lastSequence at MarkRestart.
 	restartSequence uint64
 
 	// Derived from streams and datagrams.
 	streamsByKey  map[streamKey]*custody.Stream
 	index         streamIndex
-	usage         map[fleet.CustomerID]*admission.Usage
 	datagramBytes map[custody.Class]int64
 	carriedBytes  uint64
 	// unsortedDatagrams has, by class, the log index from which the deadlines ascend.
@@ -55,34 +58,34 @@ type streamKey struct {
 
 // GetQueue returns a spacecraft's queue, which may be empty.
 func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
-	if m.queues[spacecraft] == nil {
-		m.queues[spacecraft] = &Queue{
+	queue := m.queues.Get(spacecraft)
+	if queue == nil {
+		queue = &Queue{
 			spacecraft:    spacecraft,
-			streams:       map[uint64]*custody.Stream{},
 			datagrams:     map[custody.Class][]custody.Datagram{},
 			streamsByKey:  map[streamKey]*custody.Stream{},
 			finished:      map[uint64]*custody.Stream{},
 			index:         newStreamIndex(),
-			usage:         map[fleet.CustomerID]*admission.Usage{},
 			datagramBytes: map[custody.Class]int64{},
 
 			unsortedDatagrams: map[custody.Class]uint64{},
 		}
+		m.queues.Set(spacecraft, queue)
 	}
-	return m.queues[spacecraft]
+	return queue
 }
 
 // ListSpacecraft returns the spacecraft that have ever had traffic or a pass, in order.
 func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.queues)), func(id fleet.SpacecraftID) bool {
-		return m.queues[id].lastSequence == 0 && m.queues[id].lastBoot.ID == 0 && m.queues[id].stoppedBoot == 0 && m.queues[id].savedUptime == custody.BootUptime{} &&
-			len(m.queues[id].datagramMarks) == 0 && len(m.queues[id].passLog.Passes) == 0
+	return slices.DeleteFunc(m.queues.ListIDs(), func(id fleet.SpacecraftID) bool {
+		q := m.queues.Get(id)
+		return q.lastSequence == 0 && q.lastBoot.ID == 0 && q.stoppedBoot == 0 && q.savedUptime == custody.BootUptime{} && len(q.datagramMarks) == 0 && len(q.passLog.Passes) == 0
 	})
 }
 
 // GetStream returns a stream, or nil if it is unknown or archived.
 func (q *Queue) GetStream(number uint64) *custody.Stream {
-	if stream := q.streams[number]; stream != nil {
+	if stream := q.streams.Get(number); stream != nil {
 		return stream
 	}
 	return q.finished[number]
@@ -163,14 +166,23 @@ func compareStreams(a, b *custody.Stream) int {
 }
 
 // GetUsage returns what each customer holds in the queue, read-only.
-func (q *Queue) GetUsage() map[fleet.CustomerID]*admission.Usage { return q.usage }
+func (q *Queue) GetUsage() map[fleet.CustomerID]*admission.Usage {
+	return maps.Collect(q.usage.Iterate)
+}
+
+// IterateUsage yields the elements of GetUsage, in no order.
+func (q *Queue) IterateUsage(yield func(fleet.CustomerID, *admission.Usage) bool) {
+	q.usage.Iterate(yield)
+}
 
 // GetCustomerUsage returns what one customer holds in the queue, read-only.
 func (q *Queue) GetCustomerUsage(customer fleet.CustomerID) *admission.Usage {
-	if q.usage[customer] == nil {
-		q.usage[customer] = &admission.Usage{}
+	usage := q.usage.Get(customer)
+	if usage == nil {
+		usage = &admission.Usage{}
+		q.usage.Set(customer, usage)
 	}
-	return q.usage[customer]
+	return usage
 }
 
 func (q *Queue) chargeStream(stream *custody.Stream, sign int) {

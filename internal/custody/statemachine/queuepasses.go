@@ -17,7 +17,7 @@ func (q *Queue) advancePasses(command *custody.Command) {
 }
 
 func (q *Queue) hasPendingBytes() bool {
-	for _, usage := range q.usage {
+	for _, usage := range q.usage.Iterate {
 		if usage.SumPending() > 0 {
 			return true
 		}

@@ -63,11 +63,14 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
-		queue := m.queues[spacecraft]
-		for _, usage := range queue.usage {
+		queue := m.queues.Get(spacecraft)
+		for _, usage := range queue.usage.Iterate {
 			sizeBytes += (usage.OutboundExtentCount + usage.InboundExtentCount) * typicalExtentBytes
 		}
-		streams := slices.AppendSeq(make([]*custody.Stream, 0, len(queue.streams)), maps.Values(queue.streams))
+		streams := make([]*custody.Stream, 0, queue.streams.Len())
+		for _, stream := range queue.streams.Iterate {
+			streams = append(streams, stream)
+		}
 		state.Queues = append(state.Queues, QueueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams,
 			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.Clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),

@@ -66,13 +66,15 @@ func (l *changeList) callObservers() {
 
 // newEdgeAttachment runs on the handle's loop.
 func newEdgeAttachment(service *edgeService, handle *Handle) *edgeAttachment {
-	a := &edgeAttachment{Handle: handle, service: service}
-	handle.SetObserver(func() {
-		if !a.isChangePosted.Swap(true) {
-			service.changes.addChange(a, handle.host.config.Loop, service.loop)
-		}
-	})
-	return a
+	handle.edge.Handle, handle.edge.service = handle, service
+	return &handle.edge
+}
+
+// reportChange runs on the handle's loop.
+func (a *edgeAttachment) reportChange() {
+	if !a.isChangePosted.Swap(true) {
+		a.service.changes.addChange(a, a.host.config.Loop, a.service.loop)
+	}
 }
 
 func (a *edgeAttachment) Prefetch(level int) {
@@ -80,8 +82,7 @@ func (a *edgeAttachment) Prefetch(level int) {
 	case 0:
 		prefetch.LoadObject(a)
 	case 1:
-		prefetch.LoadFields(&a.mutex, &a.dueOffset)
-		prefetch.LoadObject(&a.host)
+		prefetch.LoadFields(&a.host, &a.input)
 		prefetch.LoadObject(&a.info.Spec.Priority)
 	default:
 		a.mutex.Lock()

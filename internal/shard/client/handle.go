@@ -11,6 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
@@ -27,8 +28,8 @@ const FinalACKTimeout = time.Second
 
 // Handle implements Attachment. Its Start methods and SetObserver are for code on the loop.
 type Handle struct {
+	// A small write reads the fields up to info.Spec.
 	host           *Host
-	info           custody.StreamInfo
 	id, ownerEpoch uint64
 
 	mutex  sync.Mutex
@@ -36,23 +37,35 @@ type Handle struct {
 	// changed is nil until GetStatus needs it.
 	changed chan struct{}
 	input   writeInput
-	// progress is committed once it reaches dueOffset, which is 0 while progressTimer is not armed.
-	progress  custody.MarkDelivered
-	dueOffset uint64
 
-	// The remaining fields belong to the loop.
-	Version    protocol.StatusVersion
-	observer   func()
-	isClosed   bool
+	// edge is zero unless an edge has the handle.
+	edge edgeAttachment
+
+	// The remaining fields belong to the loop, except for info, which is constant, and for progress and dueOffset, which mutex guards.
+	Version  protocol.StatusVersion
+	observer func()
+	isClosed bool
+	writes   writeQueue
+	direct   directState
+	info     custody.StreamInfo
+
 	Calls      map[uint64]func()
 	lastCallID uint64
 	blockedEnd uint64
-	writes     writeQueue
-	direct     directState
 
+	// progress is committed once it reaches dueOffset, which is 0 while progressTimer is not armed.
+	progress          custody.MarkDelivered
+	dueOffset         uint64
 	sentProgress      custody.MarkDelivered
 	isProgressPending bool
 	progressTimer     loop.Timer
+}
+
+// prefetchHandles starts to load what a small write and its reply read.
+func prefetchHandles(handles []*Handle) {
+	for _, handle := range handles {
+		prefetch.LoadFields(&handle.host, &handle.info.Spec)
+	}
 }
 
 func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint64) (*Handle, error) {
@@ -69,7 +82,7 @@ func (h *Host) NewHandle(reply protocol.StreamReply, err error, ownerEpoch uint6
 	handle.progressTimer = h.config.Loop.NewTimer(handle.endProgressInterval)
 	handle.writes.stallTimer = *h.newQuorumTimer(handle.info.ID.Spacecraft, StallTimeout, handle.reportStall)
 	handle.writes.customer = h.writes.getCustomerWrites(handle)
-	if handle.info.IsHashed {
+	if handle.writes.isHashed = handle.info.IsHashed; handle.writes.isHashed {
 		handle.writes.end, handle.writes.hash = handle.info.SavedBytes, api.ContentHash(handle.info.ContentHash)
 		handle.input.end = handle.writes.end
 	}
@@ -124,6 +137,9 @@ func (h *Handle) publishStatus(status shard.Status) {
 	}
 	if h.observer != nil {
 		h.observer()
+	}
+	if h.edge.service != nil {
+		h.edge.reportChange()
 	}
 }
 

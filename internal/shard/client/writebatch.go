@@ -52,6 +52,8 @@ type customerWrites struct {
 	*writeBatcher
 	handles    []*Handle
 	nextHandle int
+	// firstHandles is the initial array of handles.
+	firstHandles [4]*Handle
 }
 
 func newWriteScheduler(host *Host) *writeScheduler {
@@ -67,7 +69,8 @@ func (s *writeScheduler) getCustomerWrites(handle *Handle) *customerWrites {
 	}
 	batcher := s.batchers[group]
 	if batcher.customers[customer] == nil {
-		batcher.customers[customer] = &customerWrites{writeBatcher: batcher}
+		writes := &customerWrites{writeBatcher: batcher}
+		writes.handles, batcher.customers[customer] = writes.firstHandles[:0], writes
 	}
 	return batcher.customers[customer]
 }
@@ -160,6 +163,7 @@ func (b *writeBatcher) sendSharedCall() {
 	protocol.MethodAppend.Call(b.host.router, b.shard, batch, options, func(replies protocol.AppendReplies, _ []byte, err error) {
 		b.callCount, b.appendCount = b.callCount-1, b.appendCount-len(handles)
 		b.scheduleCalls()
+		prefetchHandles(handles)
 		var reply protocol.AppendReply
 		rest := options.Body
 		for index, handle := range handles {

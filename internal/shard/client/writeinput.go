@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
@@ -123,6 +124,13 @@ func (h *Handle) announceInput(mayHold bool) {
 		input.isPrompt, input.isHeld = !mayHold, mayHold
 		h.host.writes.inputs.addHandle(h, mayHold)
 	}
+}
+
+// prefetchInput starts to load the bytes of a small write.
+func (h *Handle) prefetchInput() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	prefetch.LoadSlice(h.input.tail[:min(len(h.input.tail), maxKeptInputBytes)])
 }
 
 // readInput brings the write queue up to date.

@@ -17,10 +17,10 @@ type writeQueue struct {
 	// The first queuedBytes of the handle's writeInput end at end.
 	queuedBytes int
 	end         uint64
-	// hash is that of the bytes before those, if the stream IsHashed.
-	hash         api.ContentHash
-	isFINQueued  bool
-	writerDevice fleet.DeviceID
+	// hash is that of the bytes before those, if isHashed, which is that of the stream.
+	hash                  api.ContentHash
+	isHashed, isFINQueued bool
+	writerDevice          fleet.DeviceID
 	// getCredential is nil unless the writer is an API request.
 	getCredential func() rpc.Credential
 	pendingCount  int
@@ -50,7 +50,7 @@ func (h *Handle) buildAppend(body []byte) protocol.AppendRequest {
 	if queue.queuedBytes -= len(body); queue.queuedBytes == 0 {
 		command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
 	}
-	if h.info.IsHashed {
+	if queue.isHashed {
 		command.StartHash = uint64(queue.hash)
 		_, _ = queue.hash.Write(body)
 		command.EndHash = uint64(queue.hash)

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -16,7 +18,8 @@ import (
 const (
 	defaultBusyWriterCount = 9
 	// While a tick would give each shard fewer than minTickWriteCount writes, the calls and entries cost more than those. Every second tick is then skipped.
-	minTickWriteCount = 16
+	minTickWriteCount   = 16
+	prefetchBatchLength = 64
 )
 
 // writeLoad counts the streams that write through a node. It is safe for concurrent use.
@@ -110,9 +113,16 @@ func (l *inputList) readInputs(list *[]*Handle) (handleCount int) {
 	*list = l.spare
 	l.mutex.Unlock()
 	tick, writerCount := int64(l.host.config.Clock.Now())/int64(protocol.LongWriteTick), 0
-	for _, handle := range handles {
-		if handle.readInput(); handle.writes.lastTick != tick {
-			handle.writes.lastTick, writerCount = tick, writerCount+1
+	for batch := range slices.Chunk(handles, prefetchBatchLength) {
+		prefetchHandles(batch)
+		for _, handle := range batch {
+			prefetch.LoadObject(handle.writes.customer)
+			handle.prefetchInput()
+		}
+		for _, handle := range batch {
+			if handle.readInput(); handle.writes.lastTick != tick {
+				handle.writes.lastTick, writerCount = tick, writerCount+1
+			}
 		}
 	}
 	clear(handles)

@@ -46,9 +46,10 @@ type Flusher struct {
 	spentUntil     time.Duration
 
 	// spares has applied batches, whose arrays the next ones reuse.
-	spares  []*batch
-	scratch []byte
-	decoder decoder
+	spares    []*batch
+	scratch   []byte
+	decoder   decoder
+	streamIDs []fleet.StreamID
 }
 
 // NewFlusher returns a flusher whose ticks follow the multiples of tick in the time of clock.

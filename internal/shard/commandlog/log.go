@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
 
@@ -35,6 +36,9 @@ var noObserver Observer = ObserverFunc(func(*custody.Result) {})
 
 // Log is one replica's log of commands.
 type Log struct {
+	// Prefetch, unless nil, gets the streams of an entry's commands before the first is applied. It must not keep ids.
+	Prefetch func(ids []fleet.StreamID)
+
 	flusher *Flusher
 	group   replication.Group
 	apply   ApplyFunc
@@ -177,9 +181,12 @@ func (l *Log) Apply(entry replication.Entry) {
 		l.group.Halt(fmt.Errorf("entry %d: %w", entry.Index, err))
 		return
 	}
-	bodyCount := 0
+	bodyCount, ids := 0, l.flusher.streamIDs[:0]
 	for index := range commands {
-		bodyCount += min(commands[index].bodyBytes, 1)
+		bodyCount, ids = bodyCount+min(commands[index].bodyBytes, 1), append(ids, commands[index].command.Stream)
+	}
+	if l.flusher.streamIDs = ids; l.Prefetch != nil {
+		l.Prefetch(ids)
 	}
 	l.RetainBodies(entry.Index, bodyCount)
 	committed := l.takeCommitted()

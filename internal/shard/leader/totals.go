@@ -48,12 +48,11 @@ func (t *Totals) DescribeDisk(registry *fleet.Registry, freeBytes, promisedBytes
 // ReplicaUsage is the size of one customer's records in the replicas of one host.
 type ReplicaUsage struct{ StreamCount, ExtentCount, HeldBytes, ExtentIndexBytes, DatagramIndexBytes int64 }
 
-// ReplaceUsage follows a change of one host's ReplicaUsage.
-func (t *Totals) ReplaceUsage(customer fleet.CustomerID, before, after ReplicaUsage) {
+// ReplaceUsage follows a change of one host's ReplicaUsage of the customer that has own.
+func (t *Totals) ReplaceUsage(own *CustomerTotals, before, after ReplicaUsage) {
 	if before == after {
 		return
 	}
-	own := t.GetCustomerTotals(customer)
 	t.StreamCount.Add(after.StreamCount - before.StreamCount)
 	t.ExtentCount.Add(after.ExtentCount - before.ExtentCount)
 	t.HeldBytes.Add(after.HeldBytes - before.HeldBytes)

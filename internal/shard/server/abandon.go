@@ -19,7 +19,7 @@ func (r *replica) hasAttachment(command *custody.Command) bool {
 	if q == nil || abandon == nil {
 		return false
 	}
-	w := q.writers.byStream[command.Stream.Number]
+	w := q.writers.byStream.Get(command.Stream.Number)
 	return w != nil && (w.lastAppenderID == 0 || w.lastAppenderID != abandon.RequestID)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader/estimator"
@@ -20,7 +21,7 @@ type admitter struct {
 	estimates *estimator.Estimator
 
 	// creditedBytes sums the credit that writers have not used.
-	creditedBytes map[fleet.CustomerID]int64
+	creditedBytes idmap.Map[fleet.CustomerID, int64]
 	// reserved sums the reservations, including those of the streams and datagrams whose command is in flight.
 	reserved map[fleet.CustomerID]admission.Usage
 	// certainUsage is the buffer of sumCertainUsage.
@@ -29,9 +30,14 @@ type admitter struct {
 }
 
 func newAdmitter(context *queueContext, estimates *estimator.Estimator) *admitter {
-	return &admitter{
-		context, estimates, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
+	return &admitter{queueContext: context, estimates: estimates, reserved: map[fleet.CustomerID]admission.Usage{}, certainUsage: map[fleet.CustomerID]*admission.Usage{}}
+}
+
+func (a *admitter) getCreditedBytes(customer fleet.CustomerID) *int64 {
+	if a.creditedBytes.Get(customer) == nil {
+		a.creditedBytes.Set(customer, new(int64))
 	}
+	return a.creditedBytes.Get(customer)
 }
 
 func (h *Host) getQuota(customer fleet.CustomerID) fleet.Quota {
@@ -84,7 +90,7 @@ func (r *replica) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
 
 // countUsedBytes returns the bytes that a customer holds, has credit for, or has reserved.
 func (a *admitter) countUsedBytes(customer fleet.CustomerID) int64 {
-	return a.Queue.GetCustomerUsage(customer).OutboundBytes + a.creditedBytes[customer] + a.reserved[customer].OutboundBytes
+	return a.Queue.GetCustomerUsage(customer).OutboundBytes + *a.getCreditedBytes(customer) + a.reserved[customer].OutboundBytes
 }
 
 // countFreeQueueBytes applies the queue's limit and the customer's quota. Up to smallBytes of normal priority may use the reserve.
@@ -193,10 +199,14 @@ func (a *admitter) findTrafficRefusalReason(spec *custody.Spec, expectedBytes ui
 	return ""
 }
 
+func (h *Host) isLiveOnly(stream *custody.Stream) bool {
+	customer := h.config.GetRegistry().GetCustomer(stream.Spec.Customer)
+	return customer != nil && customer.GetPortRule(stream.Spec.PayloadAddress.Port()).IsLiveOnly
+}
+
 // refuseIfLiveOnly logs and returns a refusal if a port rule forbids saving further bytes of a stream now.
 func (a *admitter) refuseIfLiveOnly(stream *custody.Stream) *shard.RefusalError {
-	customer := a.host.config.GetRegistry().GetCustomer(stream.Spec.Customer)
-	if customer == nil || !customer.GetPortRule(stream.Spec.PayloadAddress.Port()).IsLiveOnly || !a.side.isOutOfContact() {
+	if !a.host.isLiveOnly(stream) || !a.side.isOutOfContact() {
 		return nil
 	}
 	return a.logRefusal(stream.BuildEvent(custody.EventRefused), shard.ReasonNotInContact, nil)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader/bulk"
@@ -56,6 +57,7 @@ func (p *pendingAppend) sendFailure(failure protocol.Failure) {
 }
 
 func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, protocol.AppendReplies]) {
+	r.prefetchAppends(incoming.Request.Appends)
 	count, body := len(incoming.Request.Appends), incoming.Body
 	call, appends := &appendCall{incoming, make(protocol.AppendReplies, count), make([]byte, 0, count*typicalReplyBytes), count}, make([]pendingAppend, count)
 	call.OnCancel(func() {
@@ -81,12 +83,28 @@ func (r *replica) handleAppend(p *pendingAppend) {
 		p.sendFailure(protocol.FailureMustWait)
 	case stream == nil:
 		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendFailure(protocol.ReplyNotFound.Failure) })
-	case r.host.IsWriterRevoked(stream, p.Append.WriterDevice):
+	case q.writers.isWriterRevoked(stream, p.Append.WriterDevice):
 		p.sendFailure(protocol.FailureRevoked)
 	default:
 		p.table, p.writer = q.writers, q.writers.findOrAttachWriter(stream, p.Attachment.Credit)
 		p.acceptAppend(stream)
 	}
+}
+
+// isWriterRevoked consults each registry once for a stream's own device, whose record is in no cache.
+func (t *writerTable) isWriterRevoked(stream *custody.Stream, device fleet.DeviceID) bool {
+	w, generation := t.byStream.Get(stream.ID.Number), t.host.getRegistryGeneration()
+	if w == nil || device != 0 {
+		return t.host.IsWriterRevoked(stream, device)
+	}
+	if w.allowedGeneration == generation {
+		return false
+	}
+	isRevoked := t.host.IsWriterRevoked(stream, 0)
+	if !isRevoked && !t.host.isLiveOnly(stream) {
+		w.allowedGeneration = generation
+	}
+	return isRevoked
 }
 
 // acceptAppend proposes p once the bytes before it are in the log.
@@ -120,7 +138,7 @@ func (p *pendingAppend) proposeAppend(stream *custody.Stream) {
 	t, w := p.table, p.writer
 	if end := p.Append.Offset + uint64(len(p.body)); end > w.proposedEnd {
 		w.proposedEnd = end
-		if !w.status.IsWriteCut && w.finalRefusal == nil {
+		if !w.status.IsWriteCut && w.finalRefusal == nil && w.allowedGeneration != t.host.getRegistryGeneration() {
 			w.finalRefusal = t.admission.refuseIfLiveOnly(stream)
 		}
 		p.Append.IsRefused = w.finalRefusal != nil

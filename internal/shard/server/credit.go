@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
@@ -42,9 +43,9 @@ type writerTable struct {
 	merges       *merge.Queue
 
 	memory   credit.Accounts
-	byStream map[uint64]*writer
+	byStream idmap.Map[uint64, writer]
 	// retained has no stream of byStream.
-	retained map[uint64]*retainedCredit
+	retained idmap.Map[uint64, retainedCredit]
 	// starved has the writers that wait for credit, and unwatched those whose attachment may be gone.
 	starved, unwatched *loop.WorkQueue[uint64]
 	lastVersion        uint64
@@ -52,8 +53,10 @@ type writerTable struct {
 
 // writer is the leader's state of a stream that has an attachment.
 type writer struct {
-	customer      fleet.CustomerID
+	customer fleet.CustomerID
+	// totals and creditedBytes are those of customer, in the node and in the queue.
 	totals        *leader.CustomerTotals
+	creditedBytes *int64
 	credit        uint64
 	reservedBytes int64
 	holders       creditHolders
@@ -74,6 +77,8 @@ type writer struct {
 	repliedID, repliedVersion uint64
 	// lastAppenderID is the handle that saved the last bytes, or 0 if another has attached or appended since.
 	lastAppenderID uint64
+	// allowedGeneration is that of the latest registry that let the stream's own device write at any time, or 0.
+	allowedGeneration uint64
 	// watches usually has one element, which is then firstWatch.
 	watches    []watch
 	firstWatch [1]watch
@@ -81,24 +86,24 @@ type writer struct {
 }
 
 func newWriterTable(q *queueLeader) *writerTable {
-	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, merges: q.merges, byStream: map[uint64]*writer{}}
+	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, merges: q.merges}
 	t.starved, t.unwatched = loop.NewWorkQueue(t.Loop, creditRetryInterval, t.publishWriter), loop.NewWorkQueue(t.Loop, watchGracePeriod, t.sweepWriter)
 	t.memory = credit.NewAccounts(t.host.budgets.WriteMemory)
-	t.retained, t.reservations = map[uint64]*retainedCredit{}, newReservationTable(q.admission, t.getCredit)
+	t.reservations = newReservationTable(q.admission, t.getCredit)
 	return t
 }
 
 // attachWriter returns the stream's writer, which holds at least heldCredit.
 func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *writer {
 	number := stream.ID.Number
-	w := t.byStream[number]
+	w := t.byStream.Get(number)
 	if w == nil {
 		w = &writer{customer: stream.Spec.Customer}
 		w.watches = w.firstWatch[:0]
-		if r := t.retained[number]; r != nil {
+		if r := t.retained.Get(number); r != nil {
 			w.holders, w.credit = r.holders, t.takeRetainedCredit(number)
 		}
-		t.byStream[number] = w
+		t.byStream.Set(number, w)
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.Loop.Now()
 	if len(w.watches) == 0 {
@@ -110,15 +115,15 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 
 // findOrAttachWriter is attachWriter without the refresh of a known writer, which follows each of its commands anyway.
 func (t *writerTable) findOrAttachWriter(stream *custody.Stream, heldCredit uint64) *writer {
-	if w := t.byStream[stream.ID.Number]; w != nil && len(w.watches) > 0 && w.credit >= heldCredit {
+	if w := t.byStream.Get(stream.ID.Number); w != nil && len(w.watches) > 0 && w.credit >= heldCredit {
 		return w
 	}
 	return t.attachWriter(stream, heldCredit)
 }
 
 func (t *writerTable) removeWriter(number uint64) {
-	if w := t.byStream[number]; w != nil && len(w.parked) == 0 {
-		delete(t.byStream, number)
+	if w := t.byStream.Get(number); w != nil && len(w.parked) == 0 {
+		t.byStream.Delete(number)
 		t.retainCredit(number, w)
 		t.reservations.updateReservation(number)
 		t.side.observeWriterRemoval(number)
@@ -126,7 +131,7 @@ func (t *writerTable) removeWriter(number uint64) {
 }
 
 func (t *writerTable) sweepWriter(number uint64) {
-	w := t.byStream[number]
+	w := t.byStream.Get(number)
 	if w == nil || len(w.watches) > 0 {
 		return
 	}
@@ -137,11 +142,11 @@ func (t *writerTable) sweepWriter(number uint64) {
 }
 
 func (t *writerTable) returnAllCredit() {
-	for _, w := range t.byStream {
+	for _, w := range t.byStream.Iterate {
 		t.setReservedBytes(w, 0)
 	}
-	clear(t.byStream)
-	for number := range t.retained {
+	t.byStream = idmap.Map[uint64, writer]{}
+	for _, number := range t.retained.ListIDs() {
 		t.takeRetainedCredit(number)
 	}
 	t.reservations.removeAllReservations()
@@ -149,9 +154,9 @@ func (t *writerTable) returnAllCredit() {
 
 func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 	if w.totals == nil {
-		w.totals = t.host.totals.GetCustomerTotals(w.customer)
+		w.totals, w.creditedBytes = t.host.totals.GetCustomerTotals(w.customer), t.admission.getCreditedBytes(w.customer)
 	}
-	t.admission.creditedBytes[w.customer] += byteCount - w.reservedBytes
+	*w.creditedBytes += byteCount - w.reservedBytes
 	t.host.totals.ReservedBytes.Add(byteCount - w.reservedBytes)
 	w.totals.PromisedBytes.Add(byteCount - w.reservedBytes)
 	t.memory.ChargeBytes(w.customer, max(byteCount, guaranteedWindowBytes)-max(w.reservedBytes, guaranteedWindowBytes))
@@ -162,7 +167,7 @@ func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 func (t *writerTable) refreshWriter(number uint64) {
 	t.updateRetainedCredit(number)
 	t.reservations.updateReservation(number)
-	w, stream := t.byStream[number], t.Queue.GetStream(number)
+	w, stream := t.byStream.Get(number), t.Queue.GetStream(number)
 	if w == nil || stream == nil {
 		return
 	}
@@ -250,7 +255,7 @@ func growWindow(initialBytes int64, savedBytes uint64) int64 {
 
 // computeWindow starts small and grows with use, so that idle connections cannot fill a queue.
 func (t *writerTable) computeWindow(w *writer, savedBytes uint64) int64 {
-	initial := min(max(t.side.getLimitBytes()/int64(max(8*len(t.byStream), 1024)), minWindowBytes), admission.SmallStreamBytes)
+	initial := min(max(t.side.getLimitBytes()/int64(max(8*t.byStream.Len(), 1024)), minWindowBytes), admission.SmallStreamBytes)
 	window := growWindow(initial, savedBytes)
 	if window <= guaranteedWindowBytes {
 		return window

@@ -110,6 +110,11 @@ type Host struct {
 	streamLimit  *streamLimiter
 	formats      formatCheck
 	historyScans *historyindex.ScanQueue
+	// registryGeneration counts the changes of lastRegistry.
+	lastRegistry       *fleet.Registry
+	registryGeneration uint64
+	// streamIDs is the buffer of prefetchAppends.
+	streamIDs []fleet.StreamID
 }
 
 // NewHost returns the only host of a new node.
@@ -161,6 +166,14 @@ func (h *Host) UpdateRegistry() {
 			shard.updateQueues()
 		}
 	}
+}
+
+// getRegistryGeneration returns a number above 0 that differs for each registry. A recovery override changes one within its Version.
+func (h *Host) getRegistryGeneration() uint64 {
+	if registry := h.config.GetRegistry(); registry != h.lastRegistry {
+		h.lastRegistry, h.registryGeneration = registry, h.registryGeneration+1
+	}
+	return h.registryGeneration
 }
 
 func (h *Host) isPlanCurrent() bool { return h.config.IsPlanCurrent() }

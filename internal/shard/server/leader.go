@@ -67,7 +67,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	return q
 }
 
-func (q *queueLeader) isAttached(number uint64) bool { return q.writers.byStream[number] != nil }
+func (q *queueLeader) isAttached(number uint64) bool { return q.writers.byStream.Get(number) != nil }
 
 func (q *queueLeader) finishStart() {
 	q.expiry.scheduleExpiry(q.shard.machine.FindNextDeadline(q.Queue))

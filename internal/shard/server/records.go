@@ -50,7 +50,7 @@ func (n *Node) ListLeaderWork(ctx context.Context) (shard.LeaderWork, error) {
 func (r *replica) listDownlinkScopes() (scopes []recordtable.RecordScope) {
 	registry := r.host.config.GetRegistry()
 	for _, spacecraft := range r.machine.ListSpacecraft() {
-		for id, usage := range r.machine.GetQueue(spacecraft).GetUsage() {
+		for id, usage := range r.machine.GetQueue(spacecraft).IterateUsage {
 			if customer := registry.GetCustomer(id); usage.InboundBytes > 0 && customer != nil && customer.Bucket.URL != "" {
 				scopes = append(scopes, recordtable.RecordScope{Customer: id, Spacecraft: spacecraft})
 			}

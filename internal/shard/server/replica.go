@@ -71,6 +71,7 @@ func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replic
 func (r *replica) openLog(apply func(uint64, *custody.Command, int, commandlog.Observer)) {
 	host := r.host
 	r.log = host.flusher.NewLog(r.group, apply)
+	r.log.Prefetch = r.prefetchCommands
 	r.writeWindow = bulk.NewWindow(host.config.Loop, host.budgets.WriteReplication, host.flusher, r.log)
 	r.receiveWindow = bulk.NewWindow(host.config.Loop, host.budgets.ReceiveReplication, host.flusher, r.log)
 }

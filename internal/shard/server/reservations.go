@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -32,11 +33,11 @@ type reservationTable struct {
 	admission *admitter
 	// getCredit is that of writerTable.
 	getCredit func(number uint64) uint64
-	byStream  map[uint64]*reservation
+	byStream  idmap.Map[uint64, reservation]
 }
 
 func newReservationTable(admission *admitter, getCredit func(number uint64) uint64) *reservationTable {
-	return &reservationTable{admission.queueContext, admission, getCredit, map[uint64]*reservation{}}
+	return &reservationTable{queueContext: admission.queueContext, admission: admission, getCredit: getCredit}
 }
 
 // restoreReservation takes over the space that an earlier leader may have promised to a stream.
@@ -105,15 +106,15 @@ func (t *reservationTable) reserveForProposal(spec *custody.Spec, r *reservation
 
 // reserveRemainder requires that admission has accepted the remainder.
 func (t *reservationTable) reserveRemainder(number uint64) {
-	if t.byStream[number] == nil {
-		t.byStream[number] = &reservation{timer: t.host.config.Loop.NewTimer(func() { t.removeReservation(number) })}
+	if t.byStream.Get(number) == nil {
+		t.byStream.Set(number, &reservation{timer: t.host.config.Loop.NewTimer(func() { t.removeReservation(number) })})
 		t.updateReservation(number)
 	}
 }
 
 // updateReservation follows a change of a stream or of its credit.
 func (t *reservationTable) updateReservation(number uint64) {
-	r := t.byStream[number]
+	r := t.byStream.Get(number)
 	if r == nil {
 		return
 	}
@@ -133,14 +134,14 @@ func (t *reservationTable) updateReservation(number uint64) {
 }
 
 func (t *reservationTable) removeReservation(number uint64) {
-	r := t.byStream[number]
+	r := t.byStream.Get(number)
 	r.timer.Stop()
 	t.chargeReservation(r, -1)
-	delete(t.byStream, number)
+	t.byStream.Delete(number)
 }
 
 func (t *reservationTable) removeAllReservations() {
-	for number := range t.byStream {
+	for _, number := range t.byStream.ListIDs() {
 		t.removeReservation(number)
 	}
 	for customer, usage := range t.admission.reserved {
@@ -163,7 +164,7 @@ func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer
 	switch {
 	case remainingBytes == 0:
 		return freeBytes, 0, reason
-	case t.byStream[number] == nil:
+	case t.byStream.Get(number) == nil:
 		if freeBytes < remainingBytes {
 			return 0, 0, reason
 		}

@@ -45,9 +45,9 @@ func (r *replica) handleReturnCredit(call *rpc.Incoming[protocol.AttachmentKey, 
 		return
 	}
 	t, number, id := q.writers, stream.ID.Number, call.Request.HandleID
-	if w := t.byStream[number]; w != nil {
+	if w := t.byStream.Get(number); w != nil {
 		w.holders.removeHandle(id)
-	} else if retained := t.retained[number]; retained != nil && retained.holders.removeHandle(id) {
+	} else if retained := t.retained.Get(number); retained != nil && retained.holders.removeHandle(id) {
 		retained.timer.Stop()
 		t.updateRetainedCredit(number)
 	}
@@ -59,17 +59,17 @@ func (t *writerTable) retainCredit(number uint64, w *writer) {
 		return
 	}
 	t.setReservedBytes(w, 0)
-	r := &retainedCredit{writer{customer: w.customer, credit: w.credit, holders: w.holders}, t.Loop.NewTimer(func() { t.updateRetainedCredit(number) })}
+	r := &retainedCredit{writer{customer: w.customer, credit: w.credit, holders: w.holders}, t.HostLoop.NewTimer(func() { t.updateRetainedCredit(number) })}
 	if !w.holders.hasReturned {
 		r.timer.Reset(reservationTimeout)
 	}
-	t.retained[number] = r
+	t.retained.Set(number, r)
 	t.updateRetainedCredit(number)
 }
 
 // updateRetainedCredit follows a change of a stream, or the timeout.
 func (t *writerTable) updateRetainedCredit(number uint64) {
-	r := t.retained[number]
+	r := t.retained.Get(number)
 	if r == nil {
 		return
 	}
@@ -85,22 +85,22 @@ func (t *writerTable) updateRetainedCredit(number uint64) {
 
 // takeRetainedCredit frees and returns the credit that stream number has without a writer, or 0.
 func (t *writerTable) takeRetainedCredit(number uint64) uint64 {
-	r := t.retained[number]
+	r := t.retained.Get(number)
 	if r == nil {
 		return 0
 	}
 	r.timer.Stop()
 	t.setReservedBytes(&r.writer, 0)
-	delete(t.retained, number)
+	t.retained.Delete(number)
 	return r.credit
 }
 
 // getCredit returns the offset up to which stream number has charged credit, or 0.
 func (t *writerTable) getCredit(number uint64) uint64 {
-	if w := t.byStream[number]; w != nil {
+	if w := t.byStream.Get(number); w != nil {
 		return w.credit
 	}
-	if r := t.retained[number]; r != nil {
+	if r := t.retained.Get(number); r != nil {
 		return r.credit
 	}
 	return 0

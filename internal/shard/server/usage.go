@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 )
 
@@ -14,7 +16,13 @@ const usageUpdateInterval = 250 * time.Millisecond
 type usageMeter struct {
 	host      *Host
 	timer     loop.Timer
-	published map[fleet.CustomerID]leader.ReplicaUsage
+	customers idmap.Map[fleet.CustomerID, customerUsage]
+}
+
+type customerUsage struct {
+	totals *leader.CustomerTotals
+	// current is zero between updates.
+	current, published leader.ReplicaUsage
 }
 
 func newUsageMeter(host *Host) *usageMeter {
@@ -26,31 +34,38 @@ func newUsageMeter(host *Host) *usageMeter {
 // scheduleUpdate must follow each change of a replica.
 func (m *usageMeter) scheduleUpdate() { loop.ArmTimer(m.timer, usageUpdateInterval) }
 
+func (m *usageMeter) getCurrentUsage(customer fleet.CustomerID) *leader.ReplicaUsage {
+	usage := m.customers.Get(customer)
+	if usage == nil {
+		usage = &customerUsage{totals: m.host.totals.GetCustomerTotals(customer)}
+		m.customers.Set(customer, usage)
+	}
+	return &usage.current
+}
+
 func (m *usageMeter) updateTotals() {
-	current := make(map[fleet.CustomerID]leader.ReplicaUsage, len(m.published))
+	for _, usage := range m.customers.Iterate {
+		prefetch.LoadObject(usage)
+	}
 	for _, shard := range m.host.replicas {
 		for customer, usage := range shard.machine.IterateUsage {
-			sum := current[customer]
+			sum := m.getCurrentUsage(customer)
 			sum.StreamCount += int64(usage.StreamCount)
 			sum.ExtentCount += int64(usage.OutboundExtentCount + usage.InboundExtentCount)
 			sum.HeldBytes += usage.OutboundBytes - usage.SourceBytes + usage.InboundBytes
 			sum.ExtentIndexBytes += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
 			sum.DatagramIndexBytes += usage.CountDatagramIndexBytes()
-			current[customer] = sum
 		}
 		for customer, byteCount := range shard.machine.GetBlobTable().GetUsedBytes() {
-			sum := current[customer]
-			sum.HeldBytes += int64(byteCount)
-			current[customer] = sum
+			m.getCurrentUsage(customer).HeldBytes += int64(byteCount)
 		}
 	}
-	for customer, usage := range current {
-		m.host.totals.ReplaceUsage(customer, m.published[customer], usage)
-		delete(m.published, customer)
+	for _, usage := range m.customers.Iterate {
+		prefetch.LoadObject(usage.totals)
 	}
-	for customer, usage := range m.published {
-		m.host.totals.ReplaceUsage(customer, usage, leader.ReplicaUsage{})
+	for _, usage := range m.customers.Iterate {
+		m.host.totals.ReplaceUsage(usage.totals, usage.published, usage.current)
+		usage.current, usage.published = leader.ReplicaUsage{}, usage.current
 	}
-	m.published = current
 	m.host.streamLimit.announceFullGateway()
 }

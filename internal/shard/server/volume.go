@@ -13,7 +13,7 @@ import (
 // sumCertainUsage returns each customer's saved bytes that must still cross the link, and the reservations of customer.
 // The result is valid until the next call.
 func (a *admitter) sumCertainUsage(customer fleet.CustomerID) map[fleet.CustomerID]*admission.Usage {
-	for id, saved := range a.Queue.GetUsage() {
+	for id, saved := range a.Queue.IterateUsage {
 		if a.certainUsage[id] == nil {
 			a.certainUsage[id] = &admission.Usage{}
 		}

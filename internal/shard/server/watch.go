@@ -1,7 +1,6 @@
 package server
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -49,7 +48,7 @@ func (r *replica) handleWatch(call *watchCall) {
 
 // answerWatches follows each change of a writer's status. stream is nil if it no longer exists.
 func (t *writerTable) answerWatches(number uint64, stream *custody.Stream) {
-	w := t.byStream[number]
+	w := t.byStream.Get(number)
 	if w == nil {
 		return
 	}
@@ -75,7 +74,7 @@ func (t *writerTable) answerWatches(number uint64, stream *custody.Stream) {
 
 // failWatches precedes the end of a queue whose shard goes on.
 func (t *writerTable) failWatches() {
-	for _, number := range slices.Sorted(maps.Keys(t.byStream)) {
+	for _, number := range t.byStream.ListIDs() {
 		t.answerWatches(number, nil)
 	}
 }

@@ -132,7 +132,7 @@ func TestAppendThatMustWaitDelaysNoOtherOfItsCall(t *testing.T) {
 	g := startGroundLeader(t)
 	handles := startBusyWriters(g, 2)
 	// The leader takes the first stream's bytes for lost, as after those of a fenced edge.
-	w := g.replicas[1].queues[1].writers.byStream[handles[0].GetInfo().ID.Number]
+	w := g.replicas[1].queues[1].writers.byStream.Get(handles[0].GetInfo().ID.Number)
 	w.proposedEnd = 0
 	for _, handle := range handles {
 		handle.Write(1, []byte{1})

@@ -2,14 +2,13 @@
 package bulk
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
@@ -37,7 +36,7 @@ type Proposer struct {
 	window *Window
 	// isAwaitingClient, if not nil, is that of the queue's receiver.
 	isAwaitingClient func(number, offset uint64, timeout time.Duration) bool
-	waiting          map[uint64]*bulkQueue
+	waiting          idmap.Map[uint64, bulkQueue]
 	// retries has the streams whose next body is delayed by something other than credit.
 	retries *loop.WorkQueue[uint64]
 }
@@ -62,27 +61,27 @@ type bulkProposal struct {
 
 // NewProposer takes a nil isAwaitingClient for uploads.
 func NewProposer(context *leader.Context, window *Window, isAwaitingClient func(number, offset uint64, timeout time.Duration) bool) *Proposer {
-	p := &Proposer{Context: context, window: window, isAwaitingClient: isAwaitingClient, waiting: map[uint64]*bulkQueue{}}
+	p := &Proposer{Context: context, window: window, isAwaitingClient: isAwaitingClient}
 	p.retries = loop.NewWorkQueue(p.Loop, RetryInterval, p.requestCredit)
 	return p
 }
 
 // MustQueue reports whether byteCount bytes at a stream's offset wait outside the log.
 func (p *Proposer) MustQueue(number, offset uint64, byteCount int) bool {
-	return p.waiting[number] != nil || protocol.IsBulkBody(offset, byteCount)
+	return p.waiting.Get(number) != nil || protocol.IsBulkBody(offset, byteCount)
 }
 
 // ProposeBody is ProposeCommand for a stream's bytes at offset. Only the order within that stream's bytes is kept.
 // done gets nil if DropSavedProposals removes the proposal.
 func (p *Proposer) ProposeBody(number, offset uint64, command custody.Command, body []byte, done func(*custody.Result)) {
-	queue := p.waiting[number]
+	queue := p.waiting.Get(number)
 	if !p.MustQueue(number, offset, len(body)) || p.IsStopped {
 		p.ProposeCommand(number, command, body, done)
 		return
 	}
 	if queue == nil {
 		queue = &bulkQueue{turnTimer: p.HostLoop.NewTimer(func() { p.requestProgress(number) })}
-		p.waiting[number] = queue
+		p.waiting.Set(number, queue)
 		queue.turnTimer.Reset(maxTurnInterval)
 	}
 	command.Stream = p.BuildID(number)
@@ -91,7 +90,7 @@ func (p *Proposer) ProposeBody(number, offset uint64, command custody.Command, b
 }
 
 func (p *Proposer) requestCredit(number uint64) {
-	queue := p.waiting[number]
+	queue := p.waiting.Get(number)
 	if queue == nil || queue.transfer != nil {
 		return
 	}
@@ -139,7 +138,7 @@ func (p *Proposer) proposeNext(number uint64, returnCredit func()) {
 }
 
 func (p *Proposer) takeProposal(number uint64) bulkProposal {
-	queue := p.waiting[number]
+	queue := p.waiting.Get(number)
 	next := queue.proposals[0]
 	if queue.proposals[0], queue.proposals = (bulkProposal{}), queue.proposals[1:]; len(queue.proposals) > 0 {
 		queue.turnTimer.Reset(maxTurnInterval)
@@ -150,8 +149,8 @@ func (p *Proposer) takeProposal(number uint64) bulkProposal {
 }
 
 func (p *Proposer) removeQueue(number uint64) {
-	queue := p.waiting[number]
-	delete(p.waiting, number)
+	queue := p.waiting.Get(number)
+	p.waiting.Delete(number)
 	if queue.turnTimer.Stop(); queue.progress != nil && !queue.isProgressStarted {
 		queue.progress.Finish()
 	}
@@ -162,7 +161,7 @@ func (p *Proposer) removeQueue(number uint64) {
 
 // DropSavedProposals removes a stream's bodies below savedOffset, whose ACK was committed while they waited.
 func (p *Proposer) DropSavedProposals(number, savedOffset uint64) {
-	for queue := p.waiting[number]; queue != nil && len(queue.proposals) > 0; {
+	for queue := p.waiting.Get(number); queue != nil && len(queue.proposals) > 0; {
 		if first := &queue.proposals[0]; first.offset+uint64(len(first.body)) > savedOffset {
 			return
 		}
@@ -172,19 +171,19 @@ func (p *Proposer) DropSavedProposals(number, savedOffset uint64) {
 
 // ProposeAll proposes every waiting body, regardless of credit.
 func (p *Proposer) ProposeAll() {
-	for _, number := range slices.Sorted(maps.Keys(p.waiting)) {
-		for p.waiting[number] != nil {
+	for _, number := range p.waiting.ListIDs() {
+		for p.waiting.Get(number) != nil {
 			p.proposeNext(number, func() {})
 		}
 	}
 }
 
 // IsIdle reports whether no body waits.
-func (p *Proposer) IsIdle() bool { return len(p.waiting) == 0 }
+func (p *Proposer) IsIdle() bool { return p.waiting.Len() == 0 }
 
 // DiscardAll follows the end of the leadership.
 func (p *Proposer) DiscardAll() {
-	for number := range p.waiting {
+	for _, number := range p.waiting.ListIDs() {
 		p.removeQueue(number)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // requestProgress has an upload's next piece wait for credit, unless the previous one is still waiting or uncommitted.
 func (p *Proposer) requestProgress(number uint64) {
-	queue, stream := p.waiting[number], p.Queue.GetStream(number)
+	queue, stream := p.waiting.Get(number), p.Queue.GetStream(number)
 	if queue.turnTimer.Reset(maxTurnInterval); stream == nil || queue.progress != nil || !custody.IsOperation[custody.Append](queue.proposals[0].command) {
 		return
 	}
@@ -28,7 +28,7 @@ func (p *Proposer) requestProgress(number uint64) {
 // proposeProgress proposes an upload's next ProgressPieceBytes, and calls returnCredit once they are applied or the leadership ends.
 // A body that ends within those bytes is proposed itself, because its writer sends no further partial append before the answer.
 func (p *Proposer) proposeProgress(number uint64, returnCredit func()) {
-	queue, stream, pendingCount := p.waiting[number], p.Queue.GetStream(number), 1
+	queue, stream, pendingCount := p.waiting.Get(number), p.Queue.GetStream(number), 1
 	finishProposal := func() {
 		if pendingCount--; pendingCount == 0 {
 			returnCredit()

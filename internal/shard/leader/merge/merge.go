@@ -9,7 +9,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 	"github.com/kovarra-orbital/passvpn/internal/shard/leader"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
@@ -61,8 +63,8 @@ type Index struct {
 	loop   loop.Loop
 	totals *leader.Totals
 
-	// scheduled has the tasks that collect, wait or are active. tasks has those that wait.
-	scheduled   map[mergeKey]*mergeTask
+	// taskCount counts the tasks that collect, wait or are active. tasks has those that wait.
+	taskCount   int
 	collecting  *loop.WorkQueue[*mergeTask]
 	tasks       []*mergeTask
 	activeBytes int
@@ -73,7 +75,7 @@ type Index struct {
 
 // NewIndex reads the size of the node's index from totals.
 func NewIndex(target loop.Loop, totals *leader.Totals) *Index {
-	x := &Index{loop: target, totals: totals, scheduled: map[mergeKey]*mergeTask{}}
+	x := &Index{loop: target, totals: totals}
 	x.timer, x.collecting = target.NewTimer(x.startDueMerges), loop.NewWorkQueue(target, MaxCollectionTime, x.endCollection)
 	return x
 }
@@ -83,16 +85,39 @@ type Queue struct {
 	*leader.Context
 	index  *Index
 	window *credit.Window
+	// These have the queue's tasks by stream number.
+	outboundTasks, inboundTasks idmap.Map[uint64, mergeTask]
+}
+
+func (q *Queue) getTasks(isInbound bool) *idmap.Map[uint64, mergeTask] {
+	if isInbound {
+		return &q.inboundTasks
+	}
+	return &q.outboundTasks
+}
+
+// PrefetchSlot is the first of three steps that load what AddExtent and KeepBytes read for an outbound extent.
+func (q *Queue) PrefetchSlot(number uint64) { q.outboundTasks.Prefetch(number) }
+
+// PrefetchTask follows PrefetchSlot.
+func (q *Queue) PrefetchTask(number uint64) { prefetch.LoadObject(q.outboundTasks.Get(number)) }
+
+// PrefetchRecentBytes follows PrefetchTask.
+func (q *Queue) PrefetchRecentBytes(number uint64) {
+	const typicalWriteBytes = 128
+	if task := q.outboundTasks.Get(number); task != nil {
+		prefetch.LoadSpareCapacity(task.recent, typicalWriteBytes)
+	}
 }
 
 // AddQueue takes the shard's window for received bytes, from which large merges get their credit.
 func (x *Index) AddQueue(context *leader.Context, window *credit.Window) *Queue {
-	return &Queue{context, x, window}
+	return &Queue{Context: context, index: x, window: window}
 }
 
 // IsIdle reports whether no task collects, waits or is active.
 func (x *Index) IsIdle() bool {
-	return len(x.scheduled) == 0 && x.activeBytes == 0 && !x.timer.IsArmed()
+	return x.taskCount == 0 && x.activeBytes == 0 && !x.timer.IsArmed()
 }
 
 // AddExtent has the bytes that are saved from start on examined, with the run that they may have ended.
@@ -101,7 +126,7 @@ func (q *Queue) AddExtent(stream *custody.Stream, isInbound bool, start uint64) 
 	if stream == nil {
 		return
 	}
-	task := x.scheduled[mergeKey{q, stream.ID.Number, isInbound}]
+	task := q.getTasks(isInbound).Get(stream.ID.Number)
 	if task == nil && len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
 		return
 	}
@@ -116,9 +141,15 @@ func (q *Queue) AddExtent(stream *custody.Stream, isInbound bool, start uint64) 
 
 func (x *Index) addTask(key mergeKey, start uint64) *mergeTask {
 	task := &mergeTask{mergeKey: key}
-	x.scheduled[key] = task
+	key.queue.getTasks(key.isInbound).Set(key.number, task)
+	x.taskCount++
 	x.startCollection(task, start)
 	return task
+}
+
+func (x *Index) removeTask(task *mergeTask) {
+	task.queue.getTasks(task.isInbound).Delete(task.number)
+	x.taskCount--
 }
 
 func (x *Index) startCollection(task *mergeTask, start uint64) {
@@ -132,7 +163,7 @@ func (x *Index) endCollection(task *mergeTask) {
 	case !task.isCollecting:
 	case task.newCount == 0:
 		task.isCollecting = false
-		delete(x.scheduled, task.mergeKey)
+		x.removeTask(task)
 	default:
 		task.isCollecting = false
 		x.queueTask(task)
@@ -146,7 +177,7 @@ func (x *Index) queueTask(task *mergeTask) {
 
 // KeepBytes takes the body of a new outbound extent that starts at the end of the previous one.
 func (q *Queue) KeepBytes(number, offset uint64, body []byte) {
-	switch task := q.index.scheduled[mergeKey{q, number, false}]; {
+	switch task := q.outboundTasks.Get(number); {
 	case task == nil:
 	case len(body) >= protocol.MinBulkPieceBytes || len(task.recent) >= maxRecentBytes:
 		task.recent = nil
@@ -162,7 +193,7 @@ func (q *Queue) RestoreMerges(stream *custody.Stream) {
 	x := q.index
 	for _, isInbound := range []bool{false, true} {
 		if buffer := stream.GetBuffer(isInbound); len(buffer.Extents) >= custody.MinRunExtentCount &&
-			uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes && x.scheduled[mergeKey{q, stream.ID.Number, isInbound}] == nil {
+			uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes && q.getTasks(isInbound).Get(stream.ID.Number) == nil {
 			task := x.addTask(mergeKey{q, stream.ID.Number, isInbound}, buffer.Start)
 			// The earlier leader would still have collected a shorter run, and reading it now would prolong the failover.
 			if task.newCount = 1; len(buffer.Extents) >= 2*BatchLength {
@@ -217,7 +248,7 @@ func (t *mergeTask) mergeNextRun() {
 	}
 	x.activeBytes, t.activeBytes = x.activeBytes-t.activeBytes, 0
 	if stream == nil || q.IsStopped {
-		delete(x.scheduled, t.mergeKey)
+		x.removeTask(t)
 		return
 	}
 	t.end = cmp.Or(t.end, stream.GetBuffer(t.isInbound).Saved)
