@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // EncodeFile returns the result of Encode followed by its IEEE CRC-32.
@@ -41,4 +43,10 @@ func DecodeCheckedFile(data []byte, value any) error {
 	}
 	_, err := DecodeStored(data[crc32.Size:], value)
 	return err
+}
+
+// CutCheckedFile splits a concatenation of results of EncodeCheckedFile after the first. If that is malformed, first is all of data.
+func CutCheckedFile(data []byte) (first, rest []byte) {
+	rest, _ = Decode(data[min(len(data), crc32.Size):], new(cbor.RawMessage))
+	return data[:len(data)-len(rest)], rest
 }

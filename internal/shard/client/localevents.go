@@ -15,8 +15,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/vfs"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const (
@@ -48,8 +46,13 @@ type localEvents struct {
 	pauseCounts map[fleet.EngineerID]int
 	commitAt    time.Duration
 	// committing has the one command in flight for each spacecraft, so that sequences reach the log in order.
-	committing map[fleet.SpacecraftID][]custody.LocalEvent
-	timer      loop.Timer
+	committing      map[fleet.SpacecraftID][]custody.LocalEvent
+	committingCount int
+	timer           loop.Timer
+	file            refusalFile
+	// The next write of file has unsaved, and the elements of Events at changedIndexes.
+	unsaved        refusalUpdate
+	changedIndexes map[int]bool
 	// isDirty says that the file lacks an event, and isSaveDue that a write must follow the one in progress.
 	isDirty, isSaveDue, isSaving bool
 	// saveWaiters are called after the next write that starts.
@@ -60,6 +63,7 @@ type localEvents struct {
 
 func openLocalEvents(host *Host) *localEvents {
 	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, pauseCounts: map[fleet.EngineerID]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
+	l.file.AtomicFile, l.changedIndexes = host.config.RefusalFile, map[int]bool{}
 	l.timer = host.config.Loop.NewTimer(l.commitLocalEvents)
 	l.loadLocalEvents()
 	return l
@@ -129,10 +133,12 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	}
 	if index, isRepeat := l.unlisted[event.BuildRepeatKey()]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
 		l.Events[index].CountRepeat(&event)
+		l.changedIndexes[index] = true
 		return
 	}
 	l.lastSequence = max(l.lastSequence, uint64(event.Time)) + 1
 	event.Sequence, l.unlisted[event.BuildRepeatKey()] = l.lastSequence, len(l.Events)
+	l.changedIndexes[len(l.Events)] = true
 	l.Events = append(l.Events, custody.LocalEvent{Event: event, Incarnation: l.host.Incarnation})
 }
 
@@ -170,6 +176,7 @@ func (l *localEvents) commitLocalEvents() {
 		loop.ArmTimer(l.timer, LocalEventCommitInterval)
 		return
 	}
+	l.collectChanges()
 	batches := map[fleet.SpacecraftID][]custody.LocalEvent{}
 	l.Events = slices.DeleteFunc(l.Events, func(event custody.LocalEvent) bool {
 		spacecraft := event.Stream.Spacecraft
@@ -184,10 +191,12 @@ func (l *localEvents) commitLocalEvents() {
 		batches[spacecraft] = append(batches[spacecraft], event)
 		return true
 	})
-	for _, spacecraft := range slices.Sorted(maps.Keys(batches)) {
+	if len(batches) > 0 {
 		clear(l.unlisted)
 		clear(l.pauseCounts)
-		l.committing[spacecraft] = batches[spacecraft]
+	}
+	for _, spacecraft := range slices.Sorted(maps.Keys(batches)) {
+		l.committing[spacecraft], l.committingCount = batches[spacecraft], l.committingCount+len(batches[spacecraft])
 		host := l.host.GetSpacecraftHost(spacecraft)
 		host.config.Loop.Post(func() {
 			command := custody.Command{Stream: fleet.StreamID{Spacecraft: spacecraft}, Operation: &custody.AddLocalEvents{Events: batches[spacecraft]}}
@@ -199,6 +208,10 @@ func (l *localEvents) commitLocalEvents() {
 func (l *localEvents) finishCommit(spacecraft fleet.SpacecraftID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for index := range l.committing[spacecraft] {
+		l.unsaved.Committed = append(l.unsaved.Committed, l.committing[spacecraft][index].GetID())
+	}
+	l.committingCount -= len(l.committing[spacecraft])
 	delete(l.committing, spacecraft)
 	l.scheduleSave()
 }
@@ -211,23 +224,36 @@ func (l *localEvents) scheduleSave() {
 	}
 }
 
-// saveLocalEvents writes a CRC-32 and the uncommitted events in the background, one write at a time.
+// collectChanges moves changedIndexes to unsaved. It runs with the mutex held, and before any index of Events changes.
+func (l *localEvents) collectChanges() {
+	for _, index := range slices.Sorted(maps.Keys(l.changedIndexes)) {
+		l.unsaved.Events = append(l.unsaved.Events, l.Events[index])
+	}
+	clear(l.changedIndexes)
+}
+
+func (l *localEvents) listUncommitted() (events []custody.LocalEvent) {
+	for _, key := range slices.Sorted(maps.Keys(l.committing)) {
+		events = append(events, l.committing[key]...)
+	}
+	return append(events, l.Events...)
+}
+
+// saveLocalEvents updates the file in the background, one write at a time.
 func (l *localEvents) saveLocalEvents() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	loop.ArmTimer(l.timer, LocalEventCommitInterval)
-	if l.isDirty, l.isSaveDue, l.isSaving = false, false, l.host.config.RefusalFile.FS != nil; !l.isSaving {
+	l.collectChanges()
+	update := l.unsaved
+	l.unsaved = refusalUpdate{}
+	if l.isDirty, l.isSaveDue, l.isSaving = false, false, l.file.FS != nil; !l.isSaving {
 		return
 	}
-	var events []custody.LocalEvent
-	for _, key := range slices.Sorted(maps.Keys(l.committing)) {
-		events = append(events, l.committing[key]...)
-	}
-	events = append(events, l.Events...)
-	waiters := l.saveWaiters
+	write, waiters := l.file.prepareWrite(update, len(l.Events)+l.committingCount, l.listUncommitted), l.saveWaiters
 	l.saveWaiters = nil
 	l.host.config.Loop.RunInBackground(func() {
-		if err := l.host.config.RefusalFile.Save(wire.EncodeCheckedFile(events)); err != nil {
+		if err := write(); err != nil {
 			slog.Debug("cannot save uncommitted refusals", "error", err)
 		}
 	}, func() {
@@ -251,14 +277,4 @@ func (l *localEvents) loadLocalEvents() {
 		l.Events = events
 		l.timer.Reset(LocalEventCommitInterval)
 	}
-}
-
-// ReadRefusals returns the events in a Config.RefusalFile.
-func ReadRefusals(file vfs.AtomicFile) (events []custody.LocalEvent, err error) {
-	data, err := file.Load()
-	if err != nil {
-		return nil, err
-	}
-	err = wire.DecodeCheckedFile(data, &events)
-	return events, err
 }
