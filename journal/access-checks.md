@@ -11,8 +11,8 @@ None of these was benchmarked. They were compared by reading.
 
 | For | Option | Outcome |
 |---|---|---|
-| Appends | Put the token into each element of a shared call | Rejected: a new wire format, and 64 more bytes for each write |
-| | Give an API append its own call, whose header already has a credential | Chosen. The tunnel's writes, which are most, still share calls |
+| Appends | Put the token into each element of a shared call | Rejected at first, for its wire format. Chosen [once it was timed](write-cost.md#writes-and-live-reads-through-the-api) |
+| | Give an API append its own call, whose header already has a credential | Replaced. The tunnel's writes, which are most, still share calls |
 | Reads | Check the token on a timer, after the read | Rejected: bytes that are produced within the interval still escape |
 | | Ask the leader again when a chunk passes the saved length of the last answer | Chosen. It batches itself: the slower the check, the more bytes it covers |
 | Refusals | Trust `HasQuorum` | Rejected: it is true for 1.3 s of a partition, and as a paused process resumes |

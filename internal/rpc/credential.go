@@ -46,6 +46,12 @@ func GetCredential(ctx context.Context) Credential {
 	return Credential{}
 }
 
+// RejectsCredential reports whether a call with credential would fail with ErrRevoked or ErrOutdated.
+func (r *Router) RejectsCredential(credential Credential) bool {
+	_, isRejected := r.findRejection(credential)
+	return isRejected
+}
+
 func (r *Router) findRejection(credential Credential) (_ messageKind, isRejected bool) {
 	if credential.TokenHash == "" || r.config.GetRegistry == nil {
 		return 0, false

@@ -14,3 +14,17 @@ func GetReadableEnd(ctx context.Context) uint64 {
 	end, _ := ctx.Value(readableEndKey{}).(uint64)
 	return end
 }
+
+type receivedReplyEndKey struct{}
+
+// WithReceivedReplyEnd is for a caller of Service.GetStream that has just read a reply up to end, and only needs its token checked.
+// A leader that has saved those bytes was current when they arrived. So it answers without a commit, and without estimates.
+func WithReceivedReplyEnd(ctx context.Context, end uint64) context.Context {
+	return context.WithValue(ctx, receivedReplyEndKey{}, end)
+}
+
+// GetReceivedReplyEnd returns 0 for a context without WithReceivedReplyEnd.
+func GetReceivedReplyEnd(ctx context.Context) uint64 {
+	end, _ := ctx.Value(receivedReplyEndKey{}).(uint64)
+	return end
+}

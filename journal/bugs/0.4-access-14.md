@@ -10,4 +10,4 @@ Found by a model tester.
 
 **Test.** `TestRevokedTokenSavesNothingThroughAStaleGateway`, `TestRevokedTokenReadsNoLaterReplyThroughAStaleGateway` and `TestStaleGatewayGivesNoFinalErrorOrWrongValue`.
 
-**Cost.** Small API writes no longer share calls, though they still share log entries. A read at the end of a live reply takes one more call to the leader for each chunk. Neither was measured.
+**Cost.** Small API writes no longer share calls, though they still share log entries. A read at the end of a live reply takes one more call to the leader for each chunk. Both were [timed and reduced later](../write-cost.md#writes-and-live-reads-through-the-api).

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -58,9 +59,9 @@ func (r *Request) AuthorizeStream(action StreamAction) (custody.StreamInfo, erro
 }
 
 // RecheckStream describes a stream that AuthorizeStream has returned earlier, if both this gateway and the leader still accept the request.
-func (r *Request) RecheckStream(id fleet.StreamID) (custody.StreamInfo, error) {
+func (r *Request) RecheckStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
 	for {
-		info, err := r.Shards.GetStream(r.Context, id)
+		info, err := r.Shards.GetStream(ctx, id)
 		if err == nil {
 			return info, r.CheckRevocation()
 		} else if !errors.Is(err, rpc.ErrOutdated) {

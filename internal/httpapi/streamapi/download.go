@@ -42,7 +42,7 @@ func ReadReply(r *call.Request) (any, error) {
 		endOffset = info.ReplySavedBytes
 	}
 	r.Context = shard.WithReadableEnd(r.Context, info.ReplySavedBytes)
-	return nil, copyStreamBytes(r, r.Shards.ReadReply, func(info *custody.StreamInfo) uint64 { return info.ReplySavedBytes }, &info, offset, endOffset)
+	return nil, copyStreamBytes(r, r.Shards.ReadReply, true, &info, offset, endOffset)
 }
 
 func ReadUndelivered(r *call.Request) (any, error) {
@@ -54,7 +54,7 @@ func ReadUndelivered(r *call.Request) (any, error) {
 	if err := prepareHTTP10Body(r, r.ConvertStream(info).IsComplete, info.SavedBytes-offset); err != nil {
 		return nil, err
 	}
-	return nil, copyStreamBytes(r, r.Shards.ReadUndelivered, func(info *custody.StreamInfo) uint64 { return info.SavedBytes }, &info, offset, math.MaxUint64)
+	return nil, copyStreamBytes(r, r.Shards.ReadUndelivered, false, &info, offset, math.MaxUint64)
 }
 
 // prepareHTTP10Body gives an HTTP/1.0 response a length, or refuses it. That protocol has no chunks, so without a length a cut body looks complete.
@@ -79,9 +79,15 @@ func checkOffset(offset, savedBytes uint64) error {
 // copyStreamBytes releases a byte only if the leader has accepted the token since that byte was saved, and within call.RevocationCheckInterval.
 // read may wait for hours, or use the local replica, on a gateway that has missed the token's revocation. The leader has returned info to this request.
 func copyStreamBytes(
-	r *call.Request, read func(context.Context, fleet.StreamID, uint64) ([]byte, error), getSavedBytes func(*custody.StreamInfo) uint64,
+	r *call.Request, read func(context.Context, fleet.StreamID, uint64) ([]byte, error), isReply bool,
 	info *custody.StreamInfo, offset, endOffset uint64,
 ) error {
+	getSavedBytes := func(info *custody.StreamInfo) uint64 {
+		if isReply {
+			return info.ReplySavedBytes
+		}
+		return info.SavedBytes
+	}
 	id, checkedEnd := info.ID, getSavedBytes(info)
 	for checkedAt, ctx := time.Now(), shard.WithLeaderCheck(r.Context); offset < endOffset; ctx = r.Context {
 		data, err := read(ctx, id, offset)
@@ -91,9 +97,14 @@ func copyStreamBytes(
 		if err != nil {
 			return fmt.Errorf("stream %s at offset %d: %w", id, offset, err)
 		}
-		if offset+uint64(len(data)) > checkedEnd || time.Since(checkedAt) >= call.RevocationCheckInterval {
-			checkedAt = time.Now()
-			latest, err := r.RecheckStream(id)
+		if end, isCheckDue := offset+uint64(len(data)), time.Since(checkedAt) >= call.RevocationCheckInterval; end > checkedEnd || isCheckDue {
+			checkContext := r.Context
+			if isReply && !isCheckDue {
+				checkContext = shard.WithReceivedReplyEnd(r.Context, end)
+			} else {
+				checkedAt = time.Now()
+			}
+			latest, err := r.RecheckStream(checkContext, id)
 			if err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func TestRunningReadEndsWhenTheLeaderRejectsItsToken(t *testing.T) {
 			time.Sleep(call.RevocationCheckInterval / 10)
 			return []byte{0}, nil
 		}
-		if err := copyStreamBytes(r, readLocalReplica, func(*custody.StreamInfo) uint64 { return 100 }, &custody.StreamInfo{}, 0, 100); !errors.Is(err, errRevoked) || recorder.Body.Len() > 10 {
+		if err := copyStreamBytes(r, readLocalReplica, true, &custody.StreamInfo{}, 0, 100); !errors.Is(err, errRevoked) || recorder.Body.Len() > 10 {
 			t.Errorf("the read gave %d bytes and %v, expected at most 10 and %v", recorder.Body.Len(), err, errRevoked)
 		}
 	})

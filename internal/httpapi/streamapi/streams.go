@@ -139,7 +139,7 @@ func GetStream(r *call.Request) (any, error) {
 	info, err := r.AuthorizeStream(call.ActionView)
 	if err = cmp.Or(r.ParameterErr, err); err == nil && awaitsOutcome {
 		if info, err = r.Shards.WaitForOutcome(r.Context, info.ID); err == nil {
-			_, err = r.RecheckStream(info.ID)
+			_, err = r.RecheckStream(r.Context, info.ID)
 		}
 	}
 	stream := r.ConvertStream(info)

@@ -60,7 +60,7 @@ func gatherFromShards[Request, Item any](
 
 // GetStream implements Service.
 func (s queryService) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return fetchInfo(ctx, s.hostSet, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id}, s.getCallOptions())
+	return fetchInfo(ctx, s.hostSet, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id, ReplyEnd: shard.GetReceivedReplyEnd(ctx)}, s.getCallOptions())
 }
 
 // WaitForOutcome implements Service.

@@ -92,10 +92,10 @@ func (c *customerWrites) scheduleHandle(handle *Handle) {
 	}
 }
 
-// mayShareCall reports whether the next append is small, and follows no unanswered one. A call has only one credential, so a shared call has none.
+// mayShareCall reports whether the next append is small, and follows no unanswered one.
 func (h *Handle) mayShareCall() bool {
 	queue := &h.writes
-	return !queue.isBulk() && queue.getCredential == nil && queue.pendingCount == 0 && queue.getStartOffset() <= h.status.Saved
+	return !queue.isBulk() && queue.pendingCount == 0 && queue.getStartOffset() <= h.status.Saved
 }
 
 func (b *writeBatcher) scheduleCalls() {
@@ -154,6 +154,9 @@ func (b *writeBatcher) sendSharedCall() {
 		start := len(body)
 		body = handle.copyInput(body, handle.writes.queuedBytes)
 		handle.writes.isWaiting, handles, batch.Appends = false, append(handles, handle), append(batch.Appends, handle.buildAppend(body[start:]))
+		if getCredential := handle.writes.getCredential; getCredential != nil {
+			batch.Appends[len(handles)-1].Credential = getCredential()
+		}
 	}
 	if b.scratch = body; len(handles) == 0 {
 		return
@@ -191,6 +194,7 @@ func (h *Handle) sendAppend(request protocol.AppendRequest, body []byte) {
 	if h.isClosed {
 		return
 	}
+	request.Credential = rpc.Credential{} // The call has the current one.
 	h.lastCallID++
 	callID, options, batch := h.lastCallID, buildOptions(h.info.Spec.Customer), protocol.AppendBatch{Appends: []protocol.AppendRequest{request}}
 	options.Body, options.Cost, options.IsUplink = body, 1, protocol.IsBulkBody(request.Append.Offset, len(body))

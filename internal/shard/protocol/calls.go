@@ -147,12 +147,14 @@ type AppendRequest struct {
 	Attachment AttachmentKey
 	Append     custody.Append
 	ByteCount  uint32
+	// Credential is that of an API request in a shared call.
+	Credential rpc.Credential
 }
 
 // AppendBatch describes the bytes that are concatenated in the call's body.
 type AppendBatch struct {
 	Appends []AppendRequest
-	// IsShared has an append that would delay the reply answered with FailureMustWait, and repeated in a call of its own.
+	// IsShared has an append that would delay the reply, or whose Credential is rejected, answered with FailureMustWait, and repeated in a call of its own.
 	IsShared bool
 	// IsOnTick says that the call was held for WriteTick, so that those of the other gateways arrive with it.
 	IsOnTick bool
@@ -179,6 +181,8 @@ type WatchRequest struct {
 type GetStreamRequest struct {
 	Stream        fleet.StreamID
 	AwaitsOutcome bool
+	// ReplyEnd is as in shard.WithReceivedReplyEnd.
+	ReplyEnd uint64 `cbor:",omitempty"`
 }
 
 // ReadRequest is answered once there are bytes at Offset, or none can come.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -34,6 +35,11 @@ func (b *AppendBatch) AppendFields(buffer []byte) []byte {
 		request := &b.Appends[index]
 		buffer = request.Append.AppendFields(wire.AppendVarints(request.Attachment.appendFields(buffer), uint64(request.ByteCount)))
 	}
+	for index := range b.Appends { // The credentials come last, where release 0.4 skips them.
+		if credential := &b.Appends[index].Credential; credential.TokenHash != "" {
+			buffer = wire.AppendBytes(wire.AppendVarints(buffer, uint64(index), credential.RegistryVersion, uint64(credential.Customer)), credential.TokenHash)
+		}
+	}
 	return buffer
 }
 
@@ -44,6 +50,10 @@ func (b *AppendBatch) ReadFields(reader *wire.Reader) {
 		request := &b.Appends[index]
 		request.Attachment, request.ByteCount = readAttachmentKey(reader), wire.ReadUnsigned[uint32](reader)
 		request.Append.ReadFields(reader)
+	}
+	for len(b.Appends) > 0 && reader.CountUnreadBytes() > 0 {
+		credential := &b.Appends[reader.ReadVarint(uint64(len(b.Appends)-1))].Credential
+		*credential = rpc.Credential{RegistryVersion: readNumber(reader), Customer: wire.ReadUnsigned[fleet.CustomerID](reader), TokenHash: string(reader.ReadBytes())}
 	}
 }
 

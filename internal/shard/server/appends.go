@@ -79,7 +79,7 @@ func (r *replica) handleAppends(incoming *rpc.Incoming[protocol.AppendBatch, pro
 func (r *replica) handleAppend(p *pendingAppend) {
 	q, stream := r.findStream(p.Attachment.Stream)
 	switch {
-	case stream == nil && p.call.Request.IsShared:
+	case stream == nil && p.call.Request.IsShared, r.host.router.RejectsCredential(p.Credential):
 		p.sendFailure(protocol.FailureMustWait)
 	case stream == nil:
 		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendFailure(protocol.ReplyNotFound.Failure) })

@@ -18,6 +18,8 @@ import (
 func (r *replica) handleGetStream(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
 	call.OnCancel(r.WaitForStream(call.Request.Stream, func() bool {
 		switch _, stream := r.findStream(call.Request.Stream); {
+		case stream != nil && call.Request.ReplyEnd > 0 && call.Request.ReplyEnd <= stream.In.Saved:
+			call.Reply(protocol.StreamReply{Info: new(stream.BuildInfo())}, nil)
 		case !call.Request.AwaitsOutcome:
 			r.host.describeCurrentStream(r, call)
 		case stream == nil:

@@ -20,7 +20,9 @@ func TestWritesOfManyStreamsShareCalls(t *testing.T) {
 	})
 	handles, contents := make([]*client.Handle, streamCount), make([][]byte, streamCount)
 	for index := range handles {
-		handles[index] = g.requireOpen("")
+		if handles[index] = g.requireOpen(""); index%2 == 0 {
+			handles[index].SetWriter(rpc.WithCredential(t.Context(), rpc.Credential{TokenHash: "token", RegistryVersion: 1 << 40}), handles[index].GetInfo().Device)
+		}
 	}
 	for round := range roundCount {
 		if round == 1 {
