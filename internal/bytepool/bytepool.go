@@ -43,6 +43,14 @@ type Shared struct {
 // NewShared takes ownership of data up to its capacity. The caller is the first user.
 func NewShared(data []byte) *Shared { return &Shared{data, 1} }
 
+// CountBytes returns the memory that the slice takes.
+func (s *Shared) CountBytes() int {
+	if s == nil {
+		return 0
+	}
+	return cap(s.data)
+}
+
 // AddUser returns s, on which the new user may call Release once.
 func (s *Shared) AddUser() *Shared {
 	if s != nil {

@@ -53,6 +53,9 @@ func (b *Budget) changeCapacity(change func()) {
 // CountFreeBytes returns the unused capacity, which is negative while the budget is overdrawn.
 func (b *Budget) CountFreeBytes() int64 { return b.freeBytes.Load() }
 
+// ChargeSharedBytes adds byteCount, which belongs to no account, to the used bytes. A negative byteCount returns bytes.
+func (b *Budget) ChargeSharedBytes(byteCount int64) { b.freeBytes.Add(-byteCount) }
+
 // CountUsedBytes returns what all accounts hold.
 func (b *Budget) CountUsedBytes() int64 {
 	b.mutex.Lock()

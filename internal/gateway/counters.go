@@ -20,6 +20,7 @@ func (c *Core) readCounters(ctx context.Context, edgeCounters edge.Counters, tra
 		set.AddGauge("disk_free_bytes", "Disk space that new traffic may use.", float64(c.Replication.GetFreeBytes()), nil)
 		set.AddGauge("replicated_streams", "Unfinished streams of this gateway's replicas.", float64(c.Shards.CountStreams()), nil)
 		set.AddGauge("stream_limit", "Streams from which only guaranteed ones are admitted.", float64(c.Shards.GetStreamLimit()), nil)
+		set.AddGauge("direct_downlink_memory_bytes", "Memory of the downlink segments that wait for this gateway's clients.", float64(c.Shards.CountDirectMemoryBytes()), nil)
 		c.load.addMetrics(&set)
 		c.visitPartitions((*partition).copyLinkCounters, func() {
 			var links, routers, handovers []any

@@ -110,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	core.Shards.SetMemoryLimit(memoryLimitBytes)
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.HasQuorum, Lifetime: lifetime})
 	core.Control.EnableStationWait(core.listSoleCommits, stopLoop)
 	core.Control.StartChangeLog(pki.GeneratePrivateKey())

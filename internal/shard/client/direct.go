@@ -37,9 +37,8 @@ type directReceiver struct {
 	fetcher     *segment.Fetcher
 	cipher      *session.DataCipher
 	cancelWatch func()
-	// memory is charged for heldBytes, the segments of all buffers.
-	memory    credit.Accounts
-	heldBytes int
+	// memory is charged for the segments of all buffers, and for the remainder of their messages.
+	memory credit.Accounts
 	// saturatedAt is the last time at which checkSaturation returned true.
 	saturatedAt time.Duration
 	// lateUntil follows the last time at which a segment had waited for protocol.BufferTimeout.
@@ -47,8 +46,10 @@ type directReceiver struct {
 
 	buffers map[uint64]*directBuffer
 	// streams has the buffers that fetch, oldest first. extended has those to which the current delivery has added.
-	streams               []uint64
-	extended              []*directBuffer
+	streams  []uint64
+	extended []*directBuffer
+	// message is that of the current delivery.
+	message               *heldMessage
 	fetchTimer, idleTimer loop.Timer
 }
 
@@ -143,11 +144,12 @@ func (h *Host) ReceiveDelivery(holder string, delivery *segment.Delivery) {
 	if r == nil || r.fetcher == nil {
 		return
 	}
+	r.message = &heldMessage{Shared: delivery.Memory}
 	r.fetcher.ReceiveDelivery(h.config.Loop.Now(), holder, delivery)
 	for _, buffer := range r.extended {
 		buffer.finishBatch()
 	}
-	r.extended = nil
+	r.message, r.extended = nil, nil
 	r.advanceFetcher()
 }
 
@@ -164,7 +166,7 @@ func (r *directReceiver) ReceiveSegment(delivery *segment.Delivery, label *segme
 		r.host.Counters.DroppedDirectSegments.Add(1)
 		return segment.ResultInvalid
 	}
-	if !buffer.addSegment(received.Offset, received.Data, delivery.Memory) {
+	if !buffer.addSegment(received.Offset, received.Data, r.message) {
 		return segment.ResultGap
 	}
 	if h, carrier := buffer.handle, (passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}); carrier != buffer.carrier {
@@ -183,14 +185,20 @@ func (r *directReceiver) GetPosition(number uint64) segment.Position {
 }
 
 // CountBacklogBytes lets a saturated gateway fetch no faster than it delivers. Elsewhere, a stream whose client is behind leaves the subscription.
+// Only the streams of the subscription count, because no deadline ends the wait of the others' bytes.
 func (r *directReceiver) CountBacklogBytes() int {
-	switch {
-	case !r.checkSaturation():
+	if !r.checkSaturation() {
 		return 0
-	case r.heldBytes > 0 && r.memory.CountFreeBytes() <= 0:
+	}
+	heldBytes := 0
+	for _, number := range r.streams {
+		heldBytes += r.buffers[number].countHeldBytes()
+	}
+	switch {
+	case heldBytes > 0 && r.memory.CountFreeBytes() <= 0:
 		return math.MaxInt
 	case r.host.config.Loop.Now() < r.lateUntil:
-		return r.heldBytes
+		return heldBytes
 	default: // A new connection's slow start must not cost airtime.
 		return 0
 	}

@@ -17,11 +17,12 @@ import (
 // recordingHolders has one holder, and keeps the requests to it.
 type recordingHolders struct {
 	segment.Network
-	requests []*segment.Request
+	requests    []*segment.Request
+	isSaturated bool
 }
 
 func (*recordingHolders) ListHolders(fleet.SpacecraftID) []string { return []string{"gs-1"} }
-func (*recordingHolders) IsSaturated() bool                       { return false }
+func (n *recordingHolders) IsSaturated() bool                     { return n.isSaturated }
 
 func (n *recordingHolders) SendRequest(_ string, request *segment.Request) {
 	n.requests = append(n.requests, request)
@@ -87,7 +88,7 @@ func TestSegmentIsReusedOnlyAfterTheEdgeHasFinishedWithIt(t *testing.T) {
 		handle, _ := startDirectDownload(0)
 		buffer, data := handle.direct.buffer, bytes.Repeat([]byte{7}, segmentBytes)
 		memory := bytepool.NewShared(data)
-		buffer.addSegment(0, data, memory)
+		buffer.addSegment(0, data, &heldMessage{Shared: memory})
 		memory.Release()
 		handle.ReadDirect(test.readOffset, segmentBytes)
 		handle.progress.Offset, buffer.leaderStatus.Delivered = test.markedOffset, test.committedOffset
@@ -95,5 +96,35 @@ func TestSegmentIsReusedOnlyAfterTheEdgeHasFinishedWithIt(t *testing.T) {
 		if isReused := data[0] != 7; isReused != test.isReused || len(buffer.segments) != 0 {
 			t.Errorf("%s: isReused is %t with %d segments left, expected %t with none", test.name, isReused, len(buffer.segments), test.isReused)
 		}
+	}
+}
+
+func TestSegmentIsChargedForItsWholeMessage(t *testing.T) {
+	const messageBytes = 200_000
+	handle, _ := startDirectDownload(0)
+	buffer, data := handle.direct.buffer, make([]byte, messageBytes)
+	message := &heldMessage{Shared: bytepool.NewShared(data)}
+	buffer.addSegment(0, data[:100], message)
+	buffer.addSegment(100, data[100:200], message)
+	for _, step := range []struct{ ackedOffset, expectedBytes int64 }{{0, messageBytes}, {100, messageBytes}, {200, 0}} {
+		handle.progress.Offset = uint64(step.ackedOffset)
+		if buffer.releaseAckedSegments(); handle.host.CountDirectMemoryBytes() != step.expectedBytes {
+			t.Errorf("%d bytes are charged after an ACK of %d, expected %d", handle.host.CountDirectMemoryBytes(), step.ackedOffset, step.expectedBytes)
+		}
+	}
+}
+
+// The leader may never fetch the bytes of a stalled client, and the other streams get no segment whose deadline would take them to the leader.
+func TestStalledClientWithholdsNoCreditOfOtherDownloads(t *testing.T) {
+	stalled, holders := startDirectDownload(0)
+	waiting := &Handle{host: stalled.host, info: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1, Number: 4}}}
+	waiting.applyDirect(shard.Status{Announced: 1 << 30, HasMore: true})
+	buffer, r := stalled.direct.buffer, stalled.direct.buffer.receiver
+	holders.isSaturated = true
+	r.memory.ChargeBytes(9, directMemoryBytes)
+	buffer.addSegment(0, make([]byte, 1000), &heldMessage{})
+	fetchingBytes := r.CountBacklogBytes()
+	if buffer.fallBackToLeader(); fetchingBytes == 0 || r.CountBacklogBytes() != 0 {
+		t.Errorf("the backlog is %d bytes with the stalled stream in the subscription, and %d without; expected some, and 0", fetchingBytes, r.CountBacklogBytes())
 	}
 }

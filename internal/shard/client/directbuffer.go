@@ -54,8 +54,22 @@ type directBuffer struct {
 type heldSegment struct {
 	offset     uint64
 	data       []byte
-	memory     *bytepool.Shared
+	message    *heldMessage
 	receivedAt time.Duration
+}
+
+// heldMessage is a delivery, all of which stays in memory while any of its segments does.
+type heldMessage struct {
+	*bytepool.Shared
+	// dataBytes is the length of its held segments.
+	dataBytes int
+}
+
+func (m *heldMessage) countUnusedBytes() int {
+	if m.dataBytes == 0 {
+		return 0
+	}
+	return max(m.CountBytes()-m.dataBytes, 0)
 }
 
 // applyDirect follows a new status from the leader, and returns the status to publish.
@@ -138,7 +152,7 @@ func (b *directBuffer) getNextOffset() uint64 {
 }
 
 // addSegment reports false if earlier bytes are missing.
-func (b *directBuffer) addSegment(offset uint64, data []byte, memory *bytepool.Shared) bool {
+func (b *directBuffer) addSegment(offset uint64, data []byte, message *heldMessage) bool {
 	h, next := b.handle, b.getNextOffset()
 	if offset > next || offset+uint64(len(data)) <= next {
 		return offset <= next
@@ -148,16 +162,26 @@ func (b *directBuffer) addSegment(offset uint64, data []byte, memory *bytepool.S
 		b.startOffset = next
 	}
 	data = data[next-offset:]
-	b.chargeBytes(len(data))
+	message.AddUser()
+	b.chargeBytes(message, len(data))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, memory.AddUser(), h.host.config.Loop.Now()}), next+uint64(len(data))
+	b.segments, b.endOffset = append(b.segments, heldSegment{next, data, message, h.host.config.Loop.Now()}), next+uint64(len(data))
 	return true
 }
 
-func (b *directBuffer) chargeBytes(byteCount int) {
+func (b *directBuffer) chargeBytes(message *heldMessage, byteCount int) {
+	unusedBytes := message.countUnusedBytes()
+	message.dataBytes += byteCount
+	b.receiver.memory.ChargeSharedBytes(int64(message.countUnusedBytes() - unusedBytes))
 	b.receiver.memory.ChargeBytes(b.handle.info.Spec.Customer, int64(byteCount))
-	b.receiver.heldBytes += byteCount
+}
+
+func (b *directBuffer) countHeldBytes() int {
+	if len(b.segments) == 0 {
+		return 0
+	}
+	return int(b.endOffset - b.segments[0].offset)
 }
 
 func (b *directBuffer) discardSegments() {
@@ -178,12 +202,12 @@ func (b *directBuffer) releaseAckedSegments() {
 // releaseSegments removes the first count segments. It leaves those that the edge may still read to the garbage collector.
 func (b *directBuffer) releaseSegments(count int) {
 	for _, released := range b.segments[:count] {
-		b.chargeBytes(-len(released.data))
+		b.chargeBytes(released.message, -len(released.data))
 	}
 	b.handle.mutex.Lock()
 	defer b.handle.mutex.Unlock()
 	for _, released := range b.segments[:min(count, b.findSegment(min(b.readOffset, b.handle.progress.Offset)))] {
-		released.memory.Release()
+		released.message.Release()
 	}
 	clear(b.segments[:count])
 	b.segments = b.segments[count:]
