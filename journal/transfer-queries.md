@@ -33,7 +33,7 @@ The same record stops leftover parts from creating the object again.
 
 Whole files need no query if their FIN is under a minute old. A restore within that minute is like one just after the deletion.
 
-A payload that is off in every pass cannot learn what the ground has now. It gets the answer of the last pass from a receipt: see [files2-1](bugs/0.4-files2-1.md).
+A payload that is off in every pass cannot learn what the ground has now. It gets the answer of the last pass from a receipt: see [files2-1](bugs/0.4-files2-1.md), and [what it does with that](sent-files.md).
 Accepting the receipts' generation instead needs no change on the ground, but says nothing of parts in a bucket. A stream from the ground to the agent would need a sender, a queue's space and a new request.
 
 ## Streams that the spacecraft does not name

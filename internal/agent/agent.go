@@ -79,8 +79,11 @@ type agent struct {
 	// removingNames has the files in a removalDirectory that are being compared.
 	removingNames sync.Map
 	queries       transferQueries
-	keys          keyRequests
-	reserveMutex  sync.Mutex
+	sent          sentFiles
+	// bootID is the result of readBootID.
+	bootID       string
+	keys         keyRequests
+	reserveMutex sync.Mutex
 	// earlierContents has a []earlierContent for each streamContent that no outbox has taken.
 	earlierContents sync.Map
 	root            *os.Root
@@ -128,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.Platform = cmp.Or(config.Platform, layout.GetOwnPlatform())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
-	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	a := &agent{Config: config, root: root, bootID: readBootID(), pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots, a.pullSlots = make(chan struct{}, maxConnectionCount), make(chan struct{}, maxConnectionCount)
 	a.runs.slots = make(chan struct{}, maxConcurrentRunCount)
 	lock, err := root.Open(partialDirectory)

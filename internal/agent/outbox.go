@@ -145,7 +145,6 @@ type outbox struct {
 	// savedFileCount and savedAt describe the last write of the record of kept files.
 	savedFileCount int
 	savedAt        time.Time
-	sentCheckedAt  time.Time
 	// earlierFiles is the result of listEarlierFiles, until the first scan.
 	earlierFiles map[streamContent]bool
 
@@ -198,6 +197,9 @@ func (o *outbox) repeatScans(ctx context.Context, scans chan<- struct{}) {
 			o.fillReserve()
 		}
 		scan := o.scanFiles(start)
+		if o.priority == fleet.PriorityNormal {
+			o.verifySentFiles(ctx)
+		}
 		if duration = min(time.Since(start), maxScanInterval); len(scan.files) > 0 {
 			o.refreshClockOffset()
 		}
@@ -223,9 +225,8 @@ func (o *outbox) scanFiles(now time.Time) *outboxScan {
 		_ = o.loadRecord(o.getKeptFilesName(), &keptFiles) // Without it, files are sent or reported again.
 		previous, o.savedFileCount = &outboxScan{}, len(keptFiles)
 	}
-	if o.priority == fleet.PriorityNormal && now.Sub(o.sentCheckedAt) >= sentCheckInterval {
-		o.checkSentFiles()
-		o.sentCheckedAt = now
+	if o.priority == fleet.PriorityNormal {
+		o.checkSentFiles(now)
 	}
 	scan, skippedNames := &outboxScan{time: now, files: make(map[string]*outboxFile, len(previous.files))}, map[string]bool{}
 	o.walkOutbox(func(name string, info fs.FileInfo, err error) {
@@ -375,7 +376,11 @@ func (o *outbox) removeFile(file *outboxFile) (isKept bool) {
 	if file.size > partBytes {
 		_ = o.root.Remove(getProgressName(file.name))
 	}
-	err := o.removeIfUnchanged(file.name, file.info, file.digest)
+	var unverified *protocol.Transfer
+	if o.queries.isUnverified(file.transfer) {
+		unverified = &file.transfer
+	}
+	err := o.removeIfUnchanged(file.name, file.info, file.digest, unverified)
 	isKept = err != nil && !errors.Is(err, errChanged)
 	if isKept && !file.isFailureLogged {
 		file.isFailureLogged = true

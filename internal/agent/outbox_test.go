@@ -26,7 +26,7 @@ func TestFileRenamedOverASentOneIsKept(t *testing.T) {
 		sent, statErr := a.root.Lstat("image")
 		renamed := make(chan error)
 		go func() { renamed <- a.root.Rename(".next", "image") }()
-		_ = a.removeIfUnchanged("image", sent, sha256.Sum256([]byte("sent"))) // It fails if the rename came first.
+		_ = a.removeIfUnchanged("image", sent, sha256.Sum256([]byte("sent")), nil) // It fails if the rename came first.
 		renameErr := <-renamed
 		if content, err := a.root.ReadFile("image"); string(content) != "newer" {
 			t.Fatalf("image has %q, expected the newer file: %v", content, errors.Join(writeErr, statErr, renameErr, err))

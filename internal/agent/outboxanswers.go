@@ -11,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 )
 
-// A payload that is switched off during passes gets the answer to a query from a receipt. It then removes the files that it would have removed in that pass.
+// A payload that is switched off during passes gets the answer to a query from a receipt. Its files then leave the outbox.
 
 const queryRecordPrefix = partialDirectory + "/query-"
 
@@ -71,11 +71,22 @@ func (a *agent) loadEarlierAnswers() {
 // useEarlierAnswers returns the transfers that have none. It requires a delayed query, because the ground's present answer is preferred.
 func (a *agent) useEarlierAnswers(batch []queriedTransfer) (unanswered []queriedTransfer) {
 	for _, queried := range batch {
-		if state, isPresent := a.queries.earlierAnswers.LoadAndDelete(identifyTransfer(queried.Transfer)); isPresent {
-			queried.result <- state.(protocol.TransferState)
-		} else {
+		transferID := identifyTransfer(queried.Transfer)
+		stored, isPresent := a.queries.earlierAnswers.LoadAndDelete(transferID)
+		if !isPresent {
 			unanswered = append(unanswered, queried)
+			continue
 		}
+		state := stored.(protocol.TransferState)
+		if state.IsSaved && !state.IsTaken {
+			a.queries.unverifiedIDs.Store(transferID, nil)
+		}
+		queried.result <- state
 	}
 	return unanswered
+}
+
+func (q *transferQueries) isUnverified(transfer protocol.Transfer) bool {
+	_, isUnverified := q.unverifiedIDs.Load(identifyTransfer(transfer))
+	return isUnverified
 }

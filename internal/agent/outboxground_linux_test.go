@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -20,7 +20,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -34,6 +33,8 @@ type simulatedGround struct {
 	isInContact, isUDPCut bool
 	// isQueryBlocked delays the answers to queries.
 	isQueryBlocked bool
+	// isTaken is that of each answer.
+	isTaken bool
 	// keepsAnswers puts the answer to a query in its receipt.
 	keepsAnswers bool
 	// streams is indexed by the stream's number and source port, less 1.
@@ -138,7 +139,7 @@ func (s *simulatedStream) answerQuery() {
 				state.MissingIndexes = append(state.MissingIndexes, index)
 			}
 		}
-		state.IsSaved = state.MissingIndexes == nil
+		state.IsSaved, state.IsTaken = state.MissingIndexes == nil, s.ground.isTaken
 	}
 	s.answer.Write(protocol.EncodeTransferMessage(states))
 }
@@ -290,6 +291,32 @@ func (g *simulatedGround) countCopies(digest protocol.Digest) (count int) {
 		}
 	})
 	return count
+}
+
+func TestNoFileOfAPayloadThatIsOftenOffIsLost(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			g, random := newSimulatedGround(t), rand.New(rand.NewPCG(seed, 0))
+			var digests []protocol.Digest
+			for step := range 16 {
+				digests = append(digests, g.writeFile(fmt.Sprint("outbox/", step), fmt.Sprint(step), []int{10, 1 << 19}[random.IntN(2)]))
+				if g.runGapAndPass(func(*simulatedStream) bool { return random.IntN(4) == 0 }); random.IntN(3) == 0 {
+					g.runFor(time.Duration(random.IntN(20)) * time.Second)
+					g.stopAgent()
+					g.startAgent()
+				}
+			}
+			g.runFor(time.Minute)
+			contactAt := time.Now()
+			g.setContact(true)
+			g.runFor(5 * time.Minute)
+			for step, digest := range digests {
+				if !g.getCompleteTime(digest).After(contactAt) || g.isInOutbox(fmt.Sprint("outbox/", step)) || countSentFiles(g.agent) > 0 {
+					t.Errorf("with seed %d, the ground lacks file %d, or files remain on board", seed, step)
+				}
+			}
+		})
+	}
 }
 
 func TestFileIsRemovedOnlyWhileTheGroundHasAllOfIt(t *testing.T) {
@@ -477,19 +504,49 @@ func TestPresentAnswerPrecedesAnEarlierOne(t *testing.T) {
 	})
 }
 
-func TestFileThatIsLostAfterAnEarlierAnswerStays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newSimulatedGround(t)
-		g.writeFile("outbox/small", "", 1)
-		g.runGapAndPass(isNeverLost)
-		g.runGapAndPass(func(*simulatedStream) bool { return true })
-		skiptest.ExpectFailure(t, "outbox2-4", func() error {
-			if g.runFor(time.Minute); !g.isInOutbox("outbox/small") {
-				return errors.New("outbox/small is removed, although the ground has lost it")
+func TestFileThatIsLostAfterAnEarlierAnswerIsSentAgain(t *testing.T) {
+	for byteCount, partCount := range map[int]int{1: 1, 1 << 20: 1, partBytes + 1: 2} {
+		for _, laterPassCount := range []int{0, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				g := newSimulatedGround(t)
+				digest := g.writeFile("outbox/scene", "", byteCount)
+				for range 1 + laterPassCount {
+					g.runGapAndPass(isNeverLost)
+				}
+				g.runGapAndPass(func(*simulatedStream) bool { return true })
+				if g.runFor(time.Minute); g.isInOutbox("outbox/scene") {
+					t.Error("the file has not left the outbox on the earlier answer")
+				}
+				g.runGapAndPass(isNeverLost)
+				if g.runFor(time.Minute); g.countCopies(digest) != 2*partCount {
+					t.Errorf("a file of %d bytes has %d streams, expected %d", byteCount, g.countCopies(digest), 2*partCount)
+				}
+			})
+		}
+	}
+}
+
+func TestUnverifiedFileIsRemovedOnAPresentAnswerOrOnceItIsTaken(t *testing.T) {
+	for _, isTaken := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newSimulatedGround(t)
+			digest := g.writeFile("outbox/small", "", 1)
+			for range 3 {
+				g.runGapAndPass(isNeverLost)
 			}
-			return nil
+			if g.runFor(time.Minute); countSentFiles(g.agent) != 1 {
+				t.Fatal("the file is not kept while only the inbox has it")
+			}
+			if g.update(func() { g.isTaken, g.isInContact = isTaken, !isTaken }); isTaken {
+				g.runGapAndPass(isNeverLost)
+			}
+			g.runFor(time.Minute)
+			records, _ := fs.ReadDir(g.agent.root.FS(), sentTransferDirectory)
+			if countSentFiles(g.agent)+len(records) != 0 || g.isInOutbox("outbox/small") || g.countCopies(digest) != 1 {
+				t.Errorf("with isTaken %t the file has %d streams, expected 1 and nothing on board", isTaken, g.countCopies(digest))
+			}
 		})
-	})
+	}
 }
 
 func TestEachVersionOfAGapArrives(t *testing.T) {

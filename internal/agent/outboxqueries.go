@@ -41,6 +41,8 @@ type transferQueries struct {
 	openCount atomic.Int64
 	// earlierAnswers has, by identifyTransfer, the states that the spacecraft has kept for an earlier agent.
 	earlierAnswers sync.Map
+	// unverifiedIDs has the identifyTransfer of each transfer whose latest answer is an earlier one that a restore may have outdated.
+	unverifiedIDs sync.Map
 }
 
 type queriedTransfer struct {
@@ -131,7 +133,10 @@ func (o *outbox) queryBatch(ctx context.Context, batch []queriedTransfer, onDela
 		}
 	}
 	for index, queried := range batch {
-		o.queries.earlierAnswers.Delete(identifyTransfer(queried.Transfer))
+		transferID := identifyTransfer(queried.Transfer)
+		if o.queries.earlierAnswers.Delete(transferID); states[index].IsSaved {
+			o.queries.unverifiedIDs.Delete(transferID)
+		}
 		queried.result <- states[index]
 	}
 }

@@ -53,7 +53,7 @@ func (a *agent) isOpenForWriting(name string) (bool, error) {
 
 // removeIfUnchanged renames the file before it compares it with sent, because a writer may rename a new file over name at any moment.
 // Only the digest proves equal content: a file system's times can be too coarse to show a write.
-func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest protocol.Digest) error {
+func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest protocol.Digest, unverified *protocol.Transfer) error {
 	var detectionErr error
 	checkFile := func(currentName string) error {
 		var isOpen bool
@@ -85,10 +85,7 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest prot
 	} else if err := checkFile(movedName); err != nil {
 		return err
 	}
-	if detectionErr != nil {
-		return a.keepSentFile(movedName, name, sent)
-	}
-	return a.root.Remove(movedName)
+	return a.disposeOfSentFile(movedName, name, sent, detectionErr != nil, unverified)
 }
 
 // moveForRemoval adds movedName to removingNames, unless it fails.

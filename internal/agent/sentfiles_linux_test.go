@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,10 +13,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
-// createForeignFile returns an open file of another user, and drops CAP_LEASE on the test's thread, which ends with the test.
+// createForeignFile returns an open file of another user, and drops CAP_LEASE and CAP_SETUID on the test's thread, which ends with the test.
 // The name must be hidden, so that only that thread removes the file.
 func createForeignFile(t *testing.T, o *outbox, name string, byteCount int) *os.File {
 	file, err := o.root.Create(name)
@@ -24,12 +27,32 @@ func createForeignFile(t *testing.T, o *outbox, name string, byteCount int) *os.
 		skiptest.SkipOutsideCI(t, "a file of another user needs root: %v", err)
 	}
 	_, err = file.Write(make([]byte, byteCount))
+	requireSuccess(t, err)
+	setCapabilities(t, 0)
+	return file
+}
+
+// setCapabilities leaves the test's thread only the bits of mask among CAP_LEASE and CAP_SETUID.
+func setCapabilities(t *testing.T, mask uint32) {
 	runtime.LockOSThread()
 	header, capabilities := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
-	requireSuccess(t, err, unix.Capget(&header, &capabilities[0]))
-	capabilities[0].Effective &^= 1 << unix.CAP_LEASE
+	requireSuccess(t, unix.Capget(&header, &capabilities[0]))
+	capabilities[0].Effective = capabilities[0].Effective&^(1<<unix.CAP_LEASE|1<<unix.CAP_SETUID) | mask
 	requireSuccess(t, unix.Capset(&header, &capabilities[0]))
-	return file
+}
+
+func TestLinuxRootWithoutCapLeaseDetectsAnotherUsersWriter(t *testing.T) {
+	o := newTestOutbox(t)
+	file := createForeignFile(t, o, "outbox/day/.log", 1)
+	setCapabilities(t, 1<<unix.CAP_SETUID)
+	wasOpen, firstErr := o.isOpenForWriting("outbox/day/.log")
+	requireSuccess(t, firstErr, file.Close())
+	if isOpen, err := o.isOpenForWriting("outbox/day/.log"); !wasOpen || isOpen || err != nil {
+		t.Errorf("the file is open: %t, and after its close %t with %v; expected true and false", wasOpen, isOpen, err)
+	}
+	if userID, _ := unix.SetfsuidRetUid(-1); userID != os.Geteuid() {
+		t.Errorf("the thread has the file system user ID %d, expected %d", userID, os.Geteuid())
+	}
 }
 
 func TestLinuxUndetectedWriterLosesNoByte(t *testing.T) {
@@ -57,7 +80,7 @@ func newSmallOutbox(t *testing.T) *outbox {
 	root, err := os.OpenRoot(directory)
 	requireSuccess(t, err, root.MkdirAll("outbox/day", 0o700), root.MkdirAll(partialDirectory, 0o700))
 	t.Cleanup(func() { _ = root.Close() })
-	o.root = root
+	o.root, o.bootID = root, "first"
 	return o
 }
 
@@ -69,26 +92,83 @@ func TestLinuxEvictionSparesAFileWithAnUndetectedWriter(t *testing.T) {
 	}
 	_, err := file.Write([]byte("late"))
 	requireSuccess(t, err)
-	skiptest.ExpectFailure(t, "limit-10", func() error {
-		if headers := append(sendAt(t, o, 9*time.Hour, 9), sendAt(t, o, 9*time.Hour+time.Minute, 9)...); len(headers) != 1 {
-			return fmt.Errorf("the streams are %+v, expected the file with its late bytes", headers)
-		}
-		return nil
-	})
+	if headers := append(sendAt(t, o, 9*time.Hour, 9), sendAt(t, o, 9*time.Hour+time.Minute, 9)...); len(headers) != 1 || headers[0].Bytes != 6<<20+4 {
+		t.Errorf("the streams are %+v, expected the file with its late bytes", headers)
+	}
+}
+
+func countSentFiles(a *agent) int {
+	directories, _ := fs.ReadDir(a.root.FS(), sentDirectory)
+	return len(directories)
+}
+
+func TestLinuxSentFileIsRemovedOnceItCanHaveNoWriter(t *testing.T) {
+	for cause, excludeWriters := range map[string]func(*testing.T, *outbox){
+		"reboot":    func(_ *testing.T, o *outbox) { o.bootID = "second" },
+		"CAP_LEASE": func(t *testing.T, _ *outbox) { setCapabilities(t, 1<<unix.CAP_LEASE) },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			o := newSmallOutbox(t)
+			for _, name := range []string{"outbox/day/.new", "outbox/day/.old"} {
+				requireSuccess(t, createForeignFile(t, o, name, 3<<20).Close())
+			}
+			info, err := o.root.Lstat("outbox/day/.old")
+			requireSuccess(t, err)
+			oldDirectory := sentDirectory + "/" + formatVersion(info) + "OFRELEASE04/outbox/day"
+			requireSuccess(t, o.root.MkdirAll(oldDirectory, 0o700), o.root.Rename("outbox/day/.old", oldDirectory+"/.old"))
+			for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge, 2 * delayedRemovalAge} {
+				sendAt(t, o, elapsed, 9)
+			}
+			keptCount := countSentFiles(o.agent)
+			excludeWriters(t, o)
+			if headers := sendAt(t, o, 3*delayedRemovalAge, 9); keptCount != 2 || countSentFiles(o.agent) != 0 || len(headers) > 0 {
+				t.Errorf("%d files are kept, and then %d with %d streams; expected 2 and none", keptCount, countSentFiles(o.agent), len(headers))
+			}
+			requirePresence(t, o, "outbox/day/.old", false)
+		})
+	}
+}
+
+// keepUnverifiedFile has a file of 1 MiB leave the outbox on an earlier answer.
+func keepUnverifiedFile(t *testing.T, o *outbox, name string, modifiedAt int64) {
+	content, transfer := make([]byte, 1<<20), protocol.Transfer{Streams: []protocol.StreamKey{{Number: uint64(modifiedAt)}}}
+	requireSuccess(t, o.root.WriteFile(name, content, 0o600), o.root.Chtimes(name, time.Time{}, time.Unix(modifiedAt, 0)))
+	info, err := o.root.Lstat(name)
+	requireSuccess(t, err)
+	requireSuccess(t, o.removeIfUnchanged(name, info, sha256.Sum256(content), &transfer))
 }
 
 func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
 	o := newSmallOutbox(t)
-	root := o.root
 	for index := range 8 {
-		name := fmt.Sprint("outbox/day/.", index)
-		requireSuccess(t, createForeignFile(t, o, name, 1<<20).Close(), root.Chtimes(name, time.Time{}, time.Unix(int64(8-index), 0)))
+		keepUnverifiedFile(t, o, fmt.Sprint("outbox/day/", index), int64(8-index))
 	}
-	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge, 2 * delayedRemovalAge, 3 * delayedRemovalAge} {
-		sendAt(t, o, elapsed, 9)
+	requireNewestFiles := func(expectedCount int) {
+		t.Helper()
+		o.checkSentFiles(time.Unix(0, 0))
+		all, _ := fs.Glob(o.root.FS(), sentDirectory+"/*/outbox/day/*")
+		if newest, _ := fs.Glob(o.root.FS(), fmt.Sprintf("%s/*/outbox/day/[0-%d]", sentDirectory, expectedCount-1)); len(newest) != expectedCount || len(all) != expectedCount {
+			t.Errorf("the files are %v, expected the newest %d", all, expectedCount)
+		}
 	}
-	directories, _ := fs.ReadDir(root.FS(), sentDirectory)
-	if newest, _ := fs.Glob(root.FS(), sentDirectory+"/*/outbox/day/.[0-3]"); len(newest) != 4 || len(directories) != 4 {
-		t.Errorf("%d directories have the newest files %v, expected 4 and 4", len(directories), newest)
+	requireNewestFiles(4)
+	requireSuccess(t, o.root.WriteFile("work", make([]byte, 4<<20), 0o600))
+	requireNewestFiles(2)
+	o.checkSentFiles(time.Unix(0, 0).Add(sentCheckInterval))
+	if records, _ := fs.ReadDir(o.root.FS(), sentTransferDirectory); len(records) != 2 || countSentFiles(o.agent) != 2 {
+		t.Errorf("%d records and %d directories remain, expected 2 each", len(records), countSentFiles(o.agent))
 	}
+}
+
+func TestLinuxUnverifiedFileOutlastsALackOfSpace(t *testing.T) {
+	o := newSmallOutbox(t)
+	keepUnverifiedFile(t, o, "outbox/day/scene", 1)
+	requireSuccess(t, o.root.WriteFile("work", make([]byte, 15<<19), 0o600))
+	o.checkSentFiles(time.Unix(0, 0))
+	skiptest.ExpectFailure(t, "outbox2-4", func() error {
+		if kept, _ := fs.Glob(o.root.FS(), sentDirectory+"/*/outbox/day/scene"); len(kept) == 0 {
+			return errors.New("the file is removed, although the ground may have lost it since its answer")
+		}
+		return nil
+	})
 }

@@ -10,4 +10,6 @@ import (
 
 func hasWriter(*os.File) (bool, error) { return false, errors.ErrUnsupported }
 
+func readBootID() string { return "" }
+
 func getChangeTime(fs.FileInfo) int64 { return 0 }

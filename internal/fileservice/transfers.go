@@ -106,7 +106,7 @@ func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTra
 	}
 	if missingIndexes == nil && !transfer.needsBucket() {
 		c.renewParts(transfer)
-		return protocol.TransferState{IsSaved: len(transfer.Streams) > 0}, nil
+		return protocol.TransferState{IsSaved: len(transfer.Streams) > 0, IsTaken: !slices.Contains(transfer.locations, locationInbox)}, nil
 	} else if transfer.Header == nil {
 		return protocol.TransferState{MissingIndexes: missingIndexes}, nil
 	}
@@ -115,7 +115,7 @@ func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTra
 		isStored, err = c.hasObject(ctx, *transfer.Header) // The record may have been evicted, or its commit has failed.
 	}
 	if isStored || err != nil {
-		return protocol.TransferState{IsSaved: err == nil}, err
+		return protocol.TransferState{IsSaved: err == nil, IsTaken: err == nil}, err
 	}
 	for _, index := range missingIndexes {
 		c.removeUnusableParts(ctx, transfer.infos[index].ID.String())

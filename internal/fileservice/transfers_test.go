@@ -125,6 +125,18 @@ func TestPartsInTheInboxAreSavedAndRenewed(t *testing.T) {
 	f.requireState(transfer, false, 0, 2)
 }
 
+func TestFileIsTakenOnlyOnceNoPartIsInTheInbox(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.setBucket(fleet.Bucket{})
+	streams := []*testStream{f.sendPart(transfer, 0, false), f.sendPart(transfer, 1, false), f.sendPart(transfer, 2, false)}
+	for index, stream := range streams {
+		stream.markDelivered()
+		if state, _ := f.queryTransfer(transfer); !state.IsSaved || state.IsTaken != (index == 2) {
+			t.Errorf("with %d of 3 parts taken, the state is %+v", index+1, state)
+		}
+	}
+}
+
 func TestPartWithoutAKeyIsMissing(t *testing.T) {
 	f, transfer := newExportFixture(t), newTestTransfer("scene")
 	f.setBucket(fleet.Bucket{})

@@ -6,6 +6,8 @@ Found by a model reviewer of the documented limits.
 
 **Cause.** Linux tells an unprivileged process nothing about the descriptors of another user, and the manual gave no service unit.
 
-**Fix.** The manual now has a unit with `CAP_LEASE`, under which the case cannot arise. For an agent without it, the bug is open. These were considered, and none was built: never evicting fills the payload's disk, which stops all imagery; inotify misses files that were opened before the agent started; and `IN_DELETE_SELF` tells only after the unlink, when the content can no longer be opened.
+**Fix.** The agent [never unlinks a file that may have a writer](../sent-files.md#writers). It deletes one after a reboot, or once it can take a lease. Root without `CAP_LEASE`, as in a container, takes the lease as the file's owner.
 
-**Test.** `TestLinuxEvictionSparesAFileWithAnUndetectedWriter` is expected to fail. `TestLinuxUndetectedWriterLosesNoByte` covers the time before the eviction.
+**Cost.** With any other agent that lacks `CAP_LEASE`, another user's files stay on the disk until a reboot, and can fill it.
+
+**Test.** `TestLinuxEvictionSparesAFileWithAnUndetectedWriter`, `TestLinuxSentFileIsRemovedOnceItCanHaveNoWriter`, `TestLinuxRootWithoutCapLeaseDetectsAnotherUsersWriter`.

@@ -57,6 +57,8 @@ type Transfer struct {
 type TransferState struct {
 	// IsSaved says that the inbox has each stream, or that its consumer has taken it. For a file with a part in a bucket, it says that its object has been created.
 	IsSaved bool `cbor:",omitempty"`
+	// IsTaken says, with IsSaved, that none of it depends on the inbox. Such an answer stays true after a restore.
+	IsTaken bool `cbor:",omitempty"`
 	// MissingIndexes are those of the streams that the agent must send again.
 	MissingIndexes []int `cbor:",omitempty"`
 }

@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"path"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+)
+
+// This file asks the ground whether it still has the unverified files in sentDirectory.
+
+// maxVerificationCount leaves most of maxOpenQueryCount to the files in the outbox.
+const maxVerificationCount = maxOpenQueryCount / 4 * protocol.MaxQueriedTransferCount
+
+// verification is the state of the query for a sentLabel.transferID.
+type verification uint8
+
+const (
+	verificationRunning verification = iota + 1
+	verificationSaved
+	verificationMissing
+)
+
+// verifySentFiles queries the ground for each of dueTransferIDs, until it gets an answer that no restore can have outdated.
+func (o *outbox) verifySentFiles(ctx context.Context) {
+	sent := &o.sent
+	sent.mutex.Lock()
+	defer sent.mutex.Unlock()
+	if sent.verifications == nil {
+		sent.verifications = map[string]verification{}
+	}
+	for ; len(sent.dueTransferIDs) > 0 && len(sent.verifications) < maxVerificationCount; sent.dueTransferIDs = sent.dueTransferIDs[1:] {
+		transferID := sent.dueTransferIDs[0]
+		sent.verifications[transferID] = verificationRunning
+		o.confirmations.Go(func() {
+			state := o.verifyTransfer(ctx, transferID)
+			sent.mutex.Lock()
+			defer sent.mutex.Unlock()
+			sent.verifications[transferID], sent.checkedAt = state, time.Time{}
+		})
+	}
+}
+
+// verifyTransfer returns verificationRunning if ctx ends.
+func (o *outbox) verifyTransfer(ctx context.Context, transferID string) verification {
+	var transfer protocol.Transfer
+	if o.loadRecord(path.Join(sentTransferDirectory, transferID), &transfer) != nil {
+		return verificationMissing
+	}
+	for {
+		switch _, err := o.findMissingStreams(ctx, transfer); {
+		case errors.Is(err, errMissingOnGround):
+			return verificationMissing
+		case err != nil:
+			return verificationRunning
+		case !o.queries.isUnverified(transfer):
+			return verificationSaved
+		}
+	}
+}

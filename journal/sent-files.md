@@ -1,0 +1,47 @@
+# Files that have left the outbox, and cannot be deleted yet
+
+## Problem
+
+Two bugs deleted a file on missing information. In [outbox2-4](bugs/0.4-outbox2-4.md), the ground's answer was from a past pass, and a restore had followed it. In [limit-10](bugs/0.4-limit-10.md), the agent could not tell whether a writer had the file open.
+
+**Invariant.** A file is unlinked only when it has no writer, and the ground has it now or its consumer has taken it. Until both are known, it waits in `.passvpn/sent`, so the outbox still empties.
+
+## An answer from a past pass
+
+"The inbox has it" ends with a restore. "The bucket or `receive --remove` has it" stays true, so the answer now says which it is. The second deletes the file at any age. The first only moves it, and the agent repeats the query in each gap.
+
+| Option | Why not |
+|---|---|
+| Delete after two answers that agree | The restore can follow the second |
+| Leave the file in the outbox until the consumer has it | `receive` without `--remove` takes nothing, so the disk would fill |
+| Resend the kept files whenever the ground's generation changes | A second mechanism beside the query, which misses an expiry or a cancellation |
+| Put the inbox in backups | A backup is older than the last pass too |
+
+### What no design can do
+
+Take a payload that is never on in a pass, and a file that only the inbox has. In one run the gateways are restored after the last pass, and in another they are not. Nothing on board differs between the two until the next pass.
+So any rule that ever deletes such a file in the second run loses it in the first, and a rule that never does fills a finite disk. A copy on the spacecraft only moves the problem.
+
+The agent therefore deletes the oldest copies once they take more space than is free. A payload that had been on in the pass would have deleted the same files then, and the restore would have lost them too.
+
+### Cost
+
+Up to half of the payload's free space, and up to 32 more queries in each gap. A kept file that expires from the inbox, or is cancelled there, comes down again. Each query renews the parts of a kept large file.
+
+## Writers
+
+Without a lease, Linux tells an unprivileged process nothing about another user's descriptors.
+
+| Option | Why not |
+|---|---|
+| Evict the oldest above 4 GiB | Release 0.4. It silently loses the later writes |
+| Count inotify's opens and closes | It merges equal events, and misses the files of a new directory and those opened before the agent started |
+| Unlink, and wait for `IN_DELETE_SELF` | A descriptor that could rescue the content also prevents that event |
+| Punch out the bytes that were sent | It needs write permission, and the next version would have zeros |
+| Wait for a reboot | Chosen. No process opens a file in `.passvpn/sent`, so one that was there in an earlier boot has no writer |
+
+The price is a disk that can fill, which the writer sees as an error and the agent logs. The likeliest agent without `CAP_LEASE` is root in a container. That has `CAP_SETUID`, so it takes the lease with the owner's file system user ID, and pays nothing.
+
+## Found on the way
+
+The check removed a directory that it had found empty, while another goroutine could move a file into it. One mutex now covers both.
