@@ -60,8 +60,9 @@ func (s *Service) startReceiptQuery(ctx context.Context, t *Transfer, cause stri
 }
 
 // finishReceiptQuery follows the answer of an agent that has no receipt. Before the deadline, only the dependency has caused the query.
+// A deletion stays in doubt, because an agent of release 0.4 rejects its query, and a later deletion of the path replaces its receipt.
 func (s *Service) finishReceiptQuery(ctx context.Context, t *Transfer) error {
-	if t.After == 0 || s.Clock.Now() >= t.Deadline {
+	if t.After == 0 || t.isQueryingDeletion() || s.Clock.Now() >= t.Deadline {
 		return s.stopTransfer(ctx, t, api.JobExpired, "")
 	}
 	message := fmt.Sprintf("%s: stream %s has failed or is unknown; the payload has no receipt, so the job has not finished, unless the agent has lost its state",

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -22,6 +23,17 @@ func TestReceiptOfADeletionIsQueriedAfterTheDeadline(t *testing.T) {
 				t.Errorf("the deletion is %+v with IsInDoubt %t, expected %s", deletion.Outcome, deletion.IsInDoubt, expected)
 			}
 		})
+	}
+}
+
+func TestDeletionWithoutItsDependencyIsNotReportedUnfinishedOnARejectedQuery(t *testing.T) {
+	f := startPayloadFixture(t)
+	deletion := f.createJob(NewTransfer("deletion", f.payloads[0], testSender, protocol.Request{Operation: protocol.OperationDelete, File: protocol.File{Path: "main"}}))
+	deletion = f.deliverStream(deletion, 0)
+	deletion.After = 2
+	requireSuccess(f.failForDependency(t.Context(), deletion, "its dependency is unknown"))
+	if deletion = f.deliverStream(f.takeSteps(deletion), protocol.StatusFailed); !deletion.IsInDoubt || !strings.Contains(deletion.Message, "may have finished") {
+		t.Errorf("the deletion is %+v with IsInDoubt %t, expected an outcome in doubt", deletion.Outcome, deletion.IsInDoubt)
 	}
 }
 
