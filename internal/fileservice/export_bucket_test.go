@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -22,7 +21,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // namedFileSource has, in each stream, a file whose path is the stream's ID.
@@ -139,10 +137,7 @@ func TestNoKeyIsTheDirectoryOfAStoredFile(t *testing.T) {
 	if len(f.events) != 2 {
 		t.Fatalf("the events are %+v, expected 2", f.events)
 	}
-	skiptest.ExpectFailure(t, "connectors-4", func() error {
-		if path.Dir(f.events[0].Path) == path.Clean(f.events[1].Path) {
-			return fmt.Errorf("%s hides %s from the listings of MinIO", f.events[1].Path, f.events[0].Path)
-		}
-		return nil
-	})
+	if path.Dir(f.events[0].Path) == path.Clean(f.events[1].Path) {
+		t.Errorf("%s hides %s from the listings of MinIO", f.events[1].Path, f.events[0].Path)
+	}
 }

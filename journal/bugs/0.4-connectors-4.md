@@ -8,8 +8,8 @@ Found by a model tester.
 
 **Fix.** A key whose ancestor is a stored file is invalid, so the file gets a short name. AWS and Google need no check. A gateway does not create two such files at the same moment (`inbox.PathLocks`), which it did once both had waited in the inbox.
 
-**Open.** On MinIO, a file `d` after `d/x` hides that from listings, without removing it. Only a listing of `d/` before each upload could tell. That was not built: stores bill it like an upload, and a key need not be allowed to list.
+On MinIO, a file `d` after `d/x` hid that from listings. So a name that has keys below it is invalid too. Only a listing of `d/` can tell, and a key that may not list still stores the file under its own name.
 
-**Test.** `TestNoKeyRunsThroughAStoredFile`, `TestFileAndPathThroughItAreNotCreatedAtOnce`. `TestNoKeyIsTheDirectoryOfAStoredFile` is expected to fail.
+**Test.** `TestNoKeyRunsThroughAStoredFile`, `TestFileAndPathThroughItAreNotCreatedAtOnce`, `TestNoKeyIsTheDirectoryOfAStoredFile`.
 
-**Cost.** One HEAD for each directory in a file's path, on other stores.
+**Cost.** One HEAD for each directory in a file's path, and one listing of one key, on other stores.

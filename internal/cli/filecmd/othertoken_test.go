@@ -73,6 +73,8 @@ func TestReceiveCopiesToEquallyNamedBucketsOfTwoStores(t *testing.T) {
 		store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if _, _ = io.Copy(io.Discard, request.Body); request.Method == http.MethodHead && strings.Contains(request.URL.Path, "demo-payload") {
 				writer.WriteHeader(http.StatusNotFound)
+			} else if request.URL.Query().Has("list-type") {
+				_, _ = io.WriteString(writer, "<ListBucketResult></ListBucketResult>")
 			}
 		}))
 		defer store.Close()

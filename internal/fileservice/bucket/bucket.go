@@ -191,7 +191,10 @@ func (b *Bucket) FindDigest(ctx context.Context, name string) (digest protocol.D
 	info, err := b.client.StatObject(ctx, b.name, b.getKey(name), minio.StatObjectOptions{})
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:
-		return digest, false, b.wrapError(name, b.checkAncestors(ctx, name))
+		if err = b.checkAncestors(ctx, name); err == nil {
+			err = b.checkDescendants(ctx, name)
+		}
+		return digest, false, b.wrapError(name, err)
 	case http.StatusBadRequest: // The response to HEAD has no error code.
 		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
 	}
@@ -212,4 +215,26 @@ func (b *Bucket) checkAncestors(ctx context.Context, name string) error {
 		}
 	}
 	return nil
+}
+
+// checkDescendants fails with fs.ErrInvalid if name is the directory of a stored file, which MinIO would then omit from listings.
+// A key that may not list, or a store that cannot, still takes the file.
+func (b *Bucket) checkDescendants(ctx context.Context, name string) error {
+	if b.hasFlatKeys {
+		return nil
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.getKey(name) + "/", Recursive: true, MaxKeys: 1}) {
+		if object.Err == nil {
+			return fmt.Errorf("%w: it is the directory of %s", fs.ErrInvalid, object.Key)
+		} else if !isListingRefused(object.Err) {
+			return object.Err
+		}
+	}
+	return ctx.Err()
+}
+
+// isListingRefused reports whether a repeat would get the same answer.
+func isListingRefused(err error) bool {
+	status := minio.ToErrorResponse(err).StatusCode
+	return IsAccessRefused(err) || slices.Contains([]int{http.StatusBadRequest, http.StatusMethodNotAllowed, http.StatusNotImplemented}, status)
 }
