@@ -41,7 +41,9 @@ A recorder altered the label of the only segment of a stream, which was then can
 A holder now repeats the streams that the leader has never listed, after 10 s without sending. The leader could not ask for that, because a replayed segment in its place looks valid.
 `TestStreamWhoseLabelTheLeaderNeverReadIsSentAgain` shows it.
 
-## A device without an owner (seed 60000007100, open)
+## A device without an owner (seed 60000007100, the model)
 
-A payload's stream is saved on the ground, and never offered, because its device has no owner. The device's gateway crashed soon after their only handshake, and the device then sent it nothing that needs an answer.
-The model has no periodic handshake, with which WireGuard would recover in about two minutes, so the model may be at fault. That is not confirmed, and the seed is not among the regression seeds.
+A payload's stream was saved on the ground, and never offered, because its device had no owner. The trace shows why: the keepalive that confirms the device's only handshake never arrived, and that gateway then lost power.
+The device sent only datagrams and keepalives, which need no answer, on the same session for 300 s. So no gateway knew its endpoint or a session.
+WireGuard never does that: an initiator that sends on a session older than 120 s starts a handshake (`keepKeyFreshSending` in wireguard-go). The model now does so for a device that no gateway has ever confirmed.
+Renewing every session would be closer to WireGuard, but would hide a takeover that leaves a known device unreachable.

@@ -11,7 +11,7 @@ var regressionSeeds = []uint64{
 	711103, 1227688, 1231974, 1232105, 1232218, 2228814, 2232114, FirstRestartSeed + 23, FirstRestartSeed + 72, FirstRestartSeed + 244, FirstRestartSeed + 473, FirstRestartSeed + 11673,
 	430400437, 440105409, 163019, 329440, 1000000191307, 743635, 1000000072191, 1000000072345, 1000000072455, 1000007310081, 7100497, 710180,
 	1000007310076, 920009, 920112, 910902, 830142, 1000000840472, 812130, 814800, 4400004,
-	FirstRoamingSeed + 117, FirstRoamingSeed + 133, FirstRoamingSeed + 1379, 7500000007, 60000005013, 750000005048,
+	FirstRoamingSeed + 117, FirstRoamingSeed + 133, FirstRoamingSeed + 1379, 7500000007, 60000005013, 60000007100, 750000005048,
 }
 
 // TestRegressionSeeds runs without the race detector, which makes a run ten times slower and has only one goroutine to watch.

@@ -29,6 +29,7 @@ const (
 	stockAnswerTimeout      = 15 * time.Second
 	stockHandshakeTimeout   = 5 * time.Second
 	clientKeepaliveInterval = 25 * time.Second
+	rekeyAfterTime          = 120 * time.Second
 	maxPendingPackets       = 128
 )
 
@@ -74,6 +75,8 @@ type tunnelPeer struct {
 	pending                            [][]byte
 	answerTimeout, handshakeTimeout    time.Duration
 	answerTimer, handshakeTimer        loop.Timer
+	// isKnown says, at a device, that a gateway has confirmed one of its sessions.
+	isKnown bool
 
 	transmit    func(destination netip.AddrPort, message tunnelMessage)
 	mayTransmit func(isUnsolicited bool) bool
@@ -174,7 +177,12 @@ func (s *simulation) startClient(device *host, index int, isStock bool) {
 	}
 	device.tunnel, device.sendPackets = p, p.sendPackets
 	p.loop.Post(func() { p.sendPackets(nil) })
-	loop.StartTicker(p.loop, clientKeepaliveInterval, func() { p.sendPackets(nil) })
+	loop.StartTicker(p.loop, clientKeepaliveInterval, func() {
+		// WireGuard renews every session. Here only an unknown device does, because a renewal would hide the failure of a takeover.
+		if p.sendPackets(nil); !p.isKnown && p.current != 0 && p.loop.Now()-p.receivedAt > rekeyAfterTime {
+			p.sendInitiation(netip.AddrPort{})
+		}
+	})
 }
 
 // moveDevice makes a device start a session with a gateway.
@@ -214,6 +222,7 @@ func (t *tunnelServer) loadPeer(address netip.Addr) *tunnelPeer {
 	})
 	p.mayTransmit = func(isUnsolicited bool) bool { return t.handler.MayTransmit(address, isUnsolicited) }
 	p.onSession = func(pending [][]byte) {
+		device.tunnel.isKnown = true
 		created := tunnel.SharedSession{Device: id, Index: p.current}
 		t.ImportSession(created)
 		if t.newSessions = append(t.newSessions, created); len(pending) > 0 {
