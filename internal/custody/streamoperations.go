@@ -80,6 +80,8 @@ type Detach struct {
 	IsRefusal bool `cbor:",omitempty"`
 	// IsInContact is set by the leader if the spacecraft has a route.
 	IsInContact bool `cbor:",omitempty"`
+	// OmitsEvent is set by the leader with IsRefusal. A stream that becomes IsRefused then gets no event, because no listing has it.
+	OmitsEvent bool `cbor:",omitempty"`
 }
 
 // SaveDeadlines adds the peer's marks to Inbound.PeerDeadlines.

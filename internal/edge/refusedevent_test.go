@@ -2,13 +2,11 @@ package edge
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestRefusedConnectionHasNoCancelledEvent(t *testing.T) {
@@ -23,12 +21,9 @@ func TestRefusedConnectionHasNoCancelledEvent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	skiptest.ExpectFailure(t, "core-4", func() error {
-		for _, event := range events {
-			if event.Kind == custody.EventKind(custody.StateCancelled) {
-				return fmt.Errorf("the refused stream %s has a cancelled event", event.Stream)
-			}
+	for _, event := range events {
+		if event.Kind == custody.EventKind(custody.StateCancelled) {
+			t.Errorf("the refused stream %s has a cancelled event", event.Stream)
 		}
-		return nil
-	})
+	}
 }

@@ -39,7 +39,7 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 			t.retractConnections(o.AlsoRetracted)
 		}
 	case *custody.Detach:
-		if t.isInContact = o.IsInContact; t.admitEdge(stream) {
+		if t.isInContact, t.omitsRefusedEvent = o.IsInContact, o.OmitsEvent; t.admitEdge(stream) {
 			t.updateStream(stream, func() { t.detachEdge(stream, *o) })
 		}
 	case *custody.SaveDeadlines:

@@ -78,6 +78,8 @@ type transaction struct {
 	processID, ownerEpoch uint64
 	uptime                time.Duration
 	isInContact           bool
+	// omitsRefusedEvent is Detach.OmitsEvent.
+	omitsRefusedEvent bool
 	// hasPublishedEvent says that no reader can have seen the last event.
 	hasPublishedEvent      bool
 	resolvedDependentCount int

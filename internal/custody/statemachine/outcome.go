@@ -184,7 +184,7 @@ func (t *transaction) setState(stream *custody.Stream, state custody.State, reas
 	if state == custody.StateExpired && hasCarriedNothing(stream) {
 		t.freeKey(stream)
 	}
-	if state != custody.StateActive && !stream.IsUnused() {
+	if state != custody.StateActive && !stream.IsUnused() && (!stream.IsRefused || !t.omitsRefusedEvent) {
 		t.addEvent(stream.BuildEvent(custody.EventKind(state)))
 	}
 }

@@ -91,6 +91,7 @@ func (r *replica) sendCommandReply(result *custody.Result, isAttaching bool, sen
 func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, protocol.StreamReply]) {
 	if q, requested := r.queues[call.Request.Stream.Spacecraft], custody.GetOperation[custody.Detach](&call.Request); q != nil && requested != nil {
 		detach := *requested // A caller on this node shares the original.
+		detach.OmitsEvent = detach.IsRefusal && !r.host.isOnBoard() && r.host.mayLogNewFormats()
 		detach.IsInContact, call.Request.Operation = !q.side.isOutOfContact(), &detach
 	}
 	r.ProposeCommand(call.Request, nil, func(result *custody.Result) {
