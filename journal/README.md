@@ -182,6 +182,7 @@ These decisions shape everything else.
 | [Direct export](direct-export.md) | The leader uploads a stream from memory, and the store joins the parts | Gateways: 5.3 s/GB into a bucket, against 9.0 to the replicas alone |
 | [Outbox classes](outbox-classes.md) | A sender for each priority, room in both queues, and the order in the stream's header | An urgent 10 MB behind 52,000 files, at 100 Mbit/s: 1.2 s |
 | [When the agent may delete a file](transfer-queries.md) | It asks the ground for the whole file first | |
+| [Files that cannot be deleted yet](sent-files.md) | They wait outside the outbox until they have no writer and the ground still has them | |
 | [Outbox](outbox.md) | Detect writers by a read lease, and send batches and parts | 5,000 small files: 8 Mbit/s to 86 % of 50 |
 | [Fleet commands](fleet-commands.md) | A durable receipt precedes the start of a program; a log's prefix is verified by its digest | A command and its output on 300 payloads: 1.3 to 1.5 s |
 | [Pulls](pulls.md) | One reply, in self-contained frames, with a status for each file | Five bugs closed, for 0.1 to 2.4 % more reply bytes |

@@ -41,6 +41,8 @@ type RegistryChange struct {
 	PrunesTokens bool `cbor:",omitempty"`
 	// UTCOffset, if set, replaces that of the registry.
 	UTCOffset *time.Duration `cbor:",omitempty"`
+	// RecordsUTCOffset adds the replaced one to fleet.Records.PastUTCOffsets.
+	RecordsUTCOffset bool `cbor:",omitempty"`
 	// SignIn, if set, replaces all other fields.
 	SignIn *SignIn `cbor:",omitempty"`
 	// Recovery, if set, replaces all other fields but Author.
@@ -92,6 +94,9 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
+	if change.RecordsUTCOffset {
+		records.RecordUTCOffset(now)
+	}
 	records.UTCOffset = *cmp.Or(change.UTCOffset, &current.UTCOffset)
 	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)

@@ -14,7 +14,9 @@ type Update struct {
 	Registry        RegistryChange
 	Recovery        fleet.Recovery `cbor:",omitzero"`
 	UTCOffset       time.Duration  `cbor:",omitempty"`
-	Plan            plan.Diff
+	// PastUTCOffsets is set only with a new RegistryVersion.
+	PastUTCOffsets []fleet.PastUTCOffset `cbor:",omitempty"`
+	Plan           plan.Diff
 }
 
 // ComputeUpdate returns the update that turns base into target.
@@ -63,6 +65,7 @@ func selectSiteRecords(registry *fleet.Registry, recorder *fleet.Recorder) *flee
 func buildUpdate(base, target *fleet.Records, diff plan.Diff) Update {
 	update := Update{BaseRevision: base.Version + diff.BaseVersion, RegistryVersion: target.Version, Recovery: target.Recovery, UTCOffset: target.UTCOffset, Plan: diff}
 	if base.Version != target.Version {
+		update.PastUTCOffsets = target.PastUTCOffsets
 		for _, kind := range tables {
 			kind.computeChange(base, target, &update.Registry)
 		}
@@ -90,5 +93,6 @@ func (v View) ApplyUpdate(update Update) (View, error) {
 		return View{}, err
 	}
 	records.Version, records.Recovery, records.UTCOffset = update.RegistryVersion, update.Recovery, update.UTCOffset
+	records.PastUTCOffsets = update.PastUTCOffsets
 	return View{Registry: v.Registry.DeriveRegistry(records), Plan: next}, nil
 }

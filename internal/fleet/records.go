@@ -58,6 +58,8 @@ type Records struct {
 	Tombstones []Tombstone `json:"tombstones,omitempty"`
 	// UTCOffset is UTC minus cluster time. It is the sum of the corrections of the gateways' wall clocks.
 	UTCOffset time.Duration `json:"utc_offset_ns,omitempty"`
+	// PastUTCOffsets are those before the latest corrections, oldest first. Only gateways have them. A backup has no events, and so omits them.
+	PastUTCOffsets []PastUTCOffset `json:"-" cbor:"past_utc_offsets,omitempty"`
 }
 
 // Gateway is a gateway's registry record. Addresses are host:port.

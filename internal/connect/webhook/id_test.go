@@ -2,7 +2,6 @@ package webhook
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +13,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func correctClock(cluster *apitest.Cluster) {
 	records := cluster.Registry.Load().Records
+	records.RecordUTCOffset(cluster.Now())
 	records.UTCOffset += 3 * time.Second
 	cluster.SetRecords(records)
 }
@@ -65,12 +64,9 @@ func TestClockCorrectionKeepsTheTimeOfAnEvent(t *testing.T) {
 	createEvent(t, cluster, apitest.Engineer)
 	timeBefore := fetchOnlyEvent(t, cluster).Time
 	correctClock(cluster)
-	skiptest.ExpectFailure(t, "connectors-9", func() error {
-		if timeAfter := fetchOnlyEvent(t, cluster).Time; !timeAfter.Equal(timeBefore) {
-			return fmt.Errorf("the event's time changed from %s to %s", timeBefore, timeAfter)
-		}
-		return nil
-	})
+	if timeAfter := fetchOnlyEvent(t, cluster).Time; !timeAfter.Equal(timeBefore) {
+		t.Errorf("the event's time changed from %s to %s", timeBefore, timeAfter)
+	}
 }
 
 func TestBodyWithoutAnIDKeepsItsWebhookID(t *testing.T) {

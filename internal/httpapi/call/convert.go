@@ -134,18 +134,20 @@ func (r *Request) ConvertStream(info custody.StreamInfo) api.Stream {
 }
 
 func (r *Request) ConvertEvent(event custody.Event) api.Event {
+	utcOffset := r.Registry.FindUTCOffset(event.Time) // A later correction changes no event.
+	convertTime := func(clusterTime fleet.Time) time.Time { return clusterTime.AddUnlessZero(utcOffset).ToTime() }
 	if event.Kind == custody.EventRestored {
-		return api.Event{ID: buildEventID(&event), Time: r.ConvertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
+		return api.Event{ID: buildEventID(&event), Time: convertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
 	}
 	address := event.PayloadAddress
 	converted := api.Event{
-		ID: buildEventID(&event), Time: r.ConvertTime(event.Time), Kind: string(event.Kind),
+		ID: buildEventID(&event), Time: convertTime(event.Time), Kind: string(event.Kind),
 		Spacecraft: r.GetSpacecraftName(event.Stream.Spacecraft),
 		Payload:    r.getRecordedPayloadName(event.Stream.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
 		Customer: r.GetCustomerName(event.Customer), Engineer: r.GetEngineerName(event.Engineer),
 		SavedBytes: event.SavedBytes, DeliveredBytes: event.DeliveredBytes, InDoubtBytes: event.InDoubtBytes,
-		RetryAt: r.ConvertTime(event.RetryAt), EstimatedDelivery: r.ConvertTime(event.EstimatedDelivery), Count: event.Count,
+		RetryAt: convertTime(event.RetryAt), EstimatedDelivery: convertTime(event.EstimatedDelivery), Count: event.Count,
 		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(), AgeSeconds: event.Age.Seconds(),
 	}
 	if !address.IsValid() && event.Reason == shard.ReasonForbidden { // Its spacecraft only stores the denial.

@@ -141,7 +141,7 @@ func (s *Service) CorrectUTCOffset(offset time.Duration) {
 	}
 	s.isCorrectingUTC = true
 	previous := s.GetRegistry()
-	change := control.RegistryChange{ExpectedVersion: previous.Version, UTCOffset: &offset}
+	change := control.RegistryChange{ExpectedVersion: previous.Version, UTCOffset: &offset, RecordsUTCOffset: !s.hasEarlierRelease()}
 	s.SubmitCommand(control.Command{Time: s.config.Clock.Now(), Registry: &change}, func(_ control.Result, err error) {
 		if s.isCorrectingUTC = false; err == nil {
 			s.config.Logger.Warn("UTC was corrected from the gateways' wall clocks", "step", offset-previous.UTCOffset)
