@@ -115,6 +115,8 @@ type Service interface {
 	SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority, requestID string) (custody.StreamInfo, error)
 	// ListEvents returns events after filter.Cursor, oldest first, and the next cursor.
 	ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error)
+	// ListEventPages is up to maxPageCount successive calls of ListEvents, for which it calls the shards only once. It always returns a page.
+	ListEventPages(ctx context.Context, filter EventFilter, maxPageCount int) ([]EventPage, error)
 	// ExportKeys passes every stream with a durable idempotency key to writePage, for RestoredKeys. It fails unless all shards answer.
 	ExportKeys(ctx context.Context, writePage func([]custody.KeyRecord) error) error
 	// ListQueues returns the queues that hold traffic. Customer 0 means all spacecraft.
@@ -303,6 +305,12 @@ type EventFilter struct {
 	// Cursor comes from an earlier ListEvents, or is api.CursorNow. An invalid one gives ErrInvalidCursor.
 	Cursor string
 	Limit  int
+}
+
+// EventPage has at most EventFilter.Limit events, and the cursor that follows them.
+type EventPage struct {
+	Events []custody.Event
+	Cursor string
 }
 
 // ErrInvalidCursor reports an EventFilter.Cursor that ListEvents did not return.

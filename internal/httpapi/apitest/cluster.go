@@ -74,6 +74,8 @@ type Cluster struct {
 	Blobs    *blob.Store
 	// EncodingCount counts the bodies of pushes that the gateways have computed.
 	EncodingCount atomic.Int64
+	// EventListingCount counts the queries of the shards that found events.
+	EventListingCount atomic.Int64
 	// IsRegistryStale makes the gateways act as if they had not caught up since their start.
 	IsRegistryStale atomic.Bool
 	t               testing.TB
@@ -291,7 +293,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// failingService implements Cluster.OpenErrors, Cluster.Passes and Cluster.KeyExporter.
+// failingService implements Cluster.OpenErrors, Cluster.Passes, Cluster.EventListingCount and Cluster.KeyExporter.
 type failingService struct {
 	*server.Host
 	cluster *Cluster
@@ -311,6 +313,14 @@ func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilte
 		return slices.Clone(*passes), nil
 	}
 	return s.Host.ListPasses(ctx, filter)
+}
+
+func (s failingService) ListEventPages(ctx context.Context, filter shard.EventFilter, maxPageCount int) ([]shard.EventPage, error) {
+	pages, err := s.Host.ListEventPages(ctx, filter, maxPageCount)
+	if len(pages[0].Events) > 0 {
+		s.cluster.EventListingCount.Add(1)
+	}
+	return pages, err
 }
 
 func (s failingService) ExportKeys(ctx context.Context, writePage func([]custody.KeyRecord) error) error {

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-const eventPollInterval = 500 * time.Millisecond
+const (
+	eventPollInterval = 500 * time.Millisecond
+	// A page has only a few events from each of many shards, so a follower that is behind reads up to this many pages at once.
+	maxReadAheadPageCount = 16
+)
 
 func ListEvents(r *call.Request) (any, error) {
 	isFollowing := r.ParseBool("follow", false)
@@ -32,29 +35,33 @@ func ListEvents(r *call.Request) (any, error) {
 	if err := cmp.Or(r.ParameterErr, err); err != nil {
 		return nil, err
 	}
-	for {
-		var cursor string
-		events, err := call.RunListing(r, filter.Limit, func() (events []custody.Event, err error) {
-			events, cursor, err = r.Shards.ListEvents(r.Context, filter)
-			return events, err
+	for pageCount := 1; ; {
+		results, err := call.RunListing(r, pageCount*filter.Limit, func() ([]shard.EventPage, error) {
+			return r.Shards.ListEventPages(r.Context, filter, pageCount)
 		})
 		// A gateway without quorum still serves the refusals that it made itself.
 		if err != nil && !errors.Is(err, shard.ErrUnavailable) {
 			return nil, err
 		}
-		page := api.EventPage{Cursor: cursor, IsPartial: err != nil}
-		if page.Events, err = call.ConvertWithNames(r, events, (*call.Request).ConvertEvent); err != nil {
-			return nil, err
-		}
-		if !isFollowing {
-			return page, nil
-		}
-		if len(events) > 0 || !r.IsStreaming {
-			if err := r.WriteLine(page); err != nil {
+		isPartial := err != nil
+		for _, result := range results {
+			page := api.EventPage{Cursor: result.Cursor, IsPartial: isPartial}
+			if page.Events, err = call.ConvertWithNames(r, result.Events, (*call.Request).ConvertEvent); err != nil {
 				return nil, err
 			}
+			if !isFollowing {
+				return page, nil
+			}
+			if len(result.Events) > 0 || !r.IsStreaming {
+				if err := r.WriteLine(page); err != nil {
+					return nil, err
+				}
+			}
 		}
-		if filter.Cursor = cursor; len(events) < filter.Limit {
+		last := results[len(results)-1]
+		filter.Cursor, pageCount = last.Cursor, min(2*len(results), maxReadAheadPageCount)
+		if len(last.Events) < filter.Limit {
+			pageCount = len(results)
 			if err := sleep.For(r.Context, eventPollInterval); err != nil {
 				return nil, err
 			}

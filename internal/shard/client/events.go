@@ -16,26 +16,37 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// ListEvents implements Service. The cursor holds the last sequence read from each shard.
+// eventsPerShardCall is how many events make the cost of a call and of a search in the index small beside their own.
+const eventsPerShardCall = 64
+
+// ListEvents implements Service.
 func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) ([]custody.Event, string, error) {
+	pages, err := s.ListEventPages(ctx, filter, 1)
+	return pages[0].Events, pages[0].Cursor, err
+}
+
+// ListEventPages implements Service. A cursor holds the last sequence read from each shard.
+func (s queryService) ListEventPages(ctx context.Context, filter shard.EventFilter, maxPageCount int) ([]shard.EventPage, error) {
 	shards := s.ListShards(filter.Customer, 0)
 	if s.GetRegistry().GetTombstone(fleet.TombstoneKey{Customer: filter.Customer}).Name != "" { // A tombstone does not name the customer's shards.
 		shards = s.ListShards(0, 0)
 	}
 	if filter.Cursor == api.CursorNow {
 		cursor, err := s.findLatestCursor(ctx, shards)
-		return nil, cursor, err
+		return []shard.EventPage{{Cursor: cursor}}, err
 	}
 	after, err := decodeCursor(filter.Cursor)
 	if err != nil {
-		return nil, "", shard.ErrInvalidCursor
+		return []shard.EventPage{{}}, shard.ErrInvalidCursor
 	}
 	var notices []custody.Event
 	// A restore restarts all sequences.
 	if restoredAt := s.GetRegistry().Recovery.RestoredAt; after[protocol.RestoreCursorKey] < uint64(restoredAt) {
 		after, notices = nil, []custody.Event{protocol.BuildRestoreEvent(restoredAt)}
 	}
-	request := protocol.EventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, After: after, Limit: cmp.Or(max(filter.Limit, 0), shard.DefaultListLimit)}
+	pageLength := cmp.Or(max(filter.Limit, 0), shard.DefaultListLimit)
+	pageCount := max(min(maxPageCount, len(shards)*eventsPerShardCall/pageLength), 1)
+	request := protocol.EventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, After: after, Limit: pageCount * pageLength}
 	pages, err := s.fetchEventPages(ctx, shards, request)
 	events := s.LocalEvents.listEvents(request)
 	for _, page := range pages {
@@ -43,7 +54,12 @@ func (s queryService) ListEvents(ctx context.Context, filter shard.EventFilter) 
 	}
 	events = append(notices, interleaveEvents(events)...)
 	events = events[:min(len(events), request.Limit)]
-	return events, encodeCursor(after, events, pages), err
+	var results []shard.EventPage
+	for start := 0; start == 0 || start < len(events); start += pageLength {
+		end := min(start+pageLength, len(events))
+		results = append(results, shard.EventPage{Events: events[start:end], Cursor: encodeCursor(after, events[:end], pages)})
+	}
+	return results, err
 }
 
 // fetchEventPages returns a page for each of shards. Together they have the request's first Limit events, in the order of interleaveEvents.
