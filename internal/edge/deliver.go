@@ -184,7 +184,7 @@ func (p *pump) setParts(parts [][]byte) (hasParts bool) {
 // writeParts reports whether the connection has taken all parts. They all count as read-ahead until then, since they may share their memory.
 func (p *pump) writeParts() (isWritten bool) {
 	d := &p.delivery
-	count, err := p.conn.Write(d.parts...)
+	count, err := p.conn.WriteShared(d.parts...)
 	d.offset, d.isFinished = d.offset+uint64(count), err != nil
 	for len(d.parts) > 0 && count >= len(d.parts[0]) {
 		count, d.parts = count-len(d.parts[0]), d.parts[1:]

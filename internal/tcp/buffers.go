@@ -43,47 +43,6 @@ func (r *ring[T]) freeIfEmpty() {
 	}
 }
 
-const pageBytes = 8 << 10
-
-var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
-
-// sendBuffer holds a range of a stream. The index of a byte's page is its offset divided by pageBytes.
-type sendBuffer struct {
-	pages ring[*[pageBytes]byte]
-	end   int64
-}
-
-// writeData stores data at offset, which is b.end unless the buffer is empty.
-func (b *sendBuffer) writeData(offset int64, data []byte) {
-	if b.pages.getCount() == 0 {
-		b.pages.first, b.pages.end = offset/pageBytes, offset/pageBytes
-	}
-	for b.end = offset; len(data) > 0; {
-		if b.end/pageBytes == b.pages.end {
-			b.pages.pushItem(pagePool.Get().(*[pageBytes]byte))
-		}
-		count := copy((*b.pages.getItem(b.end / pageBytes))[b.end%pageBytes:], data)
-		b.end, data = b.end+int64(count), data[count:]
-	}
-}
-
-// appendRange appends the bytes from start to end to destination.
-func (b *sendBuffer) appendRange(destination []byte, start, end int64) []byte {
-	for start < end {
-		data := (*b.pages.getItem(start / pageBytes))[start%pageBytes:]
-		data = data[:min(int64(len(data)), end-start)]
-		destination, start = append(destination, data...), start+int64(len(data))
-	}
-	return destination
-}
-
-// discardBelow frees the pages that have no byte at or above offset.
-func (b *sendBuffer) discardBelow(offset int64) {
-	for b.pages.getCount() > 0 && min((b.pages.first+1)*pageBytes, b.end) <= offset {
-		pagePool.Put(b.pages.popItem())
-	}
-}
-
 // packetBatch is the output of one step of a machine.
 type packetBatch struct {
 	// buffer holds consecutive IPv4 packets.

@@ -144,12 +144,17 @@ func (c *Conn) Commit(saved uint64, isFINSaved bool, credit uint64) {
 
 // Write copies parts to the end of the stream, which starts at Progress.Delivered, and skips bytes that the peer already has.
 // It returns the number of bytes that the peer's window and the memory budget let it take. EventWritable follows if that is not all.
-func (c *Conn) Write(parts ...[]byte) (count int, err error) {
+func (c *Conn) Write(parts ...[]byte) (count int, err error) { return c.writeParts(parts, false) }
+
+// WriteShared is Write that may retain parts instead of copying them. The caller must not modify a byte until State.Acked is beyond it.
+func (c *Conn) WriteShared(parts ...[]byte) (count int, err error) { return c.writeParts(parts, true) }
+
+func (c *Conn) writeParts(parts [][]byte, isShared bool) (count int, err error) {
 	m := c.startStep()
 	defer c.finishStep()
 	for _, data := range parts {
 		for {
-			length, err := m.writeData(data)
+			length, err := m.writeData(data, isShared)
 			if count, data = count+length, data[length:]; err != nil || length == 0 && len(data) > 0 {
 				return count, err
 			}

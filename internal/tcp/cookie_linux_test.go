@@ -104,7 +104,7 @@ func TestLinuxListenerDoesNotAcceptATailAsANewConnection(t *testing.T) {
 			restoreOutput()
 			conn.runStep(func(m *machine) {
 				m.commitBytes(int64(len(exchange.reply)), 1<<20)
-				_, _ = m.writeData([]byte("erase all\n"))
+				_, _ = m.writeData([]byte("erase all\n"), false)
 			})
 			f.expectResetWithoutSecondConnection(conn)
 		})

@@ -48,7 +48,7 @@ type sender struct {
 type flight struct {
 	buffer     sendBuffer
 	scoreboard scoreboard
-	controller *congestion.Controller
+	controller congestion.Controller
 	roundTrip  roundTripEstimator
 	pathMTU    pathMTU
 	recovery   recovery
@@ -68,7 +68,7 @@ func (m *machine) getFlight() *flight {
 	if m.sender.flight == nil {
 		dataBytes := m.toDataBytes(min(int(m.record.PeerMSS), m.config.getMSS()))
 		m.sender.flight = &flight{
-			controller:     congestion.New(congestion.Config{PacketBytes: int(dataBytes)}),
+			controller:     *congestion.New(congestion.Config{PacketBytes: int(dataBytes)}),
 			pathMTU:        pathMTU{dataBytes: dataBytes, limitBytes: dataBytes},
 			recovery:       recovery{retransmissionDeadline: noDeadline, reorderDeadline: noDeadline},
 			pacingDeadline: noDeadline,
@@ -106,7 +106,7 @@ func (s *sender) getDeadline() time.Duration {
 
 func (s *sender) freeIdleMemory() {
 	if f := s.flight; f != nil {
-		f.buffer.pages.freeIfEmpty()
+		f.buffer.chunks.freeIfEmpty()
 		f.scoreboard.ranges.freeIfEmpty()
 		f.scoreboard.transmissions.freeIfEmpty()
 	}
@@ -127,8 +127,8 @@ func (m *machine) getWriteError() error {
 	return nil
 }
 
-// writeData takes as much of data as there is space for, and returns the count.
-func (m *machine) writeData(data []byte) (int, error) {
+// writeData takes as much of data as there is space for, and returns the count. If isShared, it may retain data.
+func (m *machine) writeData(data []byte, isShared bool) (int, error) {
 	if err := m.getWriteError(); err != nil || m.phase != phaseOpen {
 		return 0, err
 	}
@@ -139,7 +139,11 @@ func (m *machine) writeData(data []byte) (int, error) {
 		if space := m.getWritableBytes(); space < int64(len(data)) {
 			data = data[:space-space%f.pathMTU.dataBytes]
 		}
-		f.buffer.writeData(s.written, data)
+		if isShared {
+			f.buffer.shareData(s.written, data, m.now)
+		} else {
+			f.buffer.copyData(s.written, data)
+		}
 		s.written += int64(len(data))
 	}
 	return int(skippedBytes) + len(data), nil
@@ -214,7 +218,11 @@ func (m *machine) sendData() {
 		s.awaitsWindow = false
 		m.events |= EventStateChanged
 	}
-	if f == nil || m.awaitsAcceptance {
+	if f == nil {
+		return
+	}
+	// With unacknowledged bytes, the retransmission timer or the prober causes further steps.
+	if f.buffer.copyOldChunks(s.peerAck, m.now); m.awaitsAcceptance {
 		return
 	}
 	f.pacingDeadline = noDeadline

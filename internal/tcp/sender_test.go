@@ -140,7 +140,7 @@ func TestEndHostRepeatsItsSYNQuicklyDuringAFailover(t *testing.T) {
 	m.handleRun([]segment{{flags: flagACK, ack: 1}})
 	expectEqual(t, "ISN after the probe of a rebuilt connection", m.record.LocalISN, 0)
 	m.handleRun([]segment{{flags: flagSYN | flagACK, ack: 1, window: 1000}})
-	_, err := m.writeData([]byte("command"))
+	_, err := m.writeData([]byte("command"), false)
 	requireNoError(t, err)
 	_, _, deadline := m.finishStep()
 	expectEqual(t, "retransmission timeout after the slow handshake", deadline-m.now, maxInitialTimeout)

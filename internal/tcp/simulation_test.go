@@ -86,7 +86,7 @@ func (h *simulatedHost) runStep(step func(*machine)) {
 	step(m)
 	h.readStream()
 	for count := 1; count > 0 && m.sender.written < h.streamBytes; {
-		count, _ = m.writeData(getPattern(m.sender.written, h.streamBytes))
+		count, _ = m.writeData(getPattern(m.sender.written, h.streamBytes), m.sender.written%3 > 0)
 	}
 	if m.phase == phaseOpen && m.sender.written == h.streamBytes {
 		requireNoError(h.t, m.writeFIN())

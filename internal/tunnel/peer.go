@@ -225,7 +225,7 @@ func (p *peer) sendEncrypted(now time.Time, packets [][]byte) {
 			message := selected.appendMessage(buffer, packet)
 			sealed.messages[index], buffer = message, message[len(message):]
 		}
-		p.local.sendMessages(p.endpoint, sealed.messages[:len(chunk)]...)
+		p.local.sendOnSocket(p.local.selectSocket(p.address), p.endpoint, sealed.messages[:len(chunk)])
 	}
 }
 

@@ -101,7 +101,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	if s.wireGuard, err = newWireGuard(config.PrivateKey, sockets[0], config.ListenAddress, s); err != nil {
 		return nil, err
 	}
-	s.floatingAddress, s.workerCount = config.FloatingAddress, len(sockets)
+	s.floatingAddress, s.workerCount, s.workerSockets = config.FloatingAddress, len(sockets), sockets
 	if config.PreviousPrivateKey != (fleet.Key{}) {
 		s.addIdentity(config.PreviousPrivateKey)
 	}
@@ -114,7 +114,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	return s, nil
 }
 
-// readSockets returns once the server is closed. The first socket also sends, and Close closes it.
+// readSockets returns once the server is closed. Close closes the first socket.
 func (s *Server) readSockets(sockets []DatagramSocket) {
 	var readers sync.WaitGroup
 	for _, socket := range sockets {

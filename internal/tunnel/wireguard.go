@@ -62,6 +62,8 @@ type wireGuard struct {
 	workers    sync.WaitGroup
 	// workerCount is the number of sockets that receive.
 	workerCount int
+	// workerSockets is nil, or has those sockets. Each sends to its own peers, so that no two loops contend for one.
+	workerSockets []DatagramSocket
 	// previousKeyCount counts the sessions made with an identity other than the first.
 	previousKeyCount atomic.Uint64
 	// pathChangeCounts is indexed by the low byte of a peer's address, so that most changes concern no other peer.
@@ -130,8 +132,20 @@ func (s *wireGuard) getPathChangeCount(address netip.Addr) *atomic.Uint64 {
 }
 
 func (s *wireGuard) sendMessages(destination udpPath, messages ...[]byte) {
+	s.sendOnSocket(s.socket, destination, messages)
+}
+
+// selectSocket returns the socket for the transport messages of the peer at address.
+func (s *wireGuard) selectSocket(address netip.Addr) DatagramSocket {
+	if s.workerSockets == nil {
+		return s.socket
+	}
+	return s.workerSockets[SelectWorker(address, s.workerCount)]
+}
+
+func (s *wireGuard) sendOnSocket(socket DatagramSocket, destination udpPath, messages [][]byte) {
 	destination.local = cmp.Or(s.sharedSocketAddress, destination.local)
-	if writeDatagrams(s.socket, messages, destination) != nil {
+	if writeDatagrams(socket, messages, destination) != nil {
 		s.dropCount.Add(uint64(len(messages)))
 	}
 }
