@@ -45,10 +45,10 @@ func (p *peer) findInitiation(index uint32) *initiation {
 	return nil
 }
 
-func buildNoiseConfig(local *identity, curve *cachingCurve) noise.Config {
+func buildNoiseConfig(curve *cachingCurve) noise.Config {
 	return noise.Config{
 		CipherSuite: noise.NewCipherSuite(curve, noise.CipherChaChaPoly, noise.HashBLAKE2s),
-		Pattern:     noise.HandshakeIK, Prologue: []byte(device.WGIdentifier), StaticKeypair: local.keys,
+		Pattern:     noise.HandshakeIK, Prologue: []byte(device.WGIdentifier), StaticKeypair: curve.local.keys,
 		PresharedKey: make([]byte, device.NoisePresharedKeySize), PresharedKeyPlacement: 2,
 	}
 }
@@ -60,8 +60,8 @@ func (p *peer) appendMACs(message []byte) []byte {
 }
 
 func (p *peer) createInitiation(local *identity, timestamp time.Time) (message []byte, err error) {
-	curve := &cachingCurve{}
-	config := buildNoiseConfig(local, curve)
+	curve := &cachingCurve{local: local}
+	config := buildNoiseConfig(curve)
 	config.Initiator, config.PeerStatic = true, p.key[:]
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {
@@ -72,6 +72,7 @@ func (p *peer) createInitiation(local *identity, timestamp time.Time) (message [
 	if message, _, _, err = state.WriteMessage(appendWords(nil, device.MessageInitiationType, index), encodeTimestamp(timestamp)); err != nil {
 		return nil, err
 	}
+	curve.saveStaticSecret(p.key)
 	return p.appendMACs(message), nil
 }
 
@@ -109,7 +110,8 @@ func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 	if local == nil {
 		return errInvalidMessage
 	}
-	state, err := noise.NewHandshakeState(buildNoiseConfig(local, &cachingCurve{}))
+	curve := &cachingCurve{local: local}
+	state, err := noise.NewHandshakeState(buildNoiseConfig(curve))
 	if err != nil {
 		return err
 	}
@@ -121,6 +123,7 @@ func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 	if initiator == nil {
 		return errInvalidMessage
 	}
+	curve.saveStaticSecret(initiator.key)
 	return initiator.sendResponse(local, state, timestamp, readWord(message, 1), source)
 }
 

@@ -1,11 +1,9 @@
 package tunnel
 
 import (
-	"crypto/rand"
 	"testing"
 	"time"
 
-	"github.com/flynn/noise"
 	"golang.zx2c4.com/wireguard/device"
 )
 
@@ -39,16 +37,5 @@ func TestHandshakeQueueDropsItsOldestMessages(t *testing.T) {
 	}
 	if dropCount := queue.addMessage(handshakeMessage{receivedAt: start.Add(2 * device.RekeyTimeout)}); dropCount != maxQueuedHandshakes {
 		t.Errorf("dropped %d expired messages, expected %d", dropCount, maxQueuedHandshakes)
-	}
-}
-
-func BenchmarkResponderCurve(b *testing.B) {
-	static := requireValue(noise.DH25519.GenerateKeypair(nil))
-	for b.Loop() {
-		var curve cachingCurve
-		ephemeral := requireValue(curve.GenerateKeypair(rand.Reader))
-		for range 4 {
-			requireValue(curve.DH(static.Private, ephemeral.Public))
-		}
 	}
 }
