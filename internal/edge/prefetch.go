@@ -24,13 +24,10 @@ func prefetchStreams(streams []*stream) {
 			if s.pump == nil {
 				continue
 			}
-			switch s.attachment.Prefetch(level); level {
-			case 0:
+			if s.attachment.Prefetch(level); level == 0 {
 				prefetch.LoadObject(s.pump)
 				prefetch.LoadObject(s.conn)
 				s.peer.prefetchFields()
-			case 1:
-				s.conn.PrefetchBuffers()
 			}
 		}
 	}

@@ -96,15 +96,7 @@ func (t *connTable) prefetchConns(packets [][]byte) {
 		}
 	}
 	for _, conn := range conns {
-		conn.PrefetchBuffers()
+		prefetch.LoadObject(conn.machine.sender.flight)
 		prefetch.LoadPointee(conn.observer, 1)
 	}
-}
-
-// PrefetchBuffers prefetches what a step uses beyond c itself, which the caller has prefetched earlier.
-func (c *Conn) PrefetchBuffers() {
-	r := &c.machine.receiver
-	prefetch.LoadSlice(r.heldACKs[:min(cap(r.heldACKs), 1)])
-	prefetch.LoadSlice(r.unread[:min(cap(r.unread), 1)])
-	prefetch.LoadObject(c.machine.sender.flight)
 }

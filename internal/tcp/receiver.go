@@ -12,8 +12,6 @@ const (
 	// smallChunkBytes is the size below which a full buffer is reallocated rather than followed by another.
 	smallChunkBytes = 16 << 10
 	maxHeldACKs     = 512
-	// An empty queue of held ACKs keeps a capacity of up to maxIdleACKCapacity, so that a small write allocates none.
-	maxIdleACKCapacity = 4
 	// partialACKDelay is how long the ACK number may stand still before committed bytes are acknowledged ahead of their held ACK.
 	// That ACK can cover a whole window, which an overloaded shard commits in pieces, without ever stalling.
 	partialACKDelay = 5 * time.Second
@@ -58,6 +56,10 @@ type receiver struct {
 	zeroWindowAt, zeroWindowInterval time.Duration
 	// recentTimestamp is TS.Recent (RFC 7323), and timestampEcho its value at the latest released ACK.
 	recentTimestamp, timestampEcho uint32
+
+	// unread and heldACKs start in these arrays, so that a small write needs no allocation and no further cache miss.
+	firstUnread  [1][]byte
+	firstHeldACK [1]heldACK
 }
 
 func newReceiver(record Record, progress Progress) receiver {
@@ -203,6 +205,8 @@ func (m *machine) appendData(data []byte, expectedBytes int) {
 			*last = m.chunks.appendData(*last, data, expectedBytes)
 			return
 		}
+	} else {
+		r.unread = r.firstUnread[:0]
 	}
 	r.unread = append(r.unread, m.chunks.appendData(nil, data, expectedBytes))
 }
@@ -232,7 +236,7 @@ func (m *machine) holdACK(sack sackList) {
 		}
 	}
 	if len(r.heldACKs) == 0 {
-		r.heldSince = m.now
+		r.heldACKs, r.heldSince = r.firstHeldACK[:0], m.now
 	}
 	// ACKs are cumulative, so in a full queue the newest replaces its predecessor.
 	r.heldACKs = append(r.heldACKs[:min(len(r.heldACKs), maxHeldACKs-1)], heldACK{r.next, r.recentTimestamp, sack})
@@ -252,12 +256,7 @@ func (m *machine) sendWithheldACKs() {
 		}
 		m.releaseACK(held)
 	}
-	switch {
-	case count < len(r.heldACKs):
-		r.heldACKs = r.heldACKs[count:]
-	case cap(r.heldACKs) <= maxIdleACKCapacity:
-		r.heldACKs = r.heldACKs[:0]
-	default:
+	if r.heldACKs = r.heldACKs[count:]; len(r.heldACKs) == 0 {
 		r.heldACKs = nil
 	}
 	if m.now >= r.getPartialACKDeadline() {
