@@ -158,7 +158,9 @@ func (m *machine) finishSynchronizing(inbound *segment) {
 		m.sender.inheritedEnd = m.sender.peerWindowEnd
 	}
 	m.receiver.setTimestamp(inbound.timestamp)
-	m.recordLostFlight(toOffset(m.record.PeerISN, inbound.sequence, m.receiver.next))
+	if m.isRecovered {
+		m.recordLostFlight(toOffset(m.record.PeerISN, inbound.sequence, m.receiver.next))
+	}
 	if m.isRecovered || m.needsWindowUpdate() {
 		m.sendACK(sackList{})
 	}

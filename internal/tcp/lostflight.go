@@ -2,14 +2,17 @@ package tcp
 
 import "time"
 
-// The bytes that an earlier owner had received but not committed are lost. Their sender repeats them at its timeout, which is a multiple of the
-// commit delay, and so can be tens of seconds. Only a SACK block makes a kernel retransmit sooner, so a rebuilt connection claims the end
+// The bytes that an earlier owner had received but not committed are lost, and so are those that the memory budget drops. Their sender repeats them at its timeout, which is a multiple of the
+// commit delay, and so can be tens of seconds. Only a SACK block makes a kernel retransmit sooner, so the connection claims the end
 // of those bytes in one. The sender keeps them, and repeats them once the ACK number stops there (RFC 2018, section 8). See journal/failover-stalls.md.
 
 // Each SACK block covers half of what the previous one left, since an earlier owner may have sent that one too.
 const maxLostFlightSACKCount = 4
 
-// lostFlight is the range from start to end that the peer has sent, and whose first byte an earlier owner received.
+// While a retransmission would find no room, the request for it is postponed by lostFlightPollInterval.
+const lostFlightPollInterval = 500 * time.Millisecond
+
+// lostFlight is the range from start to end that the peer has sent, and whose first byte was dropped, or received by an earlier owner.
 type lostFlight struct {
 	start, end int64
 	deadline   time.Duration
@@ -30,10 +33,10 @@ func (f *lostFlight) extendTo(end int64) {
 	}
 }
 
-// recordLostFlight takes the offset of the peer's first segment. The delay lets a sender with an ordinary timeout retransmit by itself.
-func (m *machine) recordLostFlight(offset int64) {
-	if next := m.receiver.next; m.isRecovered && m.record.HasSACK && offset > next+minMTU {
-		m.lostFlight = &lostFlight{start: next, end: offset, deadline: m.now + maxRetransmissionTimeout}
+// recordLostFlight notes that the peer has sent up to end. The delay lets a sender with an ordinary timeout retransmit by itself.
+func (m *machine) recordLostFlight(end int64) {
+	if f, next := m.lostFlight, m.receiver.next; (f == nil || f.start < next) && !m.config.IsEndHost && m.record.HasSACK && end > next+minMTU {
+		m.lostFlight = &lostFlight{start: next, end: end, deadline: m.now + maxRetransmissionTimeout}
 	}
 }
 
@@ -41,6 +44,10 @@ func (m *machine) requestRetransmission() {
 	f := m.lostFlight
 	if m.phase != phaseOpen || m.receiver.next > f.start || f.sackCount == maxLostFlightSACKCount {
 		m.lostFlight = nil
+		return
+	}
+	if r := &m.receiver; r.committed < r.next || r.isPaused {
+		f.deadline = m.now + lostFlightPollInterval
 		return
 	}
 	f.sackCount, f.deadline = f.sackCount+1, m.now+maxRetransmissionTimeout

@@ -37,3 +37,28 @@ func TestLinuxSenderWithALongTimeoutRepeatsItsFlightToARebuiltConnection(t *test
 		t.Fatalf("the rebuilt connection read %d bytes that differ from the %d sent", len(actual), len(expected))
 	}
 }
+
+func TestLinuxSenderWithALongTimeoutRepeatsWhatTheMemoryBudgetDropped(t *testing.T) {
+	t.Parallel()
+	const credit = 1 << 20
+	f, ctx := newKernelFixture(t, Config{MemoryBudgetBytes: 1 << 20}, map[string]string{"tcp_early_retrans": "0"}), newTestContext(t)
+	f.runShell(fmt.Sprintf("ip route add %v dev splice0 rto_min 120s initcwnd 100", localAddress.Addr()))
+	conn, _ := f.startHandshake(1)
+	conn.Establish()
+	conn.Commit(0, false, credit)
+	expected, sender := generateBytes(1, 50_000), f.acceptConnection()
+	f.stack.runLocked(func() { f.stack.stack.budget.limitBytes = 0 })
+	_, err := sender.Write(expected)
+	requireNoError(t, err)
+	var actual []byte
+	for len(actual) < len(expected) {
+		_, data, err := conn.Read(ctx)
+		requireNoError(t, err)
+		if actual = append(actual, data...); len(actual) >= minBufferBytes {
+			conn.Commit(uint64(len(actual)), false, credit)
+		}
+	}
+	if !bytes.Equal(actual, expected) || f.stack.GetCounters().BufferDrops == 0 {
+		t.Fatalf("read %d bytes with the counters %+v, expected the %d sent, after a drop", len(actual), f.stack.GetCounters(), len(expected))
+	}
+}

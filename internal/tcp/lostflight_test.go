@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,5 +26,23 @@ func TestRebuiltConnectionRequestsALostFlightUntilItsFirstBytesArrive(t *testing
 		s.sendData(saved, "data")
 		time.Sleep(maxLostFlightSACKCount * maxRetransmissionTimeout)
 		s.expectNoOutput()
+	})
+}
+
+func TestBytesDroppedForLackOfMemoryAreRequestedOnceThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentBytes, sent = 1 << 10, minBufferBytes + 8<<10
+		s := newScript(t, Config{MemoryBudgetBytes: 1 << 20})
+		conn := s.openConn(Progress{Credit: 1 << 20})
+		s.stack.runLocked(func() { s.stack.stack.budget.limitBytes = 0 })
+		for offset := int64(0); offset < sent; offset += segmentBytes {
+			s.sendData(offset, strings.Repeat("x", segmentBytes))
+		}
+		time.Sleep(2 * maxLostFlightSACKCount * maxRetransmissionTimeout)
+		s.expectNoOutput() // A retransmission would be dropped again.
+		time.Sleep(lostFlightPollInterval / 2)
+		conn.Commit(minBufferBytes, false, 1<<20)
+		s.discardOutput()
+		s.expectACK(minBufferBytes, (minBufferBytes+sent)/2, sent)
 	})
 }

@@ -108,7 +108,7 @@ type machine struct {
 	prober   prober
 	gap      gapDetector
 	aborting abortState
-	// lostFlight is nil unless the peer of a rebuilt connection has yet to retransmit.
+	// lostFlight is nil unless the peer has yet to retransmit bytes that arrived.
 	lostFlight *lostFlight
 }
 

@@ -149,7 +149,8 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	}
 
 	limit := m.getReceiveLimit()
-	if end > limit && limit < min(r.windowEnd, r.finOffset) {
+	isDropped := end > limit && limit < min(r.windowEnd, r.finOffset)
+	if isDropped {
 		m.bufferDrops++
 	}
 	if inbound.hasFlag(flagFIN) && r.finOffset == noFIN && r.next <= end && end <= limit {
@@ -167,7 +168,9 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 			m.bufferDrops++
 		}
 	}
-	m.drainOutOfOrder()
+	if m.drainOutOfOrder(); isDropped {
+		m.recordLostFlight(end)
+	}
 
 	var duplicate sackList
 	if r.next > previousNext {
