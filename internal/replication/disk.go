@@ -47,6 +47,22 @@ func (r *record) locateBody(stored wal.Location) wal.Location {
 	return stored
 }
 
+// encode returns the result of wire.Encode. Nearly all records have only an entry and a commit index, and skip the reflection.
+func (r *record) encode() []byte {
+	entry := r.Entry
+	if entry == nil || entry.Data == nil || entry.Type < 0 || r.Commit == 0 || *r != (record{Group: r.Group, Entry: entry, Commit: r.Commit}) {
+		return wire.Encode(new(*r))
+	}
+	const maxOverheadBytes = 72
+	encoded := append(make([]byte, 0, maxOverheadBytes+len(entry.Data)), wire.Version)
+	encoded = append(encoded, "\xa3\x65Entry\x83\x82"...) // A map of 3, a key of 5 bytes, and arrays of 3 and 2.
+	for _, value := range [...]uint64{entry.Position.Term, entry.Position.Index, uint64(entry.Type)} {
+		encoded = wire.AppendCBORNumber(encoded, value)
+	}
+	encoded = wire.AppendCBORNumber(append(wire.AppendCBORBytes(encoded, entry.Data), "\x65Group"...), uint64(r.Group))
+	return wire.AppendCBORNumber(append(encoded, "\x66Commit"...), r.Commit)
+}
+
 // image is a replica: its state machine as of Storage.Base, and the entries after it.
 type image struct {
 	Storage *raftlog.Storage
@@ -249,7 +265,7 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 // writeRecord calls done once the record is durable, unless the replica has been dropped by then.
 func (g *group) writeRecord(next record, body []byte, done func(wal.Location)) {
 	next.Group = g.id
-	stream, metadata := uint64(g.id), wire.Encode(&next)
+	stream, metadata := uint64(g.id), next.encode()
 	if next == (record{Group: g.id}) {
 		stream = copyStream
 	}

@@ -108,10 +108,14 @@ func (s *lagState) addBody(index uint64, byteCount, tick int) {
 
 // findTotal returns the number of totals up to index, and the value of appliedBytes after that entry.
 func (s *lagState) findTotal(index uint64) (totalCount int, byteCount int64) {
-	totalCount, _ = slices.BinarySearchFunc(s.totals, index+1, func(total bodyTotal, target uint64) int { return cmp.Compare(total.index, target) })
-	if totalCount == 0 {
+	if len(s.totals) == 0 || index < s.totals[0].index {
 		return 0, s.trimmedBytes
 	}
+	// Indexes differ, so few totals can be above one that is near the last. The earlier ones are in no cache.
+	lastIndex := s.totals[len(s.totals)-1].index
+	skippedCount := len(s.totals) - int(min(lastIndex-min(index, lastIndex), uint64(len(s.totals))))
+	totalCount, _ = slices.BinarySearchFunc(s.totals[skippedCount:], index+1, func(total bodyTotal, target uint64) int { return cmp.Compare(total.index, target) })
+	totalCount += skippedCount
 	return totalCount, s.totals[totalCount-1].byteCount
 }
 

@@ -14,6 +14,7 @@ import (
 
 const (
 	indexTreeDegree = 16
+	maxTailLength   = 32
 	// An encoded entry is its index, then the segment, offset, length and checksum, all little-endian.
 	indexEntryBytes = 24
 	// CopyOverheadBytes is at least the header and metadata of a copied body. Without
@@ -27,6 +28,10 @@ const (
 // so it is a copy-on-write tree: a checkpoint neither copies nor scans it on the loop.
 type Index struct {
 	tree *btree.BTreeG[indexEntry]
+	// tail has, in ascending order, the latest indexes. Most operations concern those, and each path through the tree has about ten cache misses.
+	// No index of tree is above maxTreeIndex, and all of tail are.
+	tail         []indexEntry
+	maxTreeIndex uint64
 	// SegmentBytes is what a copy of each segment's bodies would occupy. It is nil in a clone.
 	SegmentBytes map[uint32]int64
 	// missing has the indexes of the missing bodies that should be copied from a peer. It is nil in a clone.
@@ -39,7 +44,9 @@ type indexEntry struct {
 }
 
 func NewIndex() *Index {
-	return &Index{btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), map[uint32]int64{}, btree.NewOrderedG[uint64](indexTreeDegree)}
+	return &Index{
+		tree: btree.NewG(indexTreeDegree, func(a, b indexEntry) bool { return a.index < b.index }), SegmentBytes: map[uint32]int64{}, missing: btree.NewOrderedG[uint64](indexTreeDegree),
+	}
 }
 
 // BuildMissingLocation describes a body that only other replicas have.
@@ -70,18 +77,49 @@ func (p *Index) ExcludeFromMissing(index uint64) (wasIncluded bool) {
 }
 
 // CloneTree takes constant time. Another goroutine may use the result.
-func (p *Index) CloneTree() *Index { return &Index{tree: p.tree.Clone()} }
+func (p *Index) CloneTree() *Index {
+	return &Index{tree: p.tree.Clone(), tail: slices.Clone(p.tail), maxTreeIndex: p.maxTreeIndex}
+}
 
-func (p *Index) CountLocations() int { return p.tree.Len() }
+func (p *Index) CountLocations() int { return p.tree.Len() + len(p.tail) }
 
 // GetLocation returns a location of length 0 if index has no body.
 func (p *Index) GetLocation(index uint64) wal.Location {
-	entry, _ := p.tree.Get(indexEntry{index: index})
-	return entry.location
+	if index <= p.maxTreeIndex {
+		entry, _ := p.tree.Get(indexEntry{index: index})
+		return entry.location
+	}
+	for _, entry := range slices.Backward(p.tail) {
+		if entry.index == index {
+			return entry.location
+		}
+	}
+	return wal.Location{}
+}
+
+func (p *Index) flushTail() {
+	for _, entry := range p.tail {
+		p.tree.ReplaceOrInsert(entry)
+		p.maxTreeIndex = entry.index
+	}
+	p.tail = p.tail[:0]
+}
+
+// storeEntry returns the entry that next replaces, or the zero value.
+func (p *Index) storeEntry(next indexEntry) (previous indexEntry) {
+	if count := len(p.tail); count == maxTailLength || count > 0 && p.maxTreeIndex < next.index && next.index <= p.tail[count-1].index {
+		p.flushTail()
+	}
+	if next.index > p.maxTreeIndex {
+		p.tail = append(p.tail, next)
+	} else {
+		previous, _ = p.tree.ReplaceOrInsert(next)
+	}
+	return previous
 }
 
 func (p *Index) SetLocation(index uint64, location wal.Location) {
-	previous, _ := p.tree.ReplaceOrInsert(indexEntry{index, location})
+	previous := p.storeEntry(indexEntry{index, location})
 	p.chargeSegment(location, +1)
 	p.chargeSegment(previous.location, -1)
 	if p.ExcludeFromMissing(index); IsMissing(location) {
@@ -90,6 +128,9 @@ func (p *Index) SetLocation(index uint64, location wal.Location) {
 }
 
 func (p *Index) DeleteLocation(index uint64) {
+	if index > p.maxTreeIndex {
+		p.flushTail()
+	}
 	previous, _ := p.tree.Delete(indexEntry{index: index})
 	p.ExcludeFromMissing(index)
 	p.chargeSegment(previous.location, -1)
@@ -107,12 +148,20 @@ func (p *Index) chargeSegment(location wal.Location, sign int64) {
 // IterateLocations yields the indexes in ascending order. The index must not be modified meanwhile.
 func (p *Index) IterateLocations() iter.Seq2[uint64, wal.Location] {
 	return func(yield func(uint64, wal.Location) bool) {
-		p.tree.Ascend(func(entry indexEntry) bool { return yield(entry.index, entry.location) })
+		isDone := false
+		visit := func(entry indexEntry) bool {
+			isDone = isDone || !yield(entry.index, entry.location)
+			return !isDone
+		}
+		p.tree.Ascend(visit)
+		for _, entry := range p.tail {
+			visit(entry)
+		}
 	}
 }
 
 func (p *Index) MarshalBinary() ([]byte, error) {
-	encoded := make([]byte, 0, indexEntryBytes*p.tree.Len())
+	encoded := make([]byte, 0, indexEntryBytes*p.CountLocations())
 	for index, location := range p.IterateLocations() {
 		encoded = binary.LittleEndian.AppendUint64(encoded, index)
 		for _, field := range [...]uint32{location.Segment, location.Offset, location.Length, location.Checksum} {
