@@ -13,7 +13,7 @@ const (
 	// A merged extent has its last byte's deadline, so the interval is how late the first byte may expire.
 	MaxRunInterval     = 2 * time.Second
 	RunLifetimeDivisor = 100
-	// maxCoarseRunInterval replaces MaxRunInterval in coarse merging, except for a buffer's first extent, whose deadline cuts the stream.
+	// maxCoarseRunInterval replaces MaxRunInterval from MergeDistantWrites on, except for a buffer's first extent, whose deadline cuts the stream.
 	maxCoarseRunInterval = 15 * time.Minute
 	// MinRunExtentCount is the length of the shortest run that is merged.
 	MinRunExtentCount = 4
@@ -25,6 +25,16 @@ type Merge struct {
 	IsInbound bool `cbor:",omitempty"`
 }
 
+// MergeScope says which runs are worth a merge. Each scope includes the lower ones.
+type MergeScope uint8
+
+// The scopes, for nodes with ever larger indexes.
+const (
+	MergeSmallExtents MergeScope = iota
+	MergeDistantWrites
+	MergeLargeExtents
+)
+
 // GetBuffer returns the buffer of one direction.
 func (s *Stream) GetBuffer(isInbound bool) *Buffer {
 	if isInbound {
@@ -34,13 +44,15 @@ func (s *Stream) GetBuffer(isInbound bool) *Buffer {
 }
 
 // FindMergeableRun returns the first run that ends above start and at or below end, or nil. The run holds the bytes
-// from offset on. isCoarse, for a node whose index is large, also merges large extents, and writes that were far apart.
-func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64, isCoarse bool) (run []Extent, offset uint64) {
+// from offset on.
+func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64, scope MergeScope) (run []Extent, offset uint64) {
 	buffer, maxExtentBytes := s.GetBuffer(isInbound), uint64(admission.LargeExtentBytes)
 	fineInterval := fleet.Time(max(min(s.Spec.Lifetime/RunLifetimeDivisor, MaxRunInterval), 1))
 	interval := fineInterval
-	if isCoarse {
+	if scope >= MergeDistantWrites {
 		interval *= max(fleet.Time(min(s.Spec.Lifetime/RunLifetimeDivisor, maxCoarseRunInterval))/fineInterval, 1)
+	}
+	if scope >= MergeLargeExtents {
 		maxExtentBytes = runBlockBytes
 	}
 	extents, first := buffer.Extents[:buffer.CountExtentsThrough(end)], buffer.CountExtentsThrough(start)

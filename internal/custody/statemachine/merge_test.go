@@ -32,7 +32,7 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 				pair.ground.apply(number, custody.Command{Operation: &custody.Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
 				mergeCount++
 			}
-			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, false)
+			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, custody.MergeSmallExtents)
 		}
 		for offset, deadline := range deadlines {
 			if offset < out.Start {
@@ -54,7 +54,7 @@ func TestLargeExtentsAreNotMerged(t *testing.T) {
 	for range 20 {
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: stream.Out.Saved}}, 32<<10)
 	}
-	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, false); run != nil {
+	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, custody.MergeSmallExtents); run != nil {
 		t.Fatalf("FindMergeableRun returned %+v, expected nil", run)
 	}
 }
@@ -74,7 +74,7 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 	stream, start, rewrittenBytes := pair.ground.getStream(pair.ground.openStream(0)), pair.now, 0
 	for range writeCount {
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: stream.Out.Saved}}, 1)
-		if run, offset := stream.FindMergeableRun(false, max(stream.Out.Saved, 2)-2, stream.Out.Saved, true); run != nil {
+		if run, offset := stream.FindMergeableRun(false, max(stream.Out.Saved, 2)-2, stream.Out.Saved, custody.MergeLargeExtents); run != nil {
 			byteCount := int(run[len(run)-1].End - offset)
 			pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Merge{Offset: offset}}, byteCount)
 			rewrittenBytes += byteCount
@@ -93,17 +93,17 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 }
 
 func TestMergeKeepsTheDeadlineOfTheOldestByte(t *testing.T) {
-	for _, isCoarse := range []bool{false, true} {
+	for _, scope := range []custody.MergeScope{custody.MergeSmallExtents, custody.MergeLargeExtents} {
 		pair := newTestPair(t)
 		stream, expected := pair.ground.getStream(pair.ground.openStream(0)), pair.now.Add(testLifetime)
 		for range 20 {
 			pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: stream.Out.Saved}}, 100)
 			pair.now = pair.now.Add(time.Microsecond)
 		}
-		run, offset := stream.FindMergeableRun(false, 0, stream.Out.Saved, isCoarse)
+		run, offset := stream.FindMergeableRun(false, 0, stream.Out.Saved, scope)
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Merge{Offset: offset}}, int(run[len(run)-1].End-offset))
 		if actual := stream.Out.GetDeadline(); actual != expected || len(stream.Out.Extents) != 2 {
-			t.Errorf("with isCoarse %t, the deadline is %d and %d extents remain, expected %d and 2", isCoarse, actual, len(stream.Out.Extents), expected)
+			t.Errorf("with scope %d, the deadline is %d and %d extents remain, expected %d and 2", scope, actual, len(stream.Out.Extents), expected)
 		}
 	}
 }

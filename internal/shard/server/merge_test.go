@@ -239,3 +239,19 @@ func TestNewLeaderSpreadsTheMergesThatItInherits(t *testing.T) {
 		t.Errorf("%d streams were merged, expected %d", countMerged(), len(streams))
 	}
 }
+
+func TestLargeExtentsAreMergedOnlyInAnIndexThatOutweighsItsStreams(t *testing.T) {
+	const writeBytes, writeCount, streamCount = 40 << 10, 32, 10_000
+	for extentCount, isMerged := range map[int]bool{2 * merge.LargeIndexExtentCount: false, merge.LargeIndexExtentCount + merge.SpareExtentsPerStream*(streamCount+10): true} {
+		scheduler, q, streams := startIndexFixture(t)
+		usage := q.Queue.GetCustomerUsage(2)
+		usage.OutboundExtentCount, usage.StreamCount = extentCount, streamCount
+		for index := range uint64(writeCount) {
+			q.ProposeCommand(streams[0].ID.Number, custody.Command{Operation: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
+			scheduler.RunFor(5 * time.Millisecond)
+		}
+		if scheduler.RunFor(merge.MaxCollectionTime + 3*merge.Delay); (len(streams[0].Out.Extents) < writeCount) != isMerged {
+			t.Errorf("beside %d extents of %d streams, %d writes have %d extents", extentCount, streamCount, writeCount, len(streams[0].Out.Extents))
+		}
+	}
+}

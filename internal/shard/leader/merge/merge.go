@@ -26,8 +26,11 @@ const (
 	mergeSliceLength = loop.SliceLength / 16
 	// Slices follow each other at once only as far as new extents require. Any other backlog, such as a new leader's, gets one in each sliceInterval.
 	sliceInterval = 100 * time.Millisecond
-	// A node with this many extents merges coarsely, which rewrites the uploads of fast clients too.
+	// A node with this many extents merges sooner, and also writes that were far apart.
 	LargeIndexExtentCount = 1 << 17
+	// Merging large extents writes and replicates every upload twice. So it waits until the index has this many more
+	// extents for each stream, which is when it takes about as much memory as the streams' other records.
+	SpareExtentsPerStream = 48
 	coarseMergeDelay      = Delay / 4
 	// A merge costs as much as several writes, so it waits for BatchLength new extents, or for MaxCollectionTime.
 	BatchLength       = 16
@@ -177,15 +180,20 @@ func (x *Index) queueTask(task *mergeTask) {
 
 // KeepBytes takes the body of a new outbound extent that starts at the end of the previous one.
 func (q *Queue) KeepBytes(number, offset uint64, body []byte) {
-	switch task := q.outboundTasks.Get(number); {
+	task := q.outboundTasks.Get(number)
+	switch {
 	case task == nil:
-	case len(body) >= protocol.MinBulkPieceBytes || len(task.recent) >= maxRecentBytes:
+		return
+	case len(body) >= protocol.MinBulkPieceBytes:
 		task.recent = nil
-	case offset == task.recentStart+uint64(len(task.recent)):
-		task.recent = append(task.recent, body...)
-	default:
-		task.recent, task.recentStart = append(task.recent[:0], body...), offset
+		return
+	case offset != task.recentStart+uint64(len(task.recent)):
+		task.recent, task.recentStart = task.recent[:0], offset
+	case len(task.recent)+len(body) > maxRecentBytes:
+		count := len(task.recent) / 2
+		task.recent, task.recentStart = slices.Delete(task.recent, 0, count), task.recentStart+uint64(count)
 	}
+	task.recent = append(task.recent, body...)
 }
 
 // RestoreMerges schedules the runs that an earlier leader may have left unmerged.
@@ -205,6 +213,17 @@ func (q *Queue) RestoreMerges(stream *custody.Stream) {
 
 func (x *Index) isIndexLarge() bool {
 	return x.totals.ExtentCount.Load() >= LargeIndexExtentCount
+}
+
+func (x *Index) selectScope() custody.MergeScope {
+	switch {
+	case x.totals.ExtentCount.Load() >= LargeIndexExtentCount+SpareExtentsPerStream*x.totals.StreamCount.Load():
+		return custody.MergeLargeExtents
+	case x.isIndexLarge():
+		return custody.MergeDistantWrites
+	default:
+		return custody.MergeSmallExtents
+	}
 }
 
 func (x *Index) getMergeDelay() time.Duration {
@@ -252,7 +271,7 @@ func (t *mergeTask) mergeNextRun() {
 		return
 	}
 	t.end = cmp.Or(t.end, stream.GetBuffer(t.isInbound).Saved)
-	run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end, x.isIndexLarge())
+	run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end, x.selectScope())
 	if q.window.HasBacklog() {
 		run, offset = omitLargeExtents(run, offset)
 	}
@@ -267,9 +286,6 @@ func (t *mergeTask) mergeNextRun() {
 		x.activeBytes += t.activeBytes
 		t.readRun(run, offset, make([]byte, 0, t.start-offset))
 		return
-	}
-	if count := t.end - t.recentStart; t.recentStart <= t.end && count <= uint64(len(t.recent)) {
-		t.recent, t.recentStart = slices.Delete(t.recent, 0, int(count)), t.end
 	}
 	if x.startCollection(t, t.end); t.newCount >= BatchLength {
 		x.endCollection(t)
@@ -309,8 +325,19 @@ func (t *mergeTask) readRun(extents []custody.Extent, offset uint64, merged []by
 	})
 }
 
+// trimRecent follows the read of a run from start to end. It keeps a short run, which the next merge is likely to include.
+func (t *mergeTask) trimRecent(start, end uint64) {
+	if end-start > maxRecentBytes/2 {
+		start = end
+	}
+	if count := start - t.recentStart; t.recentStart <= start && count <= uint64(len(t.recent)) {
+		t.recent, t.recentStart = slices.Delete(t.recent, 0, int(count)), start
+	}
+}
+
 // proposeMerge gives a large merge the network credit of one more customer's download.
 func (t *mergeTask) proposeMerge(offset uint64, merged []byte) {
+	t.trimRecent(offset, offset+uint64(len(merged)))
 	q, transfer := t.queue, &credit.Transfer{ByteCount: int64(len(merged))}
 	finish := func(*custody.Result) {
 		transfer.Finish()
