@@ -41,14 +41,15 @@ That [still lost commits](bugs/0.4-witness-1.md), because a peer may not know of
 - A gateway that discards its witness also discards the IDs of its peers, which are as old.
 - The peer's log has no change of members that the gateway's lacks. While it was a learner, or no member, a recovery did not need its answer.
 - The group has three voters, so each recovery without a witness has reached both others. With five, the argument would also depend on which of the peers' own witnesses are stale.
+- The peer has finished its own recovery. Otherwise two gateways that return to their former machines at once would confirm each other.
 
-Two cases remain, by reading. If two gateways return to their former machines at once, they confirm each other; that is two old disks.
-And if an override has replaced two machines that later both return without a reboot, they continue the former log, as two paused processes would.
+One case remains, by reading. If an override has replaced two machines that later both return without a restart, they continue the former log, as two paused processes do.
 
 | Option | Why not |
 |---|---|
 | Name the file by the node instead of the directory | It misses another machine, another user and release 0.4 |
 | Let the witness expire after a minute | A threshold, which also blocks a slow restart |
+| Let two witnesses of the last T seconds confirm each other, and delay by T a recovery of two new ones | Safe, but each restart after a power loss would wait for T, and a T that is short enough helps few restarts |
 | Erase it at an orderly stop | It misses a move after a crash, and blocks a restart for an upgrade |
 | Rely on it only if no answer has a later commit | The peer may have lagged ever since it answered |
 | Never learn an ID that a process has inherited | Safe, but after a reboot a peer would confirm no witness until each other gateway had restarted |
@@ -63,4 +64,23 @@ If a spacecraft's directory is absent for a restore just then, its witness is lo
 `TestRandomFaultsWithWitnessesLoseNoAcknowledgedProposal` passed 600 seeds. Without the comparison of the last entry it fails 4 of 12.
 It did not notice a slot that was written before the log had caught up, so `TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk` has that case.
 
-A reboot still waits for both others. Only a counter on a second device could confirm the disk then.
+## What no rule can fix
+
+The promise is that one old or empty disk loses nothing. With three voters A, B and C, and nothing but their disks, memories and messages, two waits follow from it. Each is a pair of histories that the running gateways cannot tell apart.
+
+**A reboot of B while A is silent (`limit-1`).** In the first history B's disk is current. In the second, a copy of B's disk is taken, C is cut off while A and B commit, A fails, and B boots from the copy.
+B has the same disk in both, and no memory. C has heard nothing from B during the reboot, which looks like the cut. So continuing in the first history loses a commit in the second.
+Four ways to separate them were examined:
+
+| Option | Why not |
+|---|---|
+| C compares B's disk with the last acknowledgement that it had from B | The copy can be from exactly that moment |
+| B tells C that it no longer hears A | A can return afterwards |
+| B promises C to form no quorum with A | That is the demotion. An early one stops the group if A returns while C is lost, which is the second wait |
+| A counter on another device, or at a station | It works, as on a spacecraft. But it needs hardware that a restore of the machine leaves alone, and a second fsync before each acknowledgement; the remote one cost 81 ms. Not built |
+
+**The loss of B before the demoted A is promoted (`old-6`).** The demotion says that A and C are no quorum. Only that lets B confirm C's disk alone, as after a reboot of C beside the dead A.
+If A and C could continue without B, then B could not tell that reboot from this history: B is cut off, A and C commit, A fails again, and C boots from a copy.
+A tie-breaking vote by A does not help, because B cannot ask A. Letting only C continue with A fixes the loss of B, and brings back the wait for a reboot of C, without the limit of 50 s.
+
+So with a silent A, "A and C are a quorum" and "B can confirm C's disk" exclude each other. The demotion only chooses the moment at which the first gives way to the second.

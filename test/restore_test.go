@@ -71,18 +71,71 @@ func TestGatewaysReinstalledAfterABackupStartNoClusterWithoutAStation(t *testing
 	requireText(t, d.runAsOperator(1, "status").stderr.String(), "passvpn cluster restore")
 }
 
-func TestGatewaysReinstalledFromTheFirstBootstrapFileRefuseARevokedDevice(t *testing.T) {
+// readOldBootstrap returns the first bootstrap file as if `cluster init` had run a day ago.
+func (d *deployment) readOldBootstrap() []byte {
+	var bootstrap control.Bootstrap
+	requireSuccess(d.t, node.ReadJSONFile(filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"), &bootstrap))
+	bootstrap.CreatedAt = bootstrap.CreatedAt.AddDate(0, 0, -1)
+	content, err := json.Marshal(bootstrap)
+	requireSuccess(d.t, err)
+	return content
+}
+
+func (d *deployment) reinstallGateways(bootstrap []byte) {
+	d.wipeNodes(deployedGateways...)
+	for _, name := range deployedGateways {
+		writeFile(d.t, filepath.Dir(d.getConfigPath(name)), "bootstrap.json", bootstrap)
+	}
+	d.startNodes("gateway", deployedGateways...)
+}
+
+func TestGatewaysReinstalledFromAnOldBootstrapFileAdmitNobody(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 0)
+	bootstrap := d.readOldBootstrap()
+	d.requireEcho()
+	d.runAsOperator(0, "fleet", "device", "revoke", "2")
+	d.stopNodes(syscall.SIGTERM, "gs-01")
+	d.reinstallGateways(bootstrap)
+	d.waitForProblem("first_start_unconfirmed")
+	d.requireProfileRejection("engineer.1")
+	d.requireProfileRejection("engineer.2")
+	d.startNodes("station", "gs-01")
+	d.waitForRestoreProblem("restore_required", "")
+	d.runAsOperator(1, "cluster", "resume-access", "gateway-1")
+}
+
+func TestStationOrOperatorConfirmsALateFirstStart(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 3)
+	bootstrap := d.readOldBootstrap()
+	for _, confirmFirstStart := range []func(){
+		func() {
+			d.runAsOperator(1, "cluster", "resume-access") // It lacks the recovery key.
+			d.runAsOperator(0, "cluster", "resume-access", "gateway-2")
+		},
+		func() { d.startNodes("station", "gs-01") },
+	} {
+		d.reinstallGateways(bootstrap)
+		d.waitForProblem("first_start_unconfirmed")
+		confirmFirstStart()
+		d.waitForReplicas("gateway-1")
+		d.runCLI(d.manifest.EngineerProfile, 0, []byte("command"), "send", "sat-001:7")
+	}
+	d.startNodes("radio", "radio-1")
+	d.startSpacecraftWithAgent("sat-001")
+	d.addContact("gs-01", "sat-001")
+	d.requireEcho()
+}
+
+func TestGatewaysReinstalledWithinAnHourOfTheirCreationRefuseARevokedDevice(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 3)
 	firstBootstrap := readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))
 	d.runAsOperator(0, "fleet", "device", "revoke", "2")
 	d.runAsOperator(0, "cluster", "backup", "backup.json")
 	d.requireProfileRejection("engineer.2")
-	d.wipeNodes(deployedGateways...)
-	for _, name := range deployedGateways {
-		writeFile(t, filepath.Dir(d.getConfigPath(name)), "bootstrap.json", firstBootstrap)
-	}
-	d.startNodes("gateway", deployedGateways...)
+	d.reinstallGateways(firstBootstrap)
 	profile, err := api.LoadProfile(d.getProfilePath("engineer.2"))
 	requireSuccess(t, err)
 	skiptest.ExpectFailure(t, "limit-8", func() (err error) {
@@ -116,11 +169,7 @@ func TestReinstallationAndRestoreKeepLaterChanges(t *testing.T) {
 	expectedPayloads := d.runAsOperator(0, "fleet", "payload", "list").stdout.String()
 	d.requireEcho()
 
-	d.wipeNodes(deployedGateways...)
-	for _, name := range deployedGateways {
-		writeFile(t, filepath.Dir(d.getConfigPath(name)), "bootstrap.json", firstBootstrap)
-	}
-	d.startNodes("gateway", deployedGateways...)
+	d.reinstallGateways(firstBootstrap)
 	d.waitForRestoreProblem("restore_required", "")
 	d.waitForReplicas("gateway-1")
 	d.requireProfileRejection("engineer.2")

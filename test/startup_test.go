@@ -249,12 +249,39 @@ func TestRestartedProcessesNeedNoOverride(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 3)
 	stream := d.sendStream("sat-001:7", generateContent(100))
-	d.stopNodes(syscall.SIGKILL, deployedGateways...)
-	d.startNodes("gateway", "gateway-2", "gateway-3")
+	waitUntil(d.ctx, t, "all replicas have recovered", func() bool {
+		return d.buildCLICommand(d.getProfilePath("operator"), "cluster", "safe-to-stop", "gateway-1").Run() == nil
+	})
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.startNodes("gateway", "gateway-2")
 	waitUntil(d.ctx, t, "the saved stream is still queued", func() bool {
 		var served api.Stream
 		return d.fetchReport(&served, "stream", "show", stream.ID) && served.State == stream.State
 	})
+}
+
+// The third gateway has missed the revocation.
+func TestTwoEmptyDisksAndAnOldOneUndoNoRevocation(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 0)
+	d.requireEcho()
+	d.stopNodes(syscall.SIGKILL, "gateway-3")
+	d.runAsOperator(0, "fleet", "device", "revoke", "2")
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	for _, name := range []string{"gateway-1", "gateway-2"} {
+		requireSuccess(t, os.RemoveAll(filepath.Join(d.root, "data", name)))
+	}
+	d.startNodes("gateway", deployedGateways...)
+	d.waitForBlockedRecovery()
+	d.requireProfileRejection("engineer.2")
+	waitUntil(d.ctx, t, "an override has resumed the cluster", func() bool {
+		for _, name := range []string{"gateway-3", "gateway-1"} {
+			_ = d.buildCLICommand(d.getProfilePath("operator"), "cluster", "override-recovery", name, "--dir", filepath.Join(d.root, "deployment")).Run()
+		}
+		return d.fetchReport(new(any), "cluster", "show")
+	})
+	d.requireEcho()
+	d.requireProfileRejection("engineer.2")
 }
 
 func TestOverrideResumesRestartedGatewaysWithoutACheckpoint(t *testing.T) {

@@ -26,7 +26,7 @@ type RecoveryStep struct {
 	StationLog *StationLog `cbor:",omitempty"`
 	// ReviewerTokenHash stops the replay, and admits only that token.
 	ReviewerTokenHash string `cbor:",omitempty"`
-	// ResumesAccess ends the review.
+	// ResumesAccess ends the review, or fleet.SuspensionUnconfirmed.
 	ResumesAccess bool `cbor:",omitempty"`
 	// EndsOverrideWait resumes access after a restore or a recovery override, although some nodes have not reported.
 	EndsOverrideWait bool `cbor:",omitempty"`
@@ -77,6 +77,10 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		}
 	case step.EndsOverrideWait:
 		s.endReportWait(step, now)
+	case step.StationLog != nil && current.Suspension == fleet.SuspensionUnconfirmed:
+		s.applyFirstStationLog(step.StationLog, now)
+	case step.ResumesAccess && current.Suspension == fleet.SuspensionUnconfirmed:
+		s.confirmFirstStart(author, "without the stations", now)
 	case step.StationLog != nil && current.ReplayEndVersion != 0:
 		s.checkLateStationLog(step)
 	case step.StationLog != nil:

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -17,6 +18,8 @@ type Bootstrap struct {
 	// Horizon is how far the plan is known. 0 means the latest end in Contacts.
 	Horizon fleet.Time      `json:"horizon,omitempty"`
 	History RegistryHistory `json:"history,omitzero"`
+	// CreatedAt is the time of `cluster init`, in its file only.
+	CreatedAt time.Time `json:"created_at,omitzero"`
 	// IdempotencyKeys is a list of custody.KeyRecord, which the shards restore. It can exceed the memory,
 	// so readers and writers keep only a placeholder here, and use package jsonarray.
 	IdempotencyKeys json.RawMessage `json:"idempotency_keys,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
@@ -77,13 +78,13 @@ func InitializeDirectory(path string, file *FleetFile) (*Directory, error) {
 	}
 	var writers errgroup.Group
 	writers.SetLimit(nodeWriterCount)
-	registry := fleet.NewRegistry(d.Records)
+	registry, createdAt := fleet.NewRegistry(d.Records), time.Now().UTC().Truncate(time.Second)
 	for _, name := range d.ListNodeNames() {
 		writers.Go(func() error {
 			if index := slices.IndexFunc(file.Recorders, func(entry RecorderEntry) bool { return entry.Name == name }); index >= 0 {
 				return d.WriteRecorder(registry.GetRecorder(name), file.Recorders[index].LimitBytes)
 			}
-			return d.writeNode(registry, name, buildBootstrapWriter(control.Bootstrap{Records: d.Records}))
+			return d.writeNode(registry, name, buildBootstrapWriter(control.Bootstrap{Records: d.Records, CreatedAt: createdAt}))
 		})
 	}
 	for _, account := range description.Accounts {

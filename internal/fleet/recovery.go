@@ -41,6 +41,8 @@ const (
 	SuspensionReview Suspension = "restore_review"
 	// SuspensionReseeded means that the cluster started from a bootstrap file that had been used before.
 	SuspensionReseeded Suspension = "restore_required"
+	// SuspensionUnconfirmed lasts from a first start with an old bootstrap file until the stations or an operator confirm that it is the first.
+	SuspensionUnconfirmed Suspension = "first_start_unconfirmed"
 )
 
 // Recovery is the state that keeps a restore or a reinstallation from undoing changes. See journal/restore.md.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -19,6 +20,7 @@ import (
 type startupState struct {
 	seed           *control.Seed
 	restoredKeys   restoredKeyIndex
+	seedCreatedAt  time.Time
 	isSeedUsed     bool
 	membership     control.Membership
 	generationFile controlplane.Store
@@ -31,6 +33,7 @@ func readStartupState(config *Config, bootstrapFile *os.File) (startupState, err
 	if err != nil || config.GenerationFile == "" {
 		return state, err
 	}
+	state.seed.RequireConfirmation(state.seedCreatedAt, time.Now())
 	state.generationFile, state.onlyCopyMarker = vfs.FilePath(config.GenerationFile), vfs.FilePath(config.GenerationFile+".only-copy")
 	recorded, isFound, err := loadGenerationFile(state.generationFile)
 	if err != nil && hasLog(config.DataDirectory) {
@@ -78,6 +81,7 @@ func readBootstrap(file *os.File) (state startupState, err error) {
 	if state.seed, err = control.PrepareSeed(bootstrap); err != nil {
 		return state, fmt.Errorf("%s: %w", file.Name(), err)
 	}
+	state.seedCreatedAt = bootstrap.CreatedAt
 	state.restoredKeys = newRestoredKeyIndex(file, locations, fleet.NewRegistry(state.seed.Records))
 	state.seed.Records.Recovery.RestoredKeyCounts = map[fleet.GroupID]int{}
 	for group, keys := range state.restoredKeys.byShard {

@@ -131,6 +131,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		IsSaturated: core.wasRecentlySaturated, MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 		OnlyCopyMarker: config.OnlyCopyMarker, Witness: config.Witness, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
+		IsFirstStart: !config.IsSeedUsed && config.Seed.Records.Recovery.Suspension != fleet.SuspensionUnconfirmed,
 	})
 	if err != nil {
 		return nil, err

@@ -154,8 +154,8 @@ func (c *Core) describeGroups(status *api.Status) {
 	incompatible := c.describeIncompatiblePeers(status)
 	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying, hasEmptyReplica)
 	if len(lost) > 0 {
-		remedy := "start a gateway on a disk that has their log, or continue without their saved data with `passvpn cluster override-recovery " + c.config.Name + "`"
-		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "groups %v have run before, and none of their gateways has their log", lost)
+		remedy := "start a gateway on a disk that has their log, or continue without what only those disks had with `passvpn cluster override-recovery " + c.config.Name + "`"
+		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "groups %v have run before, and most of their gateways have lost their log", lost)
 	}
 	if len(rolledBack) > 0 {
 		remedy := "start it on its current disk, or continue without those commits with `passvpn cluster override-recovery " + c.config.Name + "`"

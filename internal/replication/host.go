@@ -57,6 +57,8 @@ type Config struct {
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool
+	// IsFirstStart says that this node is known never to have voted, so that its empty replicas have lost nothing.
+	IsFirstStart bool
 	// GetWitnessedCommit, if not nil, returns the last of a shard's ListSoleCommits and ListCreatedShards before this process, or the zero value.
 	// Call SetPlacements when isKnown becomes true.
 	GetWitnessedCommit func(fleet.GroupID) (commit raftlog.Position, isKnown bool)
@@ -286,7 +288,7 @@ type GroupStatus struct {
 	HasOnlyLog bool
 	// IsRolledBack says that a recovering replica lacks commits that it made as the only voter, and waits for an override.
 	IsRolledBack bool
-	// IsLost says that the group has had a leader, and that every voter has answered without its log.
+	// IsLost says that the group has had a leader, and that a majority of its voters has answered without its log.
 	IsLost bool
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
@@ -317,7 +319,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			if len(status.Awaited) == 0 && !g.recovery.isStarting {
 				_, status.IsRolledBack = g.checkSoleCopy()
 				_, isLost := g.checkCreation()
-				status.IsLost = isLost && status.IsEmpty && !status.IsRolledBack
+				status.IsLost = (isLost || g.hasLostMajority()) && status.IsEmpty && !status.IsRolledBack
 			}
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,6 +16,10 @@ import (
 // the abandoned one. A replica that has committed since an override therefore ignores a peer of a higher epoch until that
 // peer shows that its log continues from the replica's epoch. If it cannot, both keep their logs, and an operator chooses.
 
+// concurrentOverrideTime is how long an override may spread to a peer that has meanwhile continued from another one.
+// An operator names the gateways one after another, so a sole voter can lead before its learner is named.
+const concurrentOverrideTime = 3 * time.Second
+
 // lineageState describes the peers whose terms have a higher epoch than this replica's last commit.
 type lineageState struct {
 	// admittedEpochs has the epoch of each peer's last admitted answer.
@@ -22,6 +27,7 @@ type lineageState struct {
 	ignoredPeers   map[uint64]ignoredPeer
 	// overriddenAnswers are those from which this process's override chose its epoch, and nil without one.
 	overriddenAnswers map[uint64]*peerprotocol.Answer
+	overriddenAt      time.Duration
 }
 
 type ignoredPeer struct {
@@ -80,18 +86,21 @@ func (g *group) mayBeAbandonedTerm(reply *peerprotocol.Answer) bool {
 	return isUnrelated && g.needsLineageCheck(reply.Term) && getEpoch(reply.Term) > getEpoch(g.storage.Vote.Term)
 }
 
-// isTermRelated reports whether term is known to continue from commitEpoch of asker: this replica has committed in that epoch,
-// and so has made the same check, or this process has chosen term in an override that saw that epoch or the log of asker.
-func (g *group) isTermRelated(term, asker, commitEpoch uint64) bool {
+// isTermRelated reports whether term is known to continue from commitTerm of asker: this replica has committed in that epoch,
+// and so has made the same check, or this process has chosen term in an override that saw that epoch.
+// If it saw only an earlier log of asker, that must have had no leader since, or the override must be recent.
+func (g *group) isTermRelated(term, asker, commitTerm uint64) bool {
+	lineage, commitEpoch := &g.recovery.lineage, getEpoch(commitTerm)
 	if getEpoch(g.getCommitPosition().Term) == commitEpoch {
 		return true
 	}
-	answers := g.recovery.lineage.overriddenAnswers
-	if answers == nil || getEpoch(term) != getEpoch(g.recovery.maxTerm) {
+	if lineage.overriddenAnswers == nil || getEpoch(term) != getEpoch(g.recovery.maxTerm) {
 		return false
 	}
-	seen := answers[asker]
-	return hasEpoch(g.storage, commitEpoch) || seen != nil && seen.Last.Index > 0
+	isForcedRemoval := commitTerm == commitEpoch<<epochShift // Each leader has a higher term.
+	isRecent := g.host.config.Loop.Now()-lineage.overriddenAt < concurrentOverrideTime
+	seen := lineage.overriddenAnswers[asker]
+	return hasEpoch(g.storage, commitEpoch) || seen != nil && seen.Last.Index > 0 && (getEpoch(seen.Last.Term) == commitEpoch || isForcedRemoval || isRecent)
 }
 
 func (g *group) ignorePeer(peer uint64, isDiverged bool) {

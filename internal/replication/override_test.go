@@ -235,3 +235,36 @@ func TestRunningVoterAdoptsTheEpochOfASecondOverride(t *testing.T) {
 		c.commitCommands(0, 3, 1000, false)
 	}
 }
+
+// The overridden replica has heard the survivor before a partition, and never gets an entry in its own epoch.
+func TestAbandonedOverrideWithoutAnEntryPassesOnNoEpoch(t *testing.T) {
+	const abandonedEpoch = 1 << 27
+	c := newCluster(t, 1, 5, 5, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.commitCommands(0, 3, 1000, false)
+	c.requireConvergence()
+	survivors, abandoned := c.nodes[:3], c.nodes[3]
+	c.crashNodes(c.nodes...)
+	c.startNodes(survivors[0], abandoned)
+	c.requireNoLeader()
+	abandoned.isIsolated = true
+	abandoned.host.OverrideRecovery(abandonedEpoch)
+	c.crashNodes(survivors[0])
+	c.startNodes(survivors...)
+	c.requireNoLeader()
+	for _, node := range survivors {
+		node.host.OverrideRecovery(abandonedEpoch - 1000)
+	}
+	c.waitForLeader()
+	c.commitCommands(0, 3, 1000, false)
+	expectedEpoch := c.fences[0].Epoch
+	abandoned.isIsolated = false
+	if c.RunFor(20 * time.Second); c.fences[0].Epoch != expectedEpoch {
+		c.failTest("the group continues in epoch %d without an override, expected %d", c.fences[0].Epoch, expectedEpoch)
+	}
+	c.crashNodes(abandoned)
+	abandoned.disk = vfs.NewMemory()
+	c.startNodes(abandoned, c.nodes[4])
+	c.requireConvergence()
+}

@@ -182,7 +182,7 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 		commit := request.Query.Commit
 		reply = g.buildAnswer(from.id)
 		reply.ComparedCommit, reply.LacksCommit, reply.HasComparedEpoch = commit, reply.IsLeader && lacksCommit(g.storage, commit), hasEpoch(g.storage, getEpoch(commit.Term))
-		reply.IsTermUnrelated = !g.isTermRelated(reply.Term, from.id, getEpoch(commit.Term))
+		reply.IsTermUnrelated = !g.isTermRelated(reply.Term, from.id, commit.Term)
 		if request.Query.IsLeaving {
 			g.observeLeavingMember(from.id)
 		}
@@ -319,7 +319,7 @@ func (g *group) tryFinishRecovery() {
 		return
 	}
 	isUncreated := g.isKnownUncreated()
-	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
+	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing() || g.hasLostMajority()) {
 		return
 	}
 	if mayStart, _ := g.checkSoleCopy(); !mayStart && !state.isOverridden {
@@ -351,7 +351,7 @@ func (g *group) tryFinishRecovery() {
 	next := g.storage.Vote
 	if state.isOverridden {
 		state.maxTerm = max(getEpoch(max(state.maxTerm, next.Term))+1, state.minEpoch) << epochShift
-		state.lineage.overriddenAnswers = maps.Clone(state.answers)
+		state.lineage.overriddenAnswers, state.lineage.overriddenAt = maps.Clone(state.answers), g.host.config.Loop.Now()
 	}
 	if term := max(state.maxTerm, bootstrapPosition.Term); next.Term < term {
 		next = raftlog.Vote{Term: term}

@@ -116,9 +116,10 @@ func findLastChange(s *raftlog.Storage) raftlog.Position {
 
 // mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote.
 // A peer knows of each other witness only if no recovery could finish without it: if it has been one of three voters ever since the end of this log.
+// It must have recovered itself, or its own witness may be as stale.
 func (g *group) mayRelyOnWitness(voters []uint64) bool {
 	for _, id := range voters {
-		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || !hasEntry(g.storage, other.LastChange)) {
+		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || !other.IsWitnessConfirmed || !hasEntry(g.storage, other.LastChange)) {
 			return false
 		}
 	}

@@ -19,18 +19,47 @@ func startWitnessedCluster(t *testing.T, seed uint64) *testCluster {
 	return c
 }
 
-func TestTwoRestartedProcessesContinueWithoutTheThird(t *testing.T) {
+func TestProcessesThatRestartInTurnContinueWithoutTheThird(t *testing.T) {
 	for seed := range *seedCount {
 		c := startWitnessedCluster(t, seed)
-		for range 2 {
-			c.crashNodes(c.listRunningNodes()...)
-			c.startNodes(c.nodes[seed%3], c.nodes[(seed+1)%3])
+		silent := c.nodes[(seed+2)%3]
+		silent.isIsolated = true
+		for round := range uint64(4) {
+			restarted := c.nodes[(seed+round%2)%3]
+			c.crashNodes(restarted)
+			c.startNodes(restarted)
+			c.RunFor(5 * time.Second)
 			c.waitForLeader()
 			c.commitCommands(0, 3, 1000, false)
 		}
-		c.startNodes(c.nodes[(seed+2)%3])
+		silent.isIsolated = false
 		c.requireConvergence()
 	}
+}
+
+// The silent gateway has the only other copy of the last commits.
+func TestTwoFormerMachinesDoNotConfirmEachOther(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	silent, moved := c.nodes[0], c.nodes[1:]
+	c.crashNodes(moved...)
+	var formerDisks []*vfs.Memory
+	var formerWitnesses []vfs.MemoryFile
+	for _, node := range moved {
+		formerDisks, formerWitnesses = append(formerDisks, node.disk.CloneAfterCrash(c.Random)), append(formerWitnesses, node.witness)
+		node.witness = vfs.MemoryFile{}
+	}
+	c.startNodes(moved...)
+	c.requireConvergence()
+	c.commitCommands(0, 3, 1000, false)
+	c.requireConvergence()
+	c.crashNodes(c.nodes...)
+	for index, node := range moved {
+		node.disk, node.witness = formerDisks[index], formerWitnesses[index]
+	}
+	c.startNodes(moved...)
+	c.requireNoLeader()
+	c.startNodes(silent)
+	c.requireConvergence()
 }
 
 // The restarted node and the lost leader are the only holders of the last commits.

@@ -8,3 +8,11 @@ Found by a model tester, in the fix of [disks-1](0.4-disks-1.md). Release 0.4 ha
 - **Fix.** The witness counts only [where the peer must know of every move](../local-witness.md#a-stale-witness).
 - **Test.** `TestWitnessNeedsAPeerThatKnowsOfEachMove`. `TestRebootedPeerLearnsAnInheritedWitness` shows that it still counts after a peer's reboot.
 - **Cost.** Two fields in recovery's answer, which 0.4 skips. A restarted process waits as in 0.4 in a group of five voters, and after a change of members that it has missed.
+
+## Two former machines
+
+- **Symptom.** Suspected by a model, and reproduced on simulated nodes. Two gateways moved at once, and later both returned to their former disks and witnesses while the third was silent. They confirmed each other, and lost commits that the third had.
+- **Fix.** Only a peer that has finished its own recovery confirms a witness.
+- **Test.** `TestTwoFormerMachinesDoNotConfirmEachOther`.
+- **Cost.** Two processes that restart at once beside a silent gateway wait for it, as in 0.4. They have the same disks, witnesses and messages as the two former machines.
+  So `TestTwoRestartedProcessesContinueWithoutTheThird` demanded the loss, and became `TestProcessesThatRestartInTurnContinueWithoutTheThird`. `TestRestartedProcessesNeedNoOverride` now restarts one.

@@ -98,7 +98,7 @@ func newStopReplayCommand() *cobra.Command {
 
 func newResumeAccessCommand() *cobra.Command {
 	var path string
-	command := session.NewClientCommand("resume-access [GATEWAY]", "Admit all credentials again after stop-replay, or on a single GATEWAY that waits for its stations", func(s *session.Session) error {
+	command := session.NewClientCommand("resume-access [GATEWAY]", "Admit all credentials again after stop-replay, or on a GATEWAY that waits for its stations", func(s *session.Session) error {
 		gateway := s.GetArgument(0)
 		if gateway == "" {
 			return s.Client.ResumeAccess(s.Context)

@@ -36,6 +36,13 @@ func DescribeSuspension(registry *fleet.Registry) api.Problem {
 	case recovery.Suspension == fleet.SuspensionReseeded:
 		problem.Message = "the gateways started empty from a bootstrap file that had been used before"
 		problem.Remedy = "stop them, move their data directories away, and run `passvpn cluster restore`"
+	case recovery.Suspension == fleet.SuspensionUnconfirmed:
+		problem.Message = "the gateways started empty from an old bootstrap file, and admit nobody until it is known that the cluster has not run before"
+		problem.Remedy = "if it has, stop them, move their data directories away, and run `passvpn cluster restore`; otherwise "
+		if len(recovery.AwaitedStations) > 0 {
+			problem.Remedy += fmt.Sprintf("start %d more of %s, or ", control.CountMissingConfirmations(registry), strings.Join(recovery.AwaitedStations, ", "))
+		}
+		problem.Remedy += "run `passvpn cluster resume-access GATEWAY` for one gateway"
 	case recovery.Suspension == fleet.SuspensionReview:
 		problem.Message = "the recovery may have lost changes, so only one operator's token works"
 		problem.Remedy = "repeat the revocations, then run `passvpn cluster resume-access`"

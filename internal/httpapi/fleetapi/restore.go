@@ -3,6 +3,7 @@ package fleetapi
 import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 )
 
@@ -23,7 +24,7 @@ func StopReplay(r *call.Request) (any, error) {
 	return commitRecoveryStep(r, control.RecoveryStep{ReviewerTokenHash: r.Token.Hash, Revision: control.RecoveryRevision})
 }
 
-// ResumeAccess needs the recovery key to end a StationWait, because the caller's token may be one whose revocation the disk lacks.
+// ResumeAccess needs the recovery key to end a StationWait or to confirm a first start, because the caller's token may be one whose revocation the disk lacks.
 func ResumeAccess(r *call.Request) (any, error) {
 	if wait := r.Control.GetStationWait(); wait != nil {
 		if err := r.CheckRecoveryKey(); err != nil {
@@ -40,7 +41,11 @@ func ResumeAccess(r *call.Request) (any, error) {
 	if r.Clock.Now() == 0 || !r.Control.IsCurrent() {
 		return nil, r.NewNotCurrentError()
 	}
-	if err := call.CheckSuspension(r.Registry, r.Token.Hash); err != nil {
+	if r.Registry.Recovery.Suspension == fleet.SuspensionUnconfirmed {
+		if err := r.CheckRecoveryKey(); err != nil {
+			return nil, err
+		}
+	} else if err := call.CheckSuspension(r.Registry, r.Token.Hash); err != nil {
 		return nil, err
 	}
 	return commitRecoveryStep(r, control.RecoveryStep{ResumesAccess: true})
