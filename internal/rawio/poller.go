@@ -10,7 +10,7 @@ import (
 const (
 	// Never is the deadline of a Task that has none.
 	Never = time.Duration(math.MaxInt64)
-	// maxInlineDuration bounds the callbacks that one wakeup runs on the poller's goroutine. Further ones get their own.
+	// maxInlineDuration bounds the callbacks that one wakeup runs on the poller's goroutine. Further ones run on others.
 	maxInlineDuration = time.Millisecond
 )
 
@@ -75,18 +75,49 @@ func (p *Poller) Run() {
 	for readyIDs, err := p.events.waitForEvents(); err == nil; readyIDs, err = p.events.waitForEvents() {
 		start := ReadTime()
 		due = p.appendDueTasks(due[:0], readyIDs, start)
-		for _, task := range due {
-			if ReadTime()-start+task.lastDuration > maxInlineDuration {
-				workers.Go(task.runWhileDue)
-			} else {
-				task.runCallback(false)
-			}
-		}
-		for _, task := range due {
-			task.Flush()
-		}
+		runDueTasks(due, start, &workers)
 		clear(due)
 		p.resetTimer()
+	}
+}
+
+// runDueTasks runs tasks for up to maxInlineDuration from start, and leaves the others to workers, in batches of about that duration.
+func runDueTasks(tasks []*Task, start time.Duration, workers *sync.WaitGroup) {
+	var batch []*Task
+	var batchDuration time.Duration
+	startBatch := func() {
+		started := batch
+		batch, batchDuration = nil, 0
+		workers.Go(func() {
+			for _, task := range started {
+				task.runCallback(false)
+			}
+			flushTasks(started)
+		})
+	}
+	finished := tasks[:0]
+	for _, task := range tasks {
+		switch duration := task.lastDuration; {
+		case duration > maxInlineDuration:
+			workers.Go(task.runWhileDue)
+		case ReadTime()-start+duration <= maxInlineDuration:
+			task.runCallback(false)
+			finished = append(finished, task)
+		default:
+			if batch, batchDuration = append(batch, task), batchDuration+duration; batchDuration >= maxInlineDuration {
+				startBatch()
+			}
+		}
+	}
+	if len(batch) > 0 {
+		startBatch()
+	}
+	flushTasks(finished)
+}
+
+func flushTasks(tasks []*Task) {
+	for _, task := range tasks {
+		task.Flush()
 	}
 }
 

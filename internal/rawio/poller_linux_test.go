@@ -3,14 +3,16 @@ package rawio
 import (
 	"bytes"
 	"net"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/net/ipv4"
 )
 
-func startPoller(t *testing.T) *Poller {
+func startPoller(t testing.TB) *Poller {
 	poller, err := NewPoller()
 	if err != nil {
 		t.Fatal(err)
@@ -181,4 +183,31 @@ func TestMessageHasItsArrivalTimeUnlessTheWallClockStepped(t *testing.T) {
 	if hasArrivalTime(time.Second) {
 		t.Error("a timestamp from before a clock step was used")
 	}
+}
+
+// BenchmarkWakeupOfManyTasks reports the CPU time that the poller adds to a task, at the load of a gateway with 100 busy stations.
+func BenchmarkWakeupOfManyTasks(b *testing.B) {
+	const taskCount, taskDuration = 100, 40 * time.Microsecond
+	poller, tasks := startPoller(b), make([]*Task, taskCount)
+	var pending sync.WaitGroup
+	for index := range tasks {
+		tasks[index] = poller.AddTask(func() {
+			for end := ReadTime() + taskDuration; ReadTime() < end; {
+			}
+			pending.Done()
+		})
+	}
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	for b.Loop() {
+		pending.Add(taskCount)
+		deadline := ReadTime() + time.Millisecond
+		for _, task := range tasks {
+			task.SetDeadline(deadline)
+		}
+		pending.Wait()
+	}
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	cpuTime := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+	b.ReportMetric(float64(cpuTime)/float64(b.N*taskCount)-float64(taskDuration), "cpu-ns/task")
 }
