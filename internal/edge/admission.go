@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
-// This file asks the overload.Limiter before a SYN, a write, a datagram or a rebuild reaches custody, and answers what that refuses.
+// This file asks the overload.Limiter before a SYN, a write or a datagram reaches custody, and answers what that refuses.
 // The ACKs of downloads, and everything else that needs no commit, never wait. The limiter notifies on any goroutine.
 
 // submitRequest calls decide once, on the loop, now or later. finish follows the commit of admitted work, and may be called repeatedly.
@@ -52,20 +52,6 @@ func (e *Edge) refuseSYNs() {
 		for _, request := range requests {
 			request.RefuseOnce()
 		}
-	})
-}
-
-func (p *peer) admitRebuild(s *stream, onCommit func()) {
-	p.submitRequest(overload.KindRebuild, overload.RebuildCost, func(_ bool, finish func()) {
-		if s.isEnded {
-			finish()
-			return
-		}
-		s.attachStream(func() {
-			if finish(); onCommit != nil {
-				onCommit()
-			}
-		})
 	})
 }
 

@@ -60,8 +60,8 @@ type Edge struct {
 	readClusterTime func() fleet.Time
 	receipts        *receipt.Table
 
-	interfaces                []*netInterface
-	lookupSlots, rebuildSlots lifetime.SlotPool
+	interfaces                             []*netInterface
+	lookupSlots, rebuildSlots, promptSlots lifetime.SlotPool
 	// queuedStreams wait for their steps, from nextStreamIndex on. runSteps is posted while there are any.
 	queuedStreams   []*stream
 	nextStreamIndex int
@@ -136,6 +136,7 @@ func newEdge(config Config, side side) (*Edge, error) {
 	e := &Edge{
 		Scope: lifetime.Scope{Loop: config.Loop}, service: config.Service, random: config.Random, readWallClock: config.ReadWallClock, timing: config.Timing, side: side,
 		lookupSlots: lifetime.SlotPool{FreeCount: maxLookupCount}, rebuildSlots: lifetime.SlotPool{FreeCount: maxPacedRebuilds},
+		promptSlots: lifetime.SlotPool{FreeCount: maxPromptRebuilds},
 	}
 	e.runSteps = func() {
 		if e.runQueuedSteps(loop.SliceLength) {

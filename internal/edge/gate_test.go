@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/lifetime"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
@@ -35,4 +37,20 @@ func TestWithheldPacketIsSentOnceItsDevicesShardHasAnswered(t *testing.T) {
 	f.gateway.sendPacket(packet)
 	f.gateway.resumeMonitor()
 	f.waitUntil("the packet arrives", isReceived.Load)
+}
+
+func TestOnlyAPauseOfTheMainLoopSuspendsTransmission(t *testing.T) {
+	scheduler := loop.NewScheduler(1)
+	g := &Gateway{Edge: &Edge{Scope: lifetime.Scope{Loop: scheduler.NewLoop()}, timing: timing}, config: GatewayConfig{MainLoop: scheduler.NewLoop()}}
+	var pause time.Duration
+	g.gate.Start(func() time.Duration { return g.Loop.Now() + pause }, timing)
+	g.startMonitor()
+	g.monitor.ticker.Stop() // The edge's loop is busy.
+	if scheduler.RunFor(time.Minute); !g.gate.IsOpen() {
+		t.Error("a busy edge has suspended transmission, although no gateway can have taken its devices")
+	}
+	pause = timing.StallTimeout
+	if scheduler.RunFor(time.Second); g.gate.IsOpen() {
+		t.Errorf("transmission continues after a pause of %v in the main loop", pause)
+	}
 }

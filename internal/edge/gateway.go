@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/transmitgate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/idmap"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -29,6 +31,10 @@ type GatewayConfig struct {
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
 	Tunnel   Tunnel
+	// MainLoop tells the other gateways that this one is live, and is nil if that is Loop. Only its pauses can cause a takeover, so a busy edge suspends nothing.
+	MainLoop loop.Loop
+	// Logger may be nil.
+	Logger *slog.Logger
 	// Limiter, if set, admits the devices' traffic.
 	Limiter *overload.Limiter
 	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none, and must not block.
@@ -52,7 +58,7 @@ type Tunnel interface {
 	ConnectFromFloatingAddress(address netip.Addr, endpoint netip.AddrPort)
 
 	TakeNewSessions() []tunnel.SharedSession
-	ListSessions() []tunnel.SharedSession
+	ListSessions(isSelected func(gateway string) bool) []tunnel.SharedSession
 	ImportSession(shared tunnel.SharedSession)
 	VerifyMessage(message []byte) (sender fleet.DeviceID, gateway string, isFresh bool)
 }

@@ -36,7 +36,14 @@ func (g *Gateway) startMonitor() {
 	m.known, m.suspicions = map[string]bool{}, handover.NewSuspicionTable(handover.SuspicionConfig{
 		MinTakeoverDelay: g.timing.MinTakeoverDelay, MaxTakeoverDelay: g.timing.MaxTakeoverDelay, FlapMemory: g.timing.FlapMemory,
 	})
+	main := g.config.MainLoop
+	if main != nil {
+		main.Post(func() { loop.StartTicker(main, 2*g.timing.MonitorInterval, g.gate.RecordTick) })
+	}
 	m.ticker = g.StartTicker(g.timing.MonitorInterval, func() {
+		if main == nil {
+			g.gate.RecordTick()
+		}
 		g.monitorOwnership()
 		if g.releaseWithheldOutput(); g.isFirstWorker() {
 			g.shareSessions()
@@ -52,9 +59,14 @@ func (m *ownershipMonitor) stopRuns() {
 
 func (g *Gateway) monitorOwnership() {
 	m, now := &g.monitor, g.getTime()
-	if g.gate.RecordTick() {
+	if g.gate.IsStalled() {
+		return
+	}
+	if pause := g.gate.TakePause(); pause > 0 {
+		g.logChange("verifying the ownership of devices after a pause", "pause", pause)
 		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)
 	}
+	previousRegistry := m.registry
 	if current := g.config.Registry(); current == nil {
 		return
 	} else if current != m.registry {
@@ -70,7 +82,13 @@ func (g *Gateway) monitorOwnership() {
 	previousLive, previousPresumed := m.live, m.presumed
 	m.live = g.service.ListLiveGateways()
 	m.presumed = m.suspicions.ListPresumedLive(now, m.live)
-	hasQuorum := m.registry.CountShards() > 0 && m.registry.HasQuorum(m.live)
+	hasQuorum, hasLiveChanged := m.hadQuorum, !slices.Equal(m.live, previousLive)
+	if hasLiveChanged || m.registry != previousRegistry {
+		hasQuorum = m.registry.CountShards() > 0 && m.registry.HasQuorum(m.live)
+	}
+	if hasLiveChanged {
+		g.logChange("the live gateways changed", "gateways", m.live)
+	}
 	if !m.hadQuorum {
 		m.nextReconcile, m.settledAt = time.Time{}, now.Add(g.timing.SettleDuration)
 	}
@@ -78,7 +96,7 @@ func (g *Gateway) monitorOwnership() {
 	case !hasQuorum && m.hadQuorum:
 		m.stopRuns()
 		g.gate.SuspendTransmission()
-	case !hasQuorum, slices.Equal(m.live, previousLive) && slices.Equal(m.presumed, previousPresumed) && now.Before(m.nextReconcile):
+	case !hasQuorum, !hasLiveChanged && slices.Equal(m.presumed, previousPresumed) && now.Before(m.nextReconcile):
 	case now.Before(m.settledAt):
 		m.takeover.EndLifetime()
 		m.nextReconcile = m.settledAt
@@ -89,6 +107,13 @@ func (g *Gateway) monitorOwnership() {
 		g.startTakeover()
 	}
 	m.hadQuorum = hasQuorum
+}
+
+// logChange logs what all workers observe.
+func (g *Gateway) logChange(message string, attributes ...any) {
+	if g.isFirstWorker() && g.config.Logger != nil {
+		g.config.Logger.Info(message, attributes...)
+	}
 }
 
 // startTakeover adopts this gateway's share of the devices of the known gateways that are not presumed live.

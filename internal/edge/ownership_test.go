@@ -253,7 +253,8 @@ func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	var now time.Duration
 	g := &Gateway{tunnel: &tunnel.Server{}}
 	g.gate.Start(func() time.Duration { return now }, timing)
-	if now += time.Minute; !g.gate.RecordTick() || g.mayTransmit(deviceAddress, false) {
+	now += time.Minute
+	if g.gate.RecordTick(); g.gate.TakePause() == 0 || g.mayTransmit(deviceAddress, false) {
 		t.Error("the tunnel may transmit before ownership is verified")
 	}
 }

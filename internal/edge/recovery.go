@@ -14,8 +14,9 @@ import (
 // This file finds a peer's connections in custody: all of them for a new peer, and again for each segment that has none.
 
 const (
-	maxPacedRebuilds = 128
-	maxLookupCount   = 256
+	maxPacedRebuilds  = 128
+	maxPromptRebuilds = 512
+	maxLookupCount    = 256
 )
 
 // recovery is a peer's state of lookups and rebuilds.
@@ -27,6 +28,8 @@ type recovery struct {
 	deferred      []recordedConnection
 	deferredFlows map[tcp.Flow]bool
 	isPacing      bool
+	// prompt has the streams that attachNextPrompt will attach.
+	prompt []*stream
 }
 
 // recordedConnection is an established connection that custody has listed.
@@ -211,7 +214,7 @@ func (p *peer) rebuildDeferred() {
 	})
 }
 
-// startRebuild serves a connection unless that is done already. It calls onCommit, unless that is nil, once no commit is pending for that.
+// startRebuild serves a connection unless that is done already. A caller that has a slot passes onCommit, which runs once no commit is pending for that.
 func (p *peer) startRebuild(connection recordedConnection, onCommit func()) {
 	delete(p.recovery.deferredFlows, connection.record.Flow)
 	o := p.openings[connection.record]
@@ -226,5 +229,25 @@ func (p *peer) startRebuild(connection recordedConnection, onCommit func()) {
 	if s.reserveFlow(connection.record.Flow); connection.mayBeHalfOpen && !p.isListed {
 		p.getDialQueue(connection.class).appendCommitted(s, connection.record.Flow)
 	}
-	p.admitRebuild(s, onCommit)
+	if r := &p.recovery; onCommit != nil {
+		s.attachStream(onCommit)
+	} else if r.prompt = append(r.prompt, s); len(r.prompt) == 1 {
+		p.attachNextPrompt()
+	}
+}
+
+// attachNextPrompt lets the peers take turns. It does not ask the overload.Limiter, because a client can be refused only on a rebuilt connection.
+func (p *peer) attachNextPrompt() {
+	p.acquireSlots(&p.edge.promptSlots, 1, func(free func()) {
+		r := &p.recovery
+		s := r.prompt[0]
+		if r.prompt[0], r.prompt = nil, r.prompt[1:]; len(r.prompt) > 0 {
+			p.attachNextPrompt()
+		}
+		if s.isEnded {
+			free()
+		} else {
+			s.attachStream(free)
+		}
+	})
 }

@@ -31,11 +31,13 @@ func (g *Gateway) shareSessions() {
 // answerListSessions leaves out the sessions of other live gateways, which the requester asks too.
 func (g *Gateway) answerListSessions(requester string) {
 	live := g.service.ListLiveGateways()
-	g.sendSessions(requester, slices.DeleteFunc(g.tunnel.ListSessions(), func(session tunnel.SharedSession) bool {
-		return session.Gateway != requester && session.Gateway != g.config.Name && slices.Contains(live, session.Gateway)
-	}))
+	isSelected := func(gateway string) bool {
+		return gateway == requester || gateway == g.config.Name || !slices.Contains(live, gateway)
+	}
+	g.Loop.RunInBackground(func() { g.sendSessions(requester, g.tunnel.ListSessions(isSelected)) }, func() {})
 }
 
+// sendSessions may be called from any goroutine.
 func (g *Gateway) sendSessions(gateway string, sessions []tunnel.SharedSession) {
 	for batch := range slices.Chunk(sessions, maxSessionsPerNotice) {
 		g.service.NotifyGateway(gateway, shard.Notice{Kind: shard.NoticeSessions, Gateway: g.config.Name, Packet: wire.Encode(batch)})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -174,4 +175,15 @@ func TestAdoptionLimitsItsPendingClaims(t *testing.T) {
 	if time.Sleep(timing.RetryInterval); claimCount.Load() > maxPendingAdoptions {
 		t.Errorf("%d claims are pending, expected %d", claimCount.Load(), maxPendingAdoptions)
 	}
+}
+
+func TestRebuildDoesNotWaitBehindItsCustomersBacklog(t *testing.T) {
+	records := shardtest.NewRecords()
+	f, group := startGatewayGroup(t, records, func(f *fixture) { f.limiter = overload.NewLimiter(func() time.Duration { return 0 }) })
+	client, server := f.connectPair()
+	f.limiter.Submit(&overload.Request{Customer: records.Customers[0].ID}, 10*f.limiter.GetStatus().WindowCost)
+	_ = f.gateway.Close()
+	group.isFirstAbsent.Store(true)
+	requireValue(server.Write([]byte("reply")))
+	f.expectBytes(client, []byte("reply"))
 }

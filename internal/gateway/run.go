@@ -204,7 +204,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
 	customerEdge, err := edge.ServeGateway(c.Shards, server, edge.GatewayConfig{
-		Name: config.Name, Registry: c.GetCurrentRegistry, Limiter: c.Limiter, CheckHealth: func() error { return c.CheckHealth(ctx) },
+		Name: config.Name, MainLoop: c.config.Loop, Logger: runtime.Logger, Registry: c.GetCurrentRegistry, Limiter: c.Limiter, CheckHealth: func() error { return c.CheckHealth(ctx) },
 	})
 	if err != nil {
 		return nil, err

@@ -129,13 +129,15 @@ func (t *SessionTable) removeEntry(entry *sharedEntry) {
 	t.byDevice[entry.Device] = slices.DeleteFunc(t.byDevice[entry.Device], func(other *sharedEntry) bool { return other == entry })
 }
 
-// ListSessions returns all sessions.
-func (t *SessionTable) ListSessions() (sessions []SharedSession) {
+// ListSessions returns the sessions whose Gateway is selected.
+func (t *SessionTable) ListSessions(isSelected func(gateway string) bool) (sessions []SharedSession) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entries := range t.byDevice {
 		for _, entry := range entries {
-			sessions = append(sessions, t.exportSession(entry))
+			if isSelected(entry.Gateway) {
+				sessions = append(sessions, t.exportSession(entry))
+			}
 		}
 	}
 	return sessions

@@ -9,12 +9,14 @@ import (
 )
 
 // Gate suspends transmission while this gateway may have lost devices without knowing it: after a pause, and without quorum.
-// Any message from a former owner would make the client roam back to it. The loop changes the gate, and the tunnel's goroutines also read it.
+// Any message from a former owner would make the client roam back to it. It is safe for concurrent use.
 type Gate struct {
 	readClock func() time.Duration
 	timing    *timeouts.Timing
 	// Times are those of GetTime. suspendedAt is 0 while ownership is verified.
 	lastTick, suspendedAt atomic.Int64
+	// pause is the latest that RecordTick has found, until TakePause.
+	pause atomic.Int64
 }
 
 // DeviceState is a device's part of the Gate.
@@ -51,28 +53,33 @@ func (g *Gate) IsOpenToDevice(device *DeviceState, isUnsolicited bool) bool {
 	return g.isOpenAfter(device.VerifiedSuspension.Load()) || !isUnsolicited && g.isOpenFor(device.LastReceive.Load())
 }
 
-func (g *Gate) isStalled() bool {
+// IsStalled reports whether a pause is in progress.
+func (g *Gate) IsStalled() bool {
 	return g.GetTime()-g.lastTick.Load() > int64(g.timing.StallTimeout)
 }
 
 // isOpenAfter reports whether a device whose ownership was verified during the suspension that began at suspendedAt may be answered.
 func (g *Gate) isOpenAfter(suspendedAt int64) bool {
-	return !g.isStalled() && g.suspendedAt.Load() == suspendedAt
+	return !g.IsStalled() && g.suspendedAt.Load() == suspendedAt
 }
 
 // isOpenFor reports whether a device that last sent at LastReceive may be answered during a suspension.
 func (g *Gate) isOpenFor(lastReceive int64) bool {
-	return !g.isStalled() && lastReceive > g.suspendedAt.Load()+int64(g.timing.TakeoverTimeout) && g.GetTime()-lastReceive < int64(g.timing.RefusalTimeout)
+	return !g.IsStalled() && lastReceive > g.suspendedAt.Load()+int64(g.timing.TakeoverTimeout) && g.GetTime()-lastReceive < int64(g.timing.RefusalTimeout)
 }
 
-// RecordTick suspends the gate if the loop has been paused since the last call. A short
-// pause does not restart a suspension, which would then never end on a gateway that lacks CPU time.
-func (g *Gate) RecordTick() (wasStalled bool) {
+// RecordTick suspends the gate if its caller has been paused since the last call. That must be the loop which tells the other gateways that this one is live.
+// A short pause does not restart a suspension, which would then never end on a gateway that lacks CPU time.
+func (g *Gate) RecordTick() {
 	now := g.GetTime()
-	pause := time.Duration(now - g.lastTick.Load())
-	if wasStalled = pause > g.timing.StallTimeout; pause > g.timing.MinTakeoverDelay || wasStalled && g.suspendedAt.Load() == 0 {
-		g.SuspendTransmission()
+	if pause := time.Duration(now - g.lastTick.Load()); pause > g.timing.StallTimeout {
+		if pause > g.timing.MinTakeoverDelay || g.suspendedAt.Load() == 0 {
+			g.SuspendTransmission()
+		}
+		g.pause.Store(int64(pause))
 	}
 	g.lastTick.Store(now)
-	return wasStalled
 }
+
+// TakePause returns the duration of a pause that has ended since the last call, or 0.
+func (g *Gate) TakePause() time.Duration { return time.Duration(g.pause.Swap(0)) }

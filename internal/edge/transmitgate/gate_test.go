@@ -21,7 +21,8 @@ func TestOnlyALongPauseRestartsASuspension(t *testing.T) {
 		var now time.Duration
 		gate := startGate(&now)
 		gate.SuspendTransmission()
-		if now += pause; !gate.RecordTick() || gate.isOpenAfter(1) == expectsRestart {
+		now += pause
+		if gate.RecordTick(); gate.TakePause() == 0 || gate.isOpenAfter(1) == expectsRestart {
 			t.Errorf("after a pause of %v, suspendedAt is %d", pause, gate.suspendedAt.Load())
 		}
 	}

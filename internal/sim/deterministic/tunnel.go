@@ -329,9 +329,11 @@ func (t *tunnelServer) TakeNewSessions() (sessions []tunnel.SharedSession) {
 	return sessions
 }
 
-func (t *tunnelServer) ListSessions() (sessions []tunnel.SharedSession) {
+func (t *tunnelServer) ListSessions(isSelected func(gateway string) bool) (sessions []tunnel.SharedSession) {
 	for _, session := range t.sessions {
-		sessions = append(sessions, *session)
+		if isSelected(session.Gateway) {
+			sessions = append(sessions, *session)
+		}
 	}
 	return sessions
 }
