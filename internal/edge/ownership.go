@@ -134,9 +134,12 @@ func (g *Gateway) takeOverDevices(run *lifetime.Scope, absent string, live []str
 		share = append(share, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool { return live[int(owner.Device)%len(live)] != g.config.Name })...)
 	}
 	// A shard's leader needs the fewest round trips. The complete list, which waits for the slowest shard, covers what it misses.
+	// That list waits for the claims of the other leaders, or most devices would be claimed twice.
 	g.service.VisitDevices(absent, false, func(owners []custody.DeviceOwner) { g.adoptDevices(run, owners, func() {}) }, func(error) {
 		g.adoptDevices(run, nil, func() {
-			g.service.VisitDevices(absent, true, selectShare, func(err error) { g.adoptDevices(run, share, func() { done(err) }) })
+			run.RunAfter(g.timing.SettleDuration, func() {
+				g.service.VisitDevices(absent, true, selectShare, func(err error) { g.adoptDevices(run, share, func() { done(err) }) })
+			})
 		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 const (
 	maxPacedRebuilds  = 128
 	maxPromptRebuilds = 512
+	maxPrefetchCount  = 32
 	maxLookupCount    = 256
 )
 
@@ -82,15 +83,17 @@ func (p *peer) lookUpConnections(visit func([]custody.StreamInfo), done func(err
 
 // prefetchConnections overlaps a lookup with a slow claim, which saves a commit's duration between distant gateways.
 func (p *peer) prefetchConnections() {
-	// If the claim is slow because of the load, a second lookup would raise that.
-	if slots := &p.edge.lookupSlots; p.isClaimed() || slots.FreeCount < maxLookupCount/2 {
+	// If the claim is slow because of the load, a second lookup would raise that. So each holds a slot for Timing.MaxSlotDuration.
+	if slots := &p.edge.lookupSlots; p.isClaimed() || slots.FreeCount <= maxLookupCount-maxPrefetchCount {
 		return
 	}
 	// recoverConnections repeats the lookup, and paces the streams that wait for a pass.
 	isWaiting := func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }
-	p.edge.service.VisitConnections(p.device, false, func(infos []custody.StreamInfo) {
-		p.runAfterClaim(func() { p.rebuildConnections(slices.DeleteFunc(infos, isWaiting), false, nil) })
-	}, func(error) {})
+	p.acquireSlots(&p.edge.lookupSlots, 1, func(func()) {
+		p.edge.service.VisitConnections(p.device, false, func(infos []custody.StreamInfo) {
+			p.runAfterClaim(func() { p.rebuildConnections(slices.DeleteFunc(infos, isWaiting), false, nil) })
+		}, func(error) {})
+	})
 }
 
 // recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
