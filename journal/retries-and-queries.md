@@ -27,7 +27,7 @@ The pieces of waiting uploads could not join the bulk window, because they must 
 | Reads of the history | One for each call, after 20 ms or 1 s, until the call ends | The caller's; scans also `ScanQueue` |
 | Local events | One command in flight for each spacecraft | Delayed by 10 ms for each event of overload |
 | Opens that wait for inherited credit | Every 100 ms, for up to 3 s | The limiter |
-| `writerTable.starved` | Each blocked writer every 100 ms | **None.** A model tester measured 0.8 cores for 14,000 |
+| `writerTable.starved` | 256 blocked writers of a queue every 100 ms, and the rest every second. Polling all at the first rate took 0.8 cores for 14,000; this is an eighth of those polls | None |
 | Offers of streams to an edge | One notice a second for each unattached stream | **None** |
 | Attempts of a job | One at a time, with a delay that doubles to 5 minutes | The limiter |
 | `leadertask.Runner` | One task for each record, and 5 s after an error | That of the task |

@@ -42,6 +42,9 @@ func (q *WorkQueue[Key]) Add(key Key) {
 	}
 }
 
+// CountKeys returns the number of queued keys.
+func (q *WorkQueue[Key]) CountKeys() int { return len(q.items) }
+
 func (q *WorkQueue[Key]) handleSlice() {
 	for remaining := SliceLength; remaining > 0 && len(q.items) > 0 && q.items[0].dueAt <= q.loop.Now(); remaining-- {
 		key := q.items[0].key

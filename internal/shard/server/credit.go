@@ -27,7 +27,8 @@ const (
 	// A TCP window is rounded down to units of 128 bytes, so a small stream needs one unit more than its length.
 	smallCreditBytes = admission.SmallStreamBytes + 128
 
-	creditRetryInterval = 100 * time.Millisecond
+	// Up to loop.SliceLength writers of a queue look for credit in each creditRetryInterval, and the rest in each crowdRetryInterval.
+	creditRetryInterval, crowdRetryInterval = 100 * time.Millisecond, time.Second
 	// An attachment that has not renewed its watch for this long is taken to be gone.
 	watchGracePeriod = 3 * time.Second
 )
@@ -46,9 +47,9 @@ type writerTable struct {
 	byStream idmap.Map[uint64, writer]
 	// retained has no stream of byStream.
 	retained idmap.Map[uint64, retainedCredit]
-	// starved has the writers that wait for credit, and unwatched those whose attachment may be gone.
-	starved, unwatched *loop.WorkQueue[uint64]
-	lastVersion        uint64
+	// starved and crowd have the writers that wait for credit, and unwatched those whose attachment may be gone.
+	starved, crowd, unwatched *loop.WorkQueue[uint64]
+	lastVersion               uint64
 }
 
 // writer is the leader's state of a stream that has an attachment.
@@ -88,6 +89,7 @@ type writer struct {
 func newWriterTable(q *queueLeader) *writerTable {
 	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, merges: q.merges}
 	t.starved, t.unwatched = loop.NewWorkQueue(t.Loop, creditRetryInterval, t.publishWriter), loop.NewWorkQueue(t.Loop, watchGracePeriod, t.sweepWriter)
+	t.crowd = loop.NewWorkQueue(t.Loop, crowdRetryInterval, t.publishWriter)
 	t.memory = credit.NewAccounts(t.host.budgets.WriteMemory)
 	t.reservations = newReservationTable(q.admission, t.getCredit)
 	return t
@@ -284,8 +286,10 @@ func (t *writerTable) grantCredit(stream *custody.Stream, w *writer) {
 	w.credit += uint64(grant)
 	t.setReservedBytes(w, w.reservedBytes+grant)
 	isStarved := grant == 0 && w.reservedBytes < exhaustedCreditBytes
-	if grant == 0 {
+	if grant == 0 && t.starved.CountKeys() < loop.SliceLength {
 		t.starved.Add(stream.ID.Number)
+	} else if grant == 0 {
+		t.crowd.Add(stream.ID.Number)
 	}
 	switch {
 	case !isStarved || freeBytes > 0, !t.needsCredit(stream, w):
