@@ -30,6 +30,8 @@ type delivery struct {
 	offset    uint64
 	parts     [][]byte
 	partBytes int
+	// awaitsRoom says that the connection has not taken all bytes of a write, and has not signalled tcp.EventWritable since.
+	awaitsRoom bool
 	// lastWrite is zero on board until the first write to a rebuilt connection, whose next held-back byte may be overdue.
 	lastWrite time.Time
 	// readErr is the result of a read of the bytes below readLimit.
@@ -64,6 +66,9 @@ func (p *pump) deliverNext() (hasAdvanced bool) {
 	d, status := &p.delivery, &p.status
 	if len(d.parts) > 0 {
 		return p.writeParts()
+	}
+	if d.awaitsRoom {
+		return false
 	}
 	if d.readErr != nil {
 		return p.handleReadError()
@@ -135,11 +140,14 @@ func (p *pump) skipAckedBytes(limit uint64) bool {
 // readRange gets some of the next bytes below limit, now or later.
 func (p *pump) readRange(limit uint64) {
 	d := &p.delivery
-	byteCount := limit - d.offset
+	byteCount := min(limit-d.offset, maxReadAheadBytes)
+	if p.setParts(p.attachment.ReadDirect(d.offset, byteCount)) {
+		p.writeParts()
+		p.setParts(nil) // The attachment still has the rest, within a budget of its own.
+		return
+	}
 	if p.isOverBudget() {
 		byteCount = min(byteCount, minReadAheadBytes)
-	} else if byteCount = min(byteCount, maxReadAheadBytes); p.setParts(p.attachment.ReadDirect(d.offset, byteCount)) {
-		return
 	}
 	p.startRead(d.offset, byteCount, func(data []byte, err error) {
 		if d.readErr, d.readLimit = err, limit; err != nil {
@@ -184,6 +192,7 @@ func (p *pump) setParts(parts [][]byte) (hasParts bool) {
 // writeParts reports whether the connection has taken all parts. They all count as read-ahead until then, since they may share their memory.
 func (p *pump) writeParts() (isWritten bool) {
 	d := &p.delivery
+	d.awaitsRoom = true // The event can come within the write.
 	count, err := p.conn.WriteShared(d.parts...)
 	d.offset, d.isFinished = d.offset+uint64(count), err != nil
 	for len(d.parts) > 0 && count >= len(d.parts[0]) {
@@ -194,6 +203,6 @@ func (p *pump) writeParts() (isWritten bool) {
 		return false
 	}
 	p.setParts(nil)
-	d.lastWrite = p.now
+	d.lastWrite, d.awaitsRoom = p.now, false
 	return true
 }

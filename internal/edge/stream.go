@@ -94,9 +94,12 @@ func (s *stream) HandleStatusChange() { s.queueStep() }
 
 // HandleEvents implements tcp.Observer.
 func (s *stream) HandleEvents(changes tcp.Events) {
-	if changes != tcp.EventWritable || s.pump != nil && len(s.pump.delivery.parts) > 0 {
-		s.queueStep()
+	if changes&tcp.EventWritable != 0 && s.pump != nil && s.pump.delivery.awaitsRoom {
+		s.pump.delivery.awaitsRoom = false
+	} else if changes == tcp.EventWritable {
+		return
 	}
+	s.queueStep()
 }
 
 // queueStep has the current state run after the callback in progress. The changes of one turn so share a step.
