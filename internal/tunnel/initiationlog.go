@@ -32,20 +32,19 @@ func encodeTimestamp(value time.Time) []byte {
 func (t *SessionTable) acceptTimestamp(id fleet.DeviceID, timestamp []byte, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	latest := t.initiations[id]
+	latest := &t.ensureDevice(id).initiation
 	if order := bytes.Compare(timestamp, latest.timestamp); order < 0 || order == 0 && time.Since(latest.recordedAt) > copyTimeout {
 		return false
 	}
 	if limit := encodeTimestamp(now.Add(maxClockLead)); bytes.Compare(timestamp, limit) > 0 {
 		timestamp = limit
 	}
-	t.recordTimestamp(id, timestamp)
+	latest.recordTimestamp(timestamp)
 	return true
 }
 
-// recordTimestamp requires t.mutex.
-func (t *SessionTable) recordTimestamp(id fleet.DeviceID, timestamp []byte) {
-	if bytes.Compare(timestamp, t.initiations[id].timestamp) > 0 {
-		t.initiations[id] = latestInitiation{timestamp, time.Now()}
+func (l *latestInitiation) recordTimestamp(timestamp []byte) {
+	if bytes.Compare(timestamp, l.timestamp) > 0 {
+		*l = latestInitiation{timestamp, time.Now()}
 	}
 }
