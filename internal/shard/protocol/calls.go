@@ -190,7 +190,7 @@ type ReadRequest struct {
 	Stream     fleet.StreamID
 	Offset     uint64
 	IsOutbound bool `cbor:",omitempty"`
-	// MaxBufferedBytes limits a reply from the leader's memory. With 0, only saved bytes are read.
+	// MaxBufferedBytes limits a reply from the leader's memory, and is the size up to which it joins extents. With 0, only saved bytes are read.
 	MaxBufferedBytes uint64 `cbor:",omitempty"`
 	// IsProbe leaves saved bytes out of the reply unless they are few, for a caller that has its own replica.
 	IsProbe bool `cbor:",omitempty"`

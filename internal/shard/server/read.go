@@ -53,6 +53,17 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 		r.readSource(id, offset, extents[0].End, done)
 		return
 	}
+	r.readExtentParts(id, extents, offset, func(parts [][]byte) {
+		if parts == nil {
+			done(nil)
+		} else {
+			done(protocol.JoinParts(parts))
+		}
+	})
+}
+
+// readExtentParts is ReadExtents for extents of the log, with one part for each.
+func (r *replica) readExtentParts(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(parts [][]byte)) {
 	bodies := make([]commandlog.Body, len(extents))
 	for position, extent := range extents {
 		bodies[position] = commandlog.Body{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
@@ -72,8 +83,18 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 			}
 			parts[position], offset = parts[position][offset-extent.Offset:], extent.End
 		}
-		done(protocol.JoinParts(parts))
+		done(parts)
 	})
+}
+
+// extendRead returns the first of a reply's extents: at least minCount, and those that end within the request's MaxBufferedBytes.
+// A gateway without a replica waits a round trip for each read, and could not catch up with a download one extent at a time.
+func extendRead(stream *custody.Stream, request *protocol.ReadRequest, minCount int) []custody.Extent {
+	extents, count := stream.In.FindExtents(request.Offset), minCount
+	for count < min(len(extents), leader.MaxReadExtentCount) && extents[count].End-request.Offset <= request.MaxBufferedBytes {
+		count++
+	}
+	return extents[:count]
 }
 
 // observeRead reports whether a body has been unreadable on every replica for lostExtentTimeout.
@@ -123,6 +144,15 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 			})
 		case reason != 0 || call.Request.IsProbe && extents[len(extents)-1].End-call.Request.Offset > protocol.MaxSmallBodyBytes:
 			call.Reply(reason, nil)
+		case !call.Request.IsOutbound && !call.Request.IsProbe && extents[0].End-extents[0].Offset > protocol.MaxSmallBodyBytes:
+			extents = extendRead(r.machine.GetStream(call.Request.Stream), &call.Request, len(extents))
+			r.readExtentParts(call.Request.Stream, extents, call.Request.Offset, func(parts [][]byte) {
+				if parts == nil {
+					r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
+				} else {
+					call.ReplyWithPrefix(0, parts)
+				}
+			})
 		default:
 			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {
 				if data == nil {

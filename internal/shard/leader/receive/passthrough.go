@@ -25,6 +25,13 @@ import (
 // memory, serves reads from there, and stores only those that are not acknowledged in time.
 // Losing the buffer costs a retransmission. See journal/downlink-pass-through.md.
 
+const (
+	// A byte waits for about roundTripsPerACK round trips between gateways: the commits of its read limit and its ACK, a watch, a read and a call.
+	// Each takes about as long as a commit. protocol.BufferTimeout covers coveredGatewayDelay of that.
+	roundTripsPerACK                     = 5
+	coveredGatewayDelay, maxGatewayDelay = 650 * time.Millisecond, 3 * time.Second
+)
+
 // Side is what differs between a gateway and a spacecraft.
 type Side interface {
 	// PassesThrough reports whether received bytes may reach their reader without being stored.
@@ -115,13 +122,19 @@ func (r *Receiver) SaveData(number, offset uint64, data []byte) {
 	}
 }
 
+// getGatewayDelay returns the part of the time from a byte's arrival to the commit of its ACK that the client does not cause.
+func (r *Receiver) getGatewayDelay() time.Duration {
+	_, commitTime := r.Log.GetCommitTimes()
+	return min(max(roundTripsPerACK*commitTime-coveredGatewayDelay, 0), maxGatewayDelay)
+}
+
 // HasCurrentReader reports whether stream has a TCP client that has left no stored byte unacknowledged for BufferTimeout.
 func (r *Receiver) HasCurrentReader(stream *custody.Stream) bool {
 	if !stream.IsEstablished || stream.IsDetached {
 		return false
 	}
 	extents := stream.In.Extents
-	return len(extents) == 0 || r.GetTime() < extents[0].Deadline.Add(protocol.BufferTimeout-stream.Spec.Lifetime)
+	return len(extents) == 0 || r.GetTime() < extents[0].Deadline.Add(protocol.BufferTimeout+r.getGatewayDelay()-stream.Spec.Lifetime)
 }
 
 // isAwaitingClient reports whether the chunk at offset is younger than timeout, and has a current reader.
@@ -249,7 +262,7 @@ func (r *Receiver) FlushBuffers() {
 }
 
 func (r *Receiver) storeOverdueChunks() {
-	now := r.Loop.Now()
+	now := r.Loop.Now() - r.getGatewayDelay()
 	nextAt := airtime.Never
 	for _, number := range slices.Sorted(maps.Keys(r.buffers)) {
 		buffer := r.buffers[number]
@@ -261,7 +274,7 @@ func (r *Receiver) storeOverdueChunks() {
 		}
 	}
 	if nextAt != airtime.Never {
-		r.storeTimer.Reset(nextAt - now)
+		r.storeTimer.Reset(min(nextAt-now, protocol.BufferTimeout))
 	}
 }
 
