@@ -384,3 +384,20 @@ func BenchmarkSmallWrite(b *testing.B) {
 		}
 	})
 }
+
+func TestWindowGrowsOnceItLeavesCPUTimeIdleAlthoughCommitsAreSlow(t *testing.T) {
+	m := newModel(0)
+	m.Submit(&Request{Customer: 1}, maxWindowCost)
+	m.Submit(&Request{Customer: 1, Kind: KindDeferrable}, 1)
+	runTicks := func(count int, isSaturated bool) int {
+		for range count {
+			m.now += TickInterval
+			m.window.finishedCost, m.window.costTime = 1, MaxWait
+			m.Tick(Load{IsSaturated: isSaturated})
+		}
+		return m.GetStatus().WindowCost
+	}
+	if shrunk, grown := runTicks(20, true), runTicks(9, false); grown < shrunk*3/2 || !m.GetStatus().IsSaturated {
+		t.Errorf("the window grew from %d to %d within saturationMemory, expected by half", shrunk, grown)
+	}
+}

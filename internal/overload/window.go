@@ -5,20 +5,22 @@ import "time"
 // The window follows the update rule of FAST TCP (Wei et al., 2006). On saturated gateways it settles where the
 // commit delay is just above targetDelay. Gateways that share a bottleneck see the same delay, and so get the same window.
 const (
-	// targetDelay keeps the batches of a commit large. A garbage collection on a saturated gateway multiplies it by five.
-	targetDelay = 100 * time.Millisecond
+	// targetDelay keeps the batches of a commit large. A small write may spend almost half of it waiting for its tick, at any window.
+	targetDelay = 200 * time.Millisecond
 	// Between distant gateways, the target is longer by the commitRoundTrips that any commit may take.
 	commitRoundTrips = 4
 	// windowGain is below 1, because a change shows in the delay only some ticks later.
 	windowGain = 0.25
 	// maxWindowGrowth is the factor of one tick.
 	maxWindowGrowth = 1.25
+	// probeGrowth is the least growth in a tick without saturation, whatever the commit delay.
+	probeGrowth = 0.08
 	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
 	// A saturated gateway queues no refusable request once its reader has been behind for saturatedInputDelay, and its window closes at maxInputDelay.
 	saturatedInputDelay, maxInputDelay = MaxWait / 5, MaxWait / 2
 	// saturationMemory bridges the idle moments of an overloaded gateway, such as a slow fsync.
-	saturationMemory = time.Second
+	saturationMemory = 2 * time.Second
 )
 
 // window is the cost that may be in flight.
@@ -82,6 +84,8 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 		goal = restingWindowCost
 	case !w.isSaturated(now):
 		goal = maxWindowCost
+	case !load.IsSaturated: // The window has left CPU time idle.
+		goal = max(goal, w.cost*(1+probeGrowth/windowGain))
 	default:
 		goal = max(goal, w.cost)
 	}
