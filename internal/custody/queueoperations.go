@@ -26,6 +26,8 @@ type Open struct {
 	IsTentative, IsUnattended bool `cbor:",omitempty"`
 	// IsRetained and IsOrderedByFirstUse are those of the Stream.
 	IsRetained, IsOrderedByFirstUse bool `cbor:",omitempty"`
+	// FollowsUnconfirmed sets Stream.HasEagerDependents of Dependency.
+	FollowsUnconfirmed bool `cbor:",omitempty"`
 	// ExpectedBytes, if not 0, is the length for which the leader reserves space.
 	ExpectedBytes uint64 `cbor:",omitempty"`
 	// CallID, if not 0, identifies the call for WithdrawOpen. Its retransmissions have the same one.

@@ -41,6 +41,8 @@ type Stream struct {
 	// IsDependencyReleased says that all bytes and the FIN of Dependency are released, so that this stream may be too.
 	IsDependencyReleased bool `cbor:",omitempty"`
 	HasDependents        bool `cbor:",omitempty"`
+	// HasEagerDependents says that a conditional cut does not delay the release of its dependents.
+	HasEagerDependents bool `cbor:",omitempty"`
 	// RetriedAs is the number of the stream to which a retry moved the bytes.
 	RetriedAs uint64 `cbor:",omitempty"`
 	// FirstAttempt is, for a retry, the number of the stream that first had its bytes.

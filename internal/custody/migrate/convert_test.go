@@ -48,6 +48,7 @@ var addedFields = map[string]string{
 	"QueueSnapshot.Spools":              "the first leader records its own",
 	"QueueSnapshot.OneWayProgressUntil": "zero leaves the estimates to the pass records, as before",
 	"Stream.IsOrderedByFirstUse":        "false keeps the order of opening",
+	"Stream.HasEagerDependents":         "zero holds a dependent during a conditional cut, as before",
 	"Stream.IsAnsweredByLeader":         "no agent sent a query",
 	"Stream.FirstUseOffset":             "zero keeps the order of opening",
 	"Record.LostAt":                     "no stored record has it",

@@ -7,7 +7,7 @@ import (
 
 // This file handles released bytes whose deadline passes before the peer's report on them arrives. They may have arrived
 // in time, so the cut is conditional: the peer ignores it if it has no use for them any more, and its report then revokes the cut.
-// Meanwhile later bytes are saved and kept. Only the ground transmits them, so that the log on board stays readable by release 0.4.
+// Meanwhile later bytes are saved and transmitted, because a one-way pass brings no report.
 
 // cutConditionally frees the expired outbound bytes. It returns false, and changes nothing, if the cut must be unconditional.
 func (t *transaction) cutConditionally(stream *custody.Stream) bool {

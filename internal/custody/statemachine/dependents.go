@@ -24,7 +24,7 @@ func (m *Machine) buildDependencyOutcome(stream *custody.Stream) dependencyOutco
 		return dependencyOutcome{Number: number, IsDelivered: true}
 	case !m.isOnBoard && stream.State.IsOutcome():
 		return dependencyOutcome{Number: number, IsDelivered: satisfiesDependents(stream)}
-	case !m.isOnBoard && !stream.ID.IsFromSpace() && mayHaveSentFIN(stream) && stream.Out.IsSending():
+	case !m.isOnBoard && !stream.ID.IsFromSpace() && mayHaveSentFIN(stream) && (stream.Out.IsSending() || stream.HasEagerDependents && stream.Out.MaySend()):
 		return dependencyOutcome{Number: number, IsPending: true}
 	default:
 		return dependencyOutcome{}

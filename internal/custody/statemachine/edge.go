@@ -36,6 +36,7 @@ func (t *transaction) openStream(open *custody.Open, ownerEpoch uint64) {
 		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
 		if dependency != nil {
 			dependency.HasDependents = dependency.HasDependents || !dependency.State.IsOutcome()
+			dependency.HasEagerDependents = dependency.HasEagerDependents || open.FollowsUnconfirmed && !dependency.State.IsOutcome()
 			t.resolveDependency(stream, t.buildDependencyOutcome(dependency))
 		}
 	})

@@ -135,7 +135,7 @@ func (t *transaction) endTransaction() {
 }
 
 // updateStream runs modify, recomputes the stream's state, updates the derived indexes, and reports the change.
-// Only HasDependents and EstimatedPassEnd, from which nothing is derived, change outside it.
+// Only HasDependents, HasEagerDependents and EstimatedPassEnd, from which nothing is derived, change outside it.
 func (t *transaction) updateStream(stream *custody.Stream, modify func()) {
 	t.preserveStream(stream)
 	hadOutcome, wasUnused, keysBefore := stream.State.IsOutcome(), stream.IsUnused(), t.buildIndexKeys(stream)

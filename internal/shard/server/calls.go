@@ -156,6 +156,7 @@ func (r *replica) admitStream(call *rpc.Incoming[protocol.OpenCall, protocol.Str
 	}
 	open.IsUnattended = open.IsUnattended || q.side.isOutOfContact()
 	open.IsOrderedByFirstUse = open.IsTentative && open.Connection == nil && r.host.mayLogNewFormats() // The edge confirms TCP connections in the order of their SYNs.
+	open.FollowsUnconfirmed = open.Dependency != 0 && !r.host.isOnBoard() && r.host.mayLogNewFormats()
 	isDependency := func(stream custody.Stream) bool { return stream.ID.Number == open.Dependency }
 	if !isRepeat && open.Dependency != 0 && q.Queue.GetStream(open.Dependency) == nil && !slices.ContainsFunc(recalled, isDependency) {
 		r.runAfterBarrier(func() { call.Reply(protocol.ReplyNotFound, nil) })

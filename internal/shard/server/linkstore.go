@@ -125,9 +125,9 @@ func (s *linkStore) GetStream(number uint64) (custody.LinkStream, bool) {
 	return custody.LinkStream{IsReleased: true, Report: report}, s.unknown.ContainsNumber(number)
 }
 
-// maySendPastCut reports whether the bytes after a conditional cut are transmitted. The spacecraft obeys the cut if it lacks the earlier ones.
+// maySendPastCut reports whether the bytes after a conditional cut are transmitted. The peer obeys the cut if it lacks the earlier ones.
 func (s *linkStore) maySendPastCut(stream *custody.Stream) bool {
-	return stream.Out.ExpiredEnd != 0 && !s.host.isOnBoard() && s.host.mayLogNewFormats()
+	return stream.Out.ExpiredEnd != 0 && s.host.mayLogNewFormats()
 }
 
 func (s *linkStore) ReleaseStream(number, limit uint64) { s.StageStream(number, limit, 0) }

@@ -16,22 +16,26 @@ import (
 
 // This file shows open bugs of passes without reports.
 
+const slowWriterBytes = 2000
+
+// startSlowWriter has writer send 100 bytes a second.
+func (s *simulation) startSlowWriter(writer *transfer) *transfer {
+	writer.spacecraft, writer.startedAt, writer.acceptorBehavior, writer.request.Priority = s.spacecraft[0], s.scheduler.Now(), behavior{awaitsFIN: true}, new(fleet.PriorityNormal)
+	writer.opener = s.newSocket(writer, behavior{sendLength: slowWriterBytes, sendBytesPerSecond: 100})
+	s.workload.transfers, s.workload.transfersByFlow[flow{writer.request.DeviceAddress, writer.request.PayloadAddress}] = append(s.workload.transfers, writer), writer
+	s.dialTransfer(writer)
+	return writer
+}
+
 // runSlowWriter writes 100 bytes a second for 20 s of an idle uplink-only pass, and returns an error unless all arrive in that pass.
 func runSlowWriter(lifetime time.Duration) error {
-	const byteCount = 2000
 	s := startSequenceRun(*firstSeed, "U", sequenceBacklog{}, linkdriver.DefaultStagingLead)
 	s.advanceTo(getSequencePassStart(0) + time.Second)
 	records := &s.seed.Records
 	addresses := flow{netip.AddrPortFrom(records.Devices[0].Address, firstEphemeralPort), netip.AddrPortFrom(records.Payloads[0].Address, defaultPort)}
-	writer := &transfer{
-		spacecraft: s.spacecraft[0], startedAt: s.scheduler.Now(), acceptorBehavior: behavior{awaitsFIN: true},
-		request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: lifetime, Priority: new(fleet.PriorityNormal)},
-	}
-	writer.opener = s.newSocket(writer, behavior{sendLength: byteCount, sendBytesPerSecond: 100})
-	s.workload.transfers, s.workload.transfersByFlow[addresses] = append(s.workload.transfers, writer), writer
-	s.dialTransfer(writer)
+	writer := s.startSlowWriter(&transfer{request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: lifetime}})
 	if s.advanceTo(getSequencePassStart(0) + sequencePassTime); !writer.hasArrived() {
-		return fmt.Errorf("with a lifetime of %s, the pass did not deliver all %d bytes", lifetime, byteCount)
+		return fmt.Errorf("with a lifetime of %s, the pass did not deliver all %d bytes", lifetime, slowWriterBytes)
 	}
 	if s.result.Violation != nil {
 		return s.result.Violation
@@ -46,6 +50,29 @@ func TestUplinkOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) 
 	}
 }
 
+func TestReceiveOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) {
+	t.Parallel()
+	const passStart, passEnd = 30 * time.Second, 60 * time.Second
+	s := newSimulation(Options{Seed: *firstSeed})
+	s.scenario = &scenario{segmentBytes: 1 << 20, stagingLead: linkdriver.DefaultStagingLead, faultDuration: 2 * passEnd, monitorInterval: time.Second}
+	s.addExactPass(s.addContact(0, 0, 6*time.Second, 10*time.Second))
+	receiveOnly := s.addContact(1, 0, passStart, passEnd)
+	receiveOnly.Rates[0].UplinkBPS = 0
+	s.addExactPass(receiveOnly)
+	s.addExactPass(s.addContact(0, 0, passEnd+5*time.Second, time.Hour))
+	s.startSingleSpacecraft()
+	s.advanceTo(passStart + time.Second)
+	records := &s.seed.Records
+	addresses := flow{netip.AddrPortFrom(records.Devices[0].Address, defaultPort), netip.AddrPortFrom(records.Payloads[0].Address, firstEphemeralPort)}
+	writer := s.startSlowWriter(&transfer{isFromSpace: true, request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: 8 * time.Second}})
+	if s.advanceTo(passEnd); !writer.hasArrived() {
+		t.Errorf("the receiver is %+v at the end of the pass, expected all bytes and a FIN", writer.acceptor)
+	}
+	if s.advanceTo(passEnd + 15*time.Second); s.result.Violation != nil {
+		t.Error(s.result.Violation)
+	}
+}
+
 // runLateDependent sends a command in an uplink-only pass, and another that depends on it 10 s later. It returns an error unless that arrives in the pass.
 func runLateDependent(dependencyLifetime time.Duration) error {
 	s := startSequenceRun(*firstSeed, "U", sequenceBacklog{}, linkdriver.DefaultStagingLead)
@@ -56,15 +83,19 @@ func runLateDependent(dependencyLifetime time.Duration) error {
 	if s.advanceTo(getSequencePassStart(0) + sequencePassTime); !dependent.hasArrived() {
 		return fmt.Errorf("the dependent of a command with a lifetime of %s has not arrived", dependencyLifetime)
 	}
+	if s.advanceTo(getSequencePassStart(1) + 10*time.Second); s.result.Violation != nil {
+		return s.result.Violation
+	}
 	return nil
 }
 
 func TestDependentFollowsACommandThatIsUnconfirmedAtItsDeadline(t *testing.T) {
 	t.Parallel()
-	if err := runLateDependent(time.Hour); err != nil {
-		t.Fatal(err)
+	for _, lifetime := range []time.Duration{time.Hour, 8 * time.Second} {
+		if err := runLateDependent(lifetime); err != nil {
+			t.Error(err)
+		}
 	}
-	skiptest.ExpectFailure(t, "core2-1", func() error { return runLateDependent(8 * time.Second) })
 }
 
 func TestSecondUplinkOnlyPassOfOneOutageContinuesTheFirst(t *testing.T) {
