@@ -79,6 +79,7 @@ These decisions shape everything else.
 | [Queries over all shards](queries.md) | Ask each shard for its share of a listing, and for more only if needed | A backlog of events in 28 shards, against one: 12 to 1.9 times the CPU time |
 | [Retries and queries](retries-and-queries.md) | Calls wait until the send queue is short, and nothing queued is repeated | Dropped messages with 900 uploads: 130,000 to 1 |
 | [Edge loop](edge-loop.md) | The edge is a state machine on event loops, which divide the devices | The simulator replays it exactly; one loop was full at ten fleets |
+| [Edge cost](edge-cost.md) | Read larger batches, prefetch their objects, and send downloads without a copy | The readers were behind at ten fleets; a small write takes 0.7 of its time in the edge |
 | [Edge overload](edge-overload.md) | Answer the newest handshake, keep sessions through a delay, and give a connection no goroutine | P3 violations in one overload: 3,174 to 0 |
 | [Ends of local tools](local-tool-ends.md) | A signal ends only the input of `proxy`, and an SSH client ends its own session | A logout survives an outage of 3 s, where 1 s lost it |
 
