@@ -216,6 +216,12 @@ func (c *Connection) NeedsMessage(lane Lane) bool {
 	return c.selectSender(lane).queuedBytes < fleet.MaxFrameBytes || c.oneWay != nil && c.oneWay.preemption != nil
 }
 
+// LacksCredit reports whether the peer keeps a lane from sending its next block.
+func (c *Connection) LacksCredit(lane Lane) bool {
+	s := &c.senders[lane]
+	return s.queuedBytes > 0 && s.getEnd() >= s.limit
+}
+
 // CountQueuedBytes returns the bytes of all lanes that have yet to be transmitted once.
 func (c *Connection) CountQueuedBytes() (byteCount int) {
 	for lane := range LaneCount {

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -36,7 +38,7 @@ type downlink struct {
 	lacksClock bool
 	// rate is 0 while no holder could take a segment. Otherwise they go to holder.
 	rate   airtime.Rate
-	holder held.Holder
+	holder held.Site
 	// siteTag is the recorder that the station names. Until bypassUntil, a station that has a gateway is the holder instead.
 	siteTag     uint32
 	bypassUntil time.Duration
@@ -49,6 +51,8 @@ type downlink struct {
 	batch sealing.Batch[held.Entry]
 	// unsettled has the segments that their hop may yet lose, oldest first.
 	unsettled []unsettledSegment
+	// expeditedHopEnd is the hopEnd of the output's last expedited segment, or 0.
+	expeditedHopEnd uint64
 	// repeats has the ranges that idle airtime sends again.
 	repeats                                                  []segment.Range
 	nextSweepAt, nextClaimAt, nextRepeatAt, broadcastEndedAt time.Duration
@@ -125,7 +129,7 @@ func (d *downlink) withholdUndated(view *custody.LinkStream) *custody.LinkStream
 // applyPause returns the outbox's view of a stream. A recorder keeps what the ground cannot take yet, so there a paused stream only goes behind its customer's others.
 func (d *downlink) applyPause(number uint64, view *custody.LinkStream) *custody.LinkStream {
 	if delete(d.paused, number); view == nil || !view.IsPaused {
-		return d.withholdUndated(view)
+		return d.withholdUndated(d.demoteSplit(number, view))
 	}
 	if d.paused[number] = true; d.holder.RecorderTag == 0 {
 		return view
@@ -133,6 +137,31 @@ func (d *downlink) applyPause(number uint64, view *custody.LinkStream) *custody.
 	demoted := *view
 	demoted.IsPaused, demoted.Sequence = false, view.Sequence|1<<63
 	return d.withholdUndated(&demoted)
+}
+
+// demoteSplit puts a stream behind the others of its customer and priority if this site could take its next bytes only with a copy of the earlier ones.
+func (d *downlink) demoteSplit(number uint64, view *custody.LinkStream) *custody.LinkStream {
+	if view == nil || !d.holder.IsShortOfSpace || !d.table.IsSplit(number, d.holder) {
+		return view
+	}
+	demoted := *view
+	demoted.Sequence |= 1 << 62
+	return &demoted
+}
+
+// setSite ranks the streams again whose turn depends on the site.
+func (s *Space) setSite(next held.Site) {
+	d, previous := &s.downlink, s.downlink.holder
+	var changed []uint64
+	if d.holder = next; (previous.RecorderTag != 0) != (next.RecorderTag != 0) {
+		changed = slices.Sorted(maps.Keys(d.paused))
+	}
+	if previous != next && (previous.IsShortOfSpace || next.IsShortOfSpace) {
+		changed = append(changed, slices.DeleteFunc(d.table.ListStreams(), func(number uint64) bool { return !s.outbox.hasUnsentBytes(number) })...)
+	}
+	for _, number := range changed {
+		s.refreshStream(number)
+	}
 }
 
 // usesSession reports whether a stream's next bytes go to the leader in a segment of the session, with their report.
@@ -160,8 +189,8 @@ func (s *Space) encodeDataSegment(now time.Duration, c *cursor) {
 		KeyID: d.key.ID, Number: d.nextNumber, ProcessSalt: d.processSalt, Customer: view.Customer, Priority: view.Priority, IsAwaited: !view.IsForInbox,
 		Range: segment.Range{Stream: c.number, Start: 1 + added.start, End: chunk.GetEndPosition(&view.Report, added.end)},
 	}
-	entry := held.Entry{Holder: d.holder, SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0}
-	entry.IsUrgent = label.IsAwaited || view.Priority == fleet.PriorityExpedited
+	entry := held.Entry{SentAt: now, Deadline: airtime.Never, IsRepeat: len(c.lost) > 0, IsExpedited: view.Priority == fleet.PriorityExpedited}
+	entry.Holder, entry.IsUrgent = d.holder.SelectHolder(entry.IsExpedited), label.IsAwaited || entry.IsExpedited
 	earliest, latest := s.config.GetTimeBounds()
 	if d.lacksClock {
 		earliest, latest = view.LastKnownTime, view.LastKnownTime
@@ -219,6 +248,12 @@ func (s *Space) addDataSegment(now time.Duration, c *cursor) bool {
 	}
 }
 
+// hasExpedited returns relay.Feedback.HasExpedited for the output. That begins only when the station withholds credit.
+func (s *Space) hasExpedited(hadExpedited bool) bool {
+	return (hadExpedited || s.output.LacksCredit(hop.LaneBulk)) &&
+		(s.outbox.ready.HasExpedited() || s.output.GetSettledPosition()[hop.LaneBulk] < s.downlink.expeditedHopEnd)
+}
+
 // sendBatch waits for the started segments. It must precede a change of the output, the holder or the key.
 func (s *Space) sendBatch() {
 	d := &s.downlink
@@ -230,6 +265,8 @@ func (s *Space) sendBatch() {
 		s.output.Send(hop.LaneBulk, []byte{kind}, sealed)
 		s.config.Counters.SentSegments++
 		d.unsettled = append(d.unsettled, unsettledSegment{entry.Range, s.output, s.output.GetPosition()[hop.LaneBulk], entry.SentAt})
-		d.table.AddEntry(entry)
+		if d.table.AddEntry(entry); entry.IsExpedited {
+			d.expeditedHopEnd = s.output.GetPosition()[hop.LaneBulk]
+		}
 	})
 }

@@ -120,7 +120,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	data := chunk.StreamData{Number: s.Number, Offset: received.Offset, Data: received.Data, Memory: delivery.Memory, Deadlines: received.Deadlines}
 	end := data.Offset + uint64(len(data.Data))
 	if g.inbox.ReceiveFacts(s, &received.Facts, end); end <= s.ContiguousEnd {
-		return segment.ResultAccepted
+		return segment.ResultDuplicate
 	}
 	if !g.inbox.HasSpace(s, data) || g.config.Store.IsBufferFull() {
 		g.config.Counters.DeferredSegments++

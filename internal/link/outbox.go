@@ -205,6 +205,11 @@ func (o *outbox) addLostBytes(c *cursor, lost byteRange) {
 	o.rankCursor(c)
 }
 
+func (o *outbox) hasUnsentBytes(number uint64) bool {
+	c := o.cursors[number]
+	return c != nil && (c.next < c.view.SendEnd || len(c.lost) > 0)
+}
+
 // peekCursor returns the stream that starts the next segment, or nil.
 func (o *outbox) peekCursor() *cursor {
 	if item := o.ready.Peek(); item != nil {

@@ -165,7 +165,7 @@ func (s *Space) receiveVerdict(now time.Duration, verdict *held.Verdict) {
 		d.bypassUntil = max(d.bypassUntil, now+silentBypassTime)
 	}
 	for _, lost := range d.table.ApplyVerdict(now, verdict) {
-		if lost.Holder == d.holder && d.siteTag != 0 {
+		if d.holder.HasEntry(&lost) && d.siteTag != 0 {
 			if lost.IsRepeat && lost.SentAt >= d.firstLossAt || d.table.IsOverdue(now, &lost) {
 				d.bypassUntil = now + failedBypassTime
 			}
@@ -183,7 +183,7 @@ func (s *Space) repeatWhenIdle(now time.Duration) {
 	if s.outbox.peekCursor() != nil || s.outbox.planner.unsealedBytes > 0 || now < d.nextRepeatAt {
 		return
 	}
-	if s.broadcast == nil && (!d.hasVerdict || !s.channel.path.isReliable || s.selected.state.IsBehind) {
+	if s.broadcast == nil && (!d.hasVerdict || !s.channel.path.isReliable) {
 		return
 	}
 	if len(d.repeats) == 0 {
@@ -202,24 +202,28 @@ func (s *Space) repeatWhenIdle(now time.Duration) {
 }
 
 // listRepeats returns, in a broadcast, all that no recorder has, because no receipt says what a fade has lost.
-// Otherwise it returns what other sites have recorded, newest stream first, because they hand over the oldest first,
-// and what no known holder has handed over in time.
+// Otherwise it returns what silent sites have recorded, or else what any other site has, and what no known holder has handed over in time.
+// The newest stream is first, because a site hands over the oldest first.
 func (s *Space) listRepeats(now time.Duration) []segment.Range {
 	d, sentBy := &s.downlink, now-held.CompactionAge
 	if s.broadcast != nil {
 		s.channel.flight.abandonSegments(func(_ *laneFlight, sent *sentSegment) bool { return sent.sentAt <= sentBy }, s.channel.resendSegment)
 		return d.table.ListRanges(func(entry *held.Entry) bool { return entry.RecorderTag == 0 && entry.SentAt <= sentBy })
 	}
-	ranges := d.table.ListRanges(func(entry *held.Entry) bool {
-		isOverdue := entry.SentAt+idleHandoverTimeout < now
+	isRepeated := func(entry *held.Entry) bool {
+		isOverdue := entry.SentAt+idleHandoverTimeout < now && !s.selected.state.IsBehind
 		if entry.RecorderTag == 0 || d.paused[entry.Stream] {
 			return isOverdue && !d.paused[entry.Stream] // No verdict calls it lost while any recorder says that it has it.
 		}
-		if entry.Holder == d.holder && isOverdue {
+		if d.holder.HasEntry(entry) && isOverdue {
 			d.bypassUntil = now + failedBypassTime // The next list has the entry.
 		}
-		return entry.Holder != d.holder
-	})
+		return !d.holder.HasEntry(entry)
+	}
+	ranges := d.table.ListRanges(func(entry *held.Entry) bool { return d.table.IsSilent(entry) && isRepeated(entry) })
+	if len(ranges) == 0 {
+		ranges = d.table.ListRanges(isRepeated)
+	}
 	slices.SortStableFunc(ranges, func(a, b segment.Range) int { return cmp.Compare(b.Stream, a.Stream) })
 	return ranges
 }

@@ -1,12 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -134,12 +133,12 @@ func NewSpace(config SpaceConfig) *Space {
 
 func (s *Space) refreshStream(number uint64) {
 	view := readStream(s.config.Store, number)
-	s.outbox.updateStream(number, s.downlink.applyPause(number, view))
 	if committed := (segment.Range{Stream: number, End: segment.Finished}); !view.HasOutput() {
 		s.downlink.table.RemoveRange(committed, airtime.Never)
 	} else if committed.End = 1 + view.SendStart; view.Report.Spec == nil {
 		s.downlink.table.RemoveRange(committed, airtime.Never)
 	}
+	s.outbox.updateStream(number, s.downlink.applyPause(number, view))
 	s.channel.reporter.UpdateStream(number, view)
 	s.inbox.UpdateStream(number, view)
 }
@@ -271,6 +270,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	s.selectStation(now)
 	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.Flush(now), s.advancePostponedTime(now))
 	for _, listener := range s.stations {
+		listener.setExpedited(listener.Connection == s.output && s.hasExpedited(listener.hasExpedited))
 		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected, listener == s.transmitter), listener.GetLastHeard()+stationRetention+hop.ComputeSilenceAllowance(rates))
 	}
 	if s.channel == nil {
@@ -333,29 +333,27 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		s.startBroadcast(now)
 	}
 	d, output, next := &s.downlink, s.broadcast, path{}
-	wasRecorded := d.holder.RecorderTag != 0
 	if d.rate = 0; isOneWay {
-		next.rates.Send, d.holder = s.rates.Send, held.Holder{IsBroadcast: true}
+		next.rates.Send = s.rates.Send
+		s.setSite(held.Site{Holder: held.Holder{IsBroadcast: true}})
 		output.SetRates(next.rates)
 	} else if s.hasTwoWayHop(now) && (s.selected.state.HasGateway || s.selected.state.RecorderTag != 0) {
 		state := &s.selected.state
-		if output, d.siteTag, d.holder = s.selected.Connection, state.RecorderTag, (held.Holder{RecorderTag: state.RecorderTag}); state.HasGateway {
+		if output, d.siteTag = s.selected.Connection, cmp.Or(state.RecorderTag, state.ExpeditedTag); state.HasGateway {
 			next = path{rates: s.rates, isReliable: !state.IsEnding}
 		}
+		site := held.Site{Holder: held.Holder{RecorderTag: state.RecorderTag}, ExpeditedTag: state.ExpeditedTag}
 		if state.HasGateway && output == s.output && now < d.bypassUntil {
-			d.holder = held.Holder{}
+			site = held.Site{}
 		}
-	}
-	if wasRecorded != (d.holder.RecorderTag != 0) {
-		for _, number := range slices.Sorted(maps.Keys(d.paused)) {
-			s.refreshStream(number)
-		}
+		site.IsShortOfSpace = site.RecorderTag == 0 || state.IsShortOfSpace
+		s.setSite(site)
 	}
 	if output != nil {
 		d.rate = s.rates.Send
 	}
 	if output != nil && output != s.output {
-		s.output, s.pathID, d.firstLossAt = output, s.pathID+1, airtime.Never
+		s.output, s.pathID, d.firstLossAt, d.expeditedHopEnd = output, s.pathID+1, airtime.Never, 0
 		d.repeats, d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = nil, false, 0, 0, 0, 0
 	}
 	if next.id = s.pathID; s.channel.session != nil {

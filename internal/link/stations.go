@@ -52,8 +52,8 @@ type station struct {
 	acceptedAt time.Duration
 	// isFeedbackDue says that the station does not know whether it is selected, or that hasDropped is set.
 	isFeedbackDue, hasDropped bool
-	// isTakingOver is as in relay.Feedback.
-	isTakingOver bool
+	// These are as in relay.Feedback.
+	isTakingOver, hasExpedited bool
 	// isUnresponsive is the latest result of IsPeerUnresponsive.
 	isUnresponsive bool
 	// changed lists the streams whose progress it has not been sent.
@@ -114,13 +114,17 @@ func (s *station) markChanged(stream *inbound.Stream) {
 	s.changedStreams[stream.Number] = stream
 }
 
+func (s *station) setExpedited(hasExpedited bool) {
+	s.isFeedbackDue, s.hasExpedited = s.isFeedbackDue || hasExpedited != s.hasExpedited, hasExpedited
+}
+
 // sendFeedback returns when to call it again.
 func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected, isTransmitter bool) time.Duration {
 	if !s.hasState || s.state.IsUplinkOnly || rate == 0 || !s.NeedsMessage(hop.LaneControl) {
 		return airtime.Never
 	}
 	if s.isFeedbackDue || (len(s.changed) > 0 || s.hasDropped) && now >= s.nextFeedbackAt {
-		feedback := relay.Feedback{IsSelected: isTransmitter, IsTakingOver: isTransmitter && s.isTakingOver, SendsCommands: isSelected && !isTransmitter, HasDropped: s.hasDropped}
+		feedback := relay.Feedback{IsSelected: isTransmitter, IsTakingOver: isTransmitter && s.isTakingOver, SendsCommands: isSelected && !isTransmitter, HasDropped: s.hasDropped, HasExpedited: s.hasExpedited}
 		count := min(len(s.changed), max(rate.CountBytes(feedbackInterval)/16, minFeedbackStreams), maxFeedbackStreams)
 		for _, number := range s.changed[:count] {
 			feedback.Progress = append(feedback.Progress, s.changedStreams[number].GetProgress())

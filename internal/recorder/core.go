@@ -92,7 +92,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	}
 	c := &Core{config: config, Store: segments, expectedUntil: map[fleet.SpacecraftID]time.Duration{}}
 	c.Holder = holder.New(holder.Config{
-		Loop: config.Loop, Network: config.Network, Store: segments, ListGateways: config.Control.ListGateways, CompleteOffer: c.completeOffer, HasSiteWindow: true,
+		Loop: config.Loop, Network: config.Network, Store: segments, ListGateways: config.Control.ListGateways, CompleteOffer: c.completeOffer, IsRecorder: true,
 		MayServeClient: func(_ fleet.SpacecraftID, gateway string) bool { return config.Network.GetPath(gateway).Relay == "" },
 	})
 	config.Network.SetHandler(transport.ProtocolRecording, func(from transport.Peer, message []byte) {
@@ -156,6 +156,7 @@ func (c *Core) sendReceipt(station string, offset uint64) {
 	space := c.Store.GetSpace()
 	c.config.Network.Send(station, transport.ProtocolRecording, transport.ClassBulk, radio.EncodeValue(recording.KindReceipt, recording.Receipt{
 		Offset: offset, RoomBytes: uint64(min(space.BufferBytes, recording.MaxRoomBytes)), IsRefusingAll: space.IsRefusingAll, RefusedCustomers: space.RefusedCustomers,
+		UsedBytes: space.UsedBytes, LimitBytes: space.LimitBytes, TakesExpedited: space.HasReserve,
 		IsBehind: float64(c.backlogBytes) > max(c.rateBytesPerSecond*behindTime.Seconds(), minBehindBytes),
 	}))
 }
@@ -168,6 +169,9 @@ func (c *Core) updateExpected() {
 
 func (c *Core) measureBacklog() {
 	c.updateExpected()
+	if space := c.Store.GetSpace(); len(c.expectedUntil) > 0 && space.ExcessBytes > 0 { // A pass can use the space better than bytes that wait for another site.
+		c.Holder.EvictBlocked(space.ExcessBytes)
+	}
 	rate, wasFetching := float64(c.Holder.Counters.SentBytes-c.sentBytes)/measureInterval.Seconds(), c.isFetching
 	c.backlogBytes, c.sentBytes, c.isFetching = 0, c.Holder.Counters.SentBytes, false
 	for _, id := range c.Store.ListSpacecraft() {

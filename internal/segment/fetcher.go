@@ -22,10 +22,12 @@ const (
 // Result is what a Consumer did with a segment.
 type Result uint8
 
-// The results. All but the first have the stream rewound.
+// The results. All but the first two have the stream rewound.
 const (
-	// ResultAccepted includes duplicates, and segments of finished streams.
+	// ResultAccepted includes segments of finished streams.
 	ResultAccepted Result = iota
+	// ResultDuplicate says that the leader had all of the segment's bytes.
+	ResultDuplicate
 	// ResultGap says that earlier positions are missing.
 	ResultGap
 	// ResultDeferred says that the consumer has no space for now.
@@ -94,7 +96,9 @@ type subscription struct {
 
 // fetchedStream is a stream that one holder has sent, or has been asked for.
 type fetchedStream struct {
-	isChanged, isRewindDue bool
+	isChanged, isRewindDue, isAnnounced bool
+	// duplicateSince is 0 unless the holder's latest segments were duplicates.
+	duplicateSince time.Duration
 	// Deliveries with a lower RequestCount than rewindCount were sent before the last rewind.
 	rewindCount uint64
 	pausedUntil time.Duration
@@ -156,13 +160,16 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 			continue
 		}
 		result := f.config.Consumer.ReceiveSegment(delivery, &label, sealed, labelBytes)
-		if result == ResultAccepted {
+		if result <= ResultDuplicate {
 			s.recentBytes += float64(len(sealed))
 		}
 		// Each request of a client's gateway lists all of its streams, so their progress needs no further one.
 		if result != ResultAccepted || f.config.ListStreams == nil {
 			s.applyResult(now, delivery.RequestCount, label.Range, result)
 		}
+	}
+	if f.config.ListStreams == nil {
+		f.trackAnnounced(now, s, delivery)
 	}
 }
 
@@ -187,7 +194,7 @@ func (s *subscription) applyResult(now time.Duration, requestCount uint64, recei
 	if result == ResultDeferred {
 		stream.pausedUntil = now + deferralTime
 	}
-	if result != ResultAccepted && requestCount >= stream.rewindCount {
+	if stream.judgeRace(now, result == ResultDuplicate); result > ResultDuplicate && requestCount >= stream.rewindCount {
 		stream.isRewindDue, s.isUrgent = true, true
 	}
 }

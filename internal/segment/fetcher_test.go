@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -112,5 +113,27 @@ func TestRangeSetGivesTheMissingParts(t *testing.T) {
 	expected := []Range{{Stream: 3, End: 5}, {Stream: 3, Start: 12, End: 20}, {Stream: 3, Start: 30, End: 40}}
 	if actual := set.AppendMissing(nil, Range{Stream: 3, End: 40}); !slices.Equal(actual, expected) {
 		t.Errorf("the missing ranges are %v, expected %v", actual, expected)
+	}
+}
+
+func TestAnnouncedStreamsAreAnsweredAndBounded(t *testing.T) {
+	r := newFetchRun()
+	announceStreams := func(ranges ...Range) {
+		delivery, err := DecodeDelivery(bytes.Join((&Delivery{Epoch: r.getLastRequest().Epoch, RequestCount: 1, Announced: ranges}).Encode(), nil))
+		if err != nil || !slices.Equal(delivery.Announced, ranges) {
+			t.Fatalf("decoded %+v (%v), expected %v", delivery, err, ranges)
+		}
+		r.ReceiveDelivery(r.now, "holder", delivery)
+		r.Advance(r.now)
+	}
+	announceStreams(Range{Stream: 3, End: 9}, Range{Stream: 4, Start: 5, End: 9})
+	if actual, expected := r.getLastRequest().Positions, []Position{{Stream: 3}, {Stream: 4, IsRewound: true}}; !slices.Equal(actual, expected) {
+		t.Errorf("the positions are %+v, expected %+v", actual, expected)
+	}
+	for stream := range uint64(maxTrackedCount) {
+		announceStreams(Range{Stream: 5 + stream, End: 1})
+	}
+	if count := len(r.subscriptions[0].streams); count != maxTrackedCount {
+		t.Errorf("the subscription has %d streams, expected %d", count, maxTrackedCount)
 	}
 }

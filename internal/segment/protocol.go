@@ -127,6 +127,9 @@ type Delivery struct {
 	Segments [][]byte
 	// Memory, unless nil, is the received message that contains the segments.
 	Memory *bytepool.Shared
+	// Announced has the first and last held position of streams, each once in a leader's subscription at a recorder. The leader then sends their Positions,
+	// so the recorder need not send a segment to learn that it was committed, or follows a gap.
+	Announced []Range
 }
 
 // Query asks a holder which parts of Ranges it has. It needs no subscription.

@@ -139,7 +139,12 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	// Without a leader, only the recorder can save the segments, so they wait for one that is late.
 	mustWait := !p.sendBatch() || !isRecording && leader == "" && c.recorder.HasRecorder()
 	limitBytes := uint64(max(rate.CountBytes(holdTime), minHoldBytes))
-	for !mustWait && (isRecording && p.data.unsentBytes < c.recorder.CountRoomBytes() || !isRecording && p.hasHoldRoom(limitBytes)) {
+	// A backlog can outlast the pass on a slow backhaul. Expedited segments pass it in the holder, so they get further room.
+	roomBytes := limitBytes / 4
+	if p.cache.HasExpedited() {
+		roomBytes = limitBytes * 3 / 4
+	}
+	for !mustWait && (isRecording && p.data.unsentBytes < c.recorder.CountRoomBytes() || !isRecording && p.hasHoldRoom(roomBytes)) {
 		kind, sealed := p.cache.TakeSegment(hop.LaneBulk)
 		if sealed == nil {
 			break
@@ -151,7 +156,8 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		if err == nil && !slices.Contains(p.data.customers, label.Customer) && len(p.data.customers) < maxCustomerCount {
 			p.data.customers = append(p.data.customers, label.Customer)
 		}
-		if !isRecording || kind == relay.KindUnrecordedData {
+		isReserved := label.Priority == fleet.PriorityExpedited && c.recorder.GetExpeditedTag(p.data.customers) != 0
+		if !isRecording && !isReserved || kind == relay.KindUnrecordedData {
 			p.data.hasClients = p.data.hasClients || label.IsAwaited
 			c.holder.AddSegment(0, p.spacecraft, p.data.carrier, sealed)
 		} else if p.data.unsent, p.data.unsentBytes = append(p.data.unsent, sealed), p.data.unsentBytes+len(sealed); p.data.unsentBytes >= recording.MaxBatchBytes {
@@ -171,13 +177,16 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && slices.ContainsFunc(c.holder.ListWaitingClients(p.spacecraft), p.isPathSlow) {
 		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
 	}
+	if p.cache.HasExpedited() && backlog.HasLeader && p.hasHoldRoom(roomBytes) {
+		isThrottled = false
+	}
 	return isThrottled || (isRecording || mustWait) && p.cache.CountReadyBytes(hop.LaneBulk) > max(rate.CountBytes(readyTime), maxMessageBytes)
 }
 
 // hasHoldRoom keeps segments in the hop while the holder is behind. A late repair can complete more of them at once than the holder may keep.
-func (p *pass) hasHoldRoom(limitBytes uint64) bool {
+func (p *pass) hasHoldRoom(roomBytes uint64) bool {
 	backlog := p.core.holder.GetBacklog(p.spacecraft)
-	return !backlog.HasLeader || backlog.LeaderBytes+backlog.ClientBytes < limitBytes/4
+	return !backlog.HasLeader || backlog.LeaderBytes+backlog.ClientBytes < roomBytes
 }
 
 // sendBatch reports whether no segment is unsent. It checks the gate for each message, because the plan can change or the process pause at any time.

@@ -79,7 +79,11 @@ func (p *pass) updateConditions(now time.Duration) {
 		MayTransmit: now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(), BroadcastKey: p.findSubscription(now).broadcastKey,
 	}
 	conditions.RecorderTag = p.core.recorder.GetTag(p.data.customers)
+	if conditions.RecorderTag == 0 {
+		conditions.ExpeditedTag = p.core.recorder.GetExpeditedTag(p.data.customers)
+	}
 	conditions.IsBehind = conditions.RecorderTag != 0 && p.core.recorder.IsBehind()
+	conditions.IsShortOfSpace = conditions.RecorderTag != 0 && p.core.recorder.IsShortOfSpace(p.link.DownlinkBPS/8*uint64(max(p.endsAt-now, 0)/time.Second))
 	if p.link.IsLocked {
 		conditions.Rates = airtime.Rates{Send: airtime.Rate(p.link.UplinkBPS), Receive: airtime.Rate(p.link.DownlinkBPS)}
 	}

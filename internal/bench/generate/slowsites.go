@@ -33,8 +33,8 @@ func addSlowSites(b *builder) {
 			b.addContact(pass)
 			passes = append(passes, pass)
 		}
-		// Each third of the fleet has files of about 1, 10 or 50 % of a pass.
-		b.addChainFiles(passes, [...]float64{0.01, 0.1, 0.5}[index%3])
+		// Each third of the fleet has files of about 2, 50 or 100 % of a pass.
+		b.addChainFiles(passes, [...]float64{0.02, 0.5, 1}[index%3])
 	}
 	b.random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
 	b.addSiteFaults(sites)

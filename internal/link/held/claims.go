@@ -45,34 +45,47 @@ type Verdict struct {
 	Lost                  []segment.Range
 }
 
-// BuildClaims continues after the last call, with at most maxCount claims of the ranges that were sent by sentBy. current is the holder of this pass.
-func (t *Table) BuildClaims(now, sentBy time.Duration, current Holder, maxCount int) Claims {
-	claims, streams := Claims{SentBy: max(sentBy, 0).Truncate(time.Millisecond)}, t.listStreams()
-	first, _ := slices.BinarySearch(streams, t.nextClaimStream)
-	for _, stream := range slices.Concat(streams[first:], streams[:first]) {
-		if t.nextClaimStream = stream; len(claims.Claims) >= maxCount {
-			break
+// BuildClaims returns at most maxCount claims of the ranges that were sent by sentBy. Expedited streams that other recorders have get
+// up to half of them in each call. The other streams continue after the last call.
+func (t *Table) BuildClaims(now, sentBy time.Duration, current Site, maxCount int) Claims {
+	claims, expedited, others := Claims{SentBy: max(sentBy, 0).Truncate(time.Millisecond)}, []uint64{}, []uint64{}
+	for _, stream := range t.ListStreams() {
+		if slices.ContainsFunc(t.streams[stream], func(entry Entry) bool { return entry.IsExpedited && current.isElsewhere(&entry) }) {
+			expedited = append(expedited, stream)
+		} else {
+			others = append(others, stream)
 		}
-		claims.Claims = t.appendClaims(claims.Claims, now, claims.SentBy, current, t.streams[stream])
 	}
+	appendInTurn := func(streams []uint64, next *uint64, limitCount int) {
+		first, _ := slices.BinarySearch(streams, *next)
+		for _, stream := range slices.Concat(streams[first:], streams[:first]) {
+			if *next = stream; len(claims.Claims) >= limitCount {
+				break
+			}
+			claims.Claims = t.appendClaims(claims.Claims, now, claims.SentBy, current, t.streams[stream])
+		}
+	}
+	appendInTurn(expedited, &t.nextExpeditedStream, maxCount-min(len(others), maxCount/2))
+	appendInTurn(others, &t.nextClaimStream, maxCount)
 	claims.Claims = claims.Claims[:min(len(claims.Claims), maxCount)]
 	return claims
 }
 
-func (t *Table) appendClaims(claims []Claim, now, sentBy time.Duration, current Holder, entries []Entry) []Claim {
-	// An entry before lastReachable blocks that one, unless it has the same holder, or the ground hears both recorders: the later range can then wait on its disk.
+func (t *Table) appendClaims(claims []Claim, now, sentBy time.Duration, current Site, entries []Entry) []Claim {
+	// An entry before lastReachable blocks that one, unless it has the same holder, or the ground hears both recorders and the later range has space to wait.
 	lastReachable := len(entries) - 1
-	for lastReachable > 0 && entries[lastReachable].Holder != current && !t.isRecorderReachable(now, entries[lastReachable].RecorderTag) {
+	for lastReachable > 0 && !current.HasEntry(&entries[lastReachable]) && !t.isRecorderReachable(now, entries[lastReachable].RecorderTag) {
 		lastReachable--
 	}
+	waiting := &entries[lastReachable]
+	canWait := waiting.RecorderTag != 0 && (!current.IsShortOfSpace || !current.HasEntry(waiting))
 	for index := range entries {
 		entry := &entries[index]
 		if entry.SentAt > sentBy {
 			continue
 		}
-		isElsewhere := entry.RecorderTag != 0 && entry.Holder != current
-		isBlocking := index < lastReachable && entry.Holder != entries[lastReachable].Holder &&
-			(entries[lastReachable].RecorderTag == 0 || t.isSilent[entry.RecorderTag])
+		isElsewhere := current.isElsewhere(entry)
+		isBlocking := index < lastReachable && entry.Holder != waiting.Holder && (!canWait || t.IsSilent(entry))
 		claim := Claim{entry.Range, entry.RecorderTag, t.IsOverdue(now, entry) || isElsewhere && (entry.IsUrgent || isBlocking)}
 		if last := len(claims) - 1; last >= 0 && claims[last] == (Claim{segment.Range{Stream: claim.Stream, Start: claims[last].Start, End: claim.Start}, claim.RecorderTag, claim.IsDue}) {
 			claims[last].End = claim.End

@@ -27,6 +27,29 @@ type Holder struct {
 	IsBroadcast bool
 }
 
+// Site is where the segments of the current pass go.
+type Site struct {
+	Holder
+	// ExpeditedTag, unless 0, is a full recorder that takes the expedited ones instead.
+	ExpeditedTag uint32
+	// IsShortOfSpace says that Holder cannot keep bytes until another site has handed over the earlier ones.
+	IsShortOfSpace bool
+}
+
+// SelectHolder returns the holder of a new segment.
+func (s Site) SelectHolder(isExpedited bool) Holder {
+	if isExpedited && s.ExpeditedTag != 0 {
+		return Holder{RecorderTag: s.ExpeditedTag}
+	}
+	return s.Holder
+}
+
+// HasEntry reports whether sending the entry again would bring it to the same holder.
+func (s Site) HasEntry(entry *Entry) bool { return entry.Holder == s.SelectHolder(entry.IsExpedited) }
+
+// isElsewhere reports whether another recorder has the entry.
+func (s Site) isElsewhere(entry *Entry) bool { return entry.RecorderTag != 0 && !s.HasEntry(entry) }
+
 // Entry is one range with its holder. Times are monotonic.
 type Entry struct {
 	segment.Range
@@ -34,7 +57,7 @@ type Entry struct {
 	// SentAt is that of its latest segment. It is sent again at Deadline, because its lifetime is then at risk.
 	SentAt, Deadline time.Duration
 	// IsUrgent says that the stream is expedited or has a reader.
-	IsUrgent bool
+	IsUrgent, IsExpedited bool
 	// IsRepeat says that all of the range had been sent before.
 	IsRepeat bool
 }
@@ -46,8 +69,9 @@ type Table struct {
 	// heardAt is when a Verdict last named each recorder.
 	heardAt map[uint32]time.Duration
 	// isSilent has the recorders that the leader did not hear at the last Verdict that named them.
-	isSilent        map[uint32]bool
-	nextClaimStream uint64
+	isSilent map[uint32]bool
+	// BuildClaims continues at these streams.
+	nextExpeditedStream, nextClaimStream uint64
 }
 
 // NewTable returns an empty table.
@@ -66,7 +90,16 @@ func (t *Table) setEntries(stream uint64, entries []Entry) {
 	}
 }
 
-func (t *Table) listStreams() []uint64 { return slices.Sorted(maps.Keys(t.streams)) }
+// IsSplit reports whether bytes of a stream that is not urgent would have to wait at current for another recorder.
+func (t *Table) IsSplit(stream uint64, current Site) bool {
+	return slices.ContainsFunc(t.streams[stream], func(entry Entry) bool { return !entry.IsUrgent && current.isElsewhere(&entry) })
+}
+
+// IsSilent reports whether the leader did not hear the entry's recorder at the last Verdict that named it.
+func (t *Table) IsSilent(entry *Entry) bool { return t.isSilent[entry.RecorderTag] }
+
+// ListStreams returns the sorted numbers of those with an entry.
+func (t *Table) ListStreams() []uint64 { return slices.Sorted(maps.Keys(t.streams)) }
 
 // findEntry returns the index of the first entry that ends beyond position.
 func findEntry(entries []Entry, position uint64) int {

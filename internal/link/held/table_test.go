@@ -48,7 +48,7 @@ func TestRangeIsDueAfterSixHoursWithoutWordOfItsHolder(t *testing.T) {
 	table.ApplyVerdict(2*time.Hour, &Verdict{HeardTags: []uint32{7}})
 	table.ApplyVerdict(3*time.Hour, &Verdict{SilentTags: []uint32{7}})
 	for now, expected := range map[time.Duration]bool{8*time.Hour - time.Second: false, 8 * time.Hour: true} {
-		if claims := table.BuildClaims(now, now, current, 10).Claims; len(claims) != 1 || claims[0].IsDue != expected {
+		if claims := table.BuildClaims(now, now, Site{Holder: current}, 10).Claims; len(claims) != 1 || claims[0].IsDue != expected {
 			t.Errorf("the claims at %s are %+v, expected one with IsDue %t", now, claims, expected)
 		}
 	}
@@ -71,12 +71,27 @@ func TestClaimsReachEveryStreamInTurn(t *testing.T) {
 	}
 	var streams []uint64
 	for range 4 {
-		for _, claim := range table.BuildClaims(time.Second, time.Second, Holder{}, 3).Claims {
+		for _, claim := range table.BuildClaims(time.Second, time.Second, Site{}, 3).Claims {
 			streams = append(streams, claim.Stream)
 		}
 	}
 	if expected := []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 1, 2}; !slices.Equal(streams, expected) {
 		t.Errorf("the claimed streams are %v, expected %v", streams, expected)
+	}
+}
+
+func TestExpeditedRangeAtAnotherRecorderIsInEveryClaim(t *testing.T) {
+	table := NewTable()
+	for stream := range uint64(100) {
+		table.AddEntry(Entry{Range: segment.Range{Stream: 1 + stream, End: 100}, Holder: Holder{RecorderTag: 7}, Deadline: never, IsUrgent: stream == 90, IsExpedited: stream == 90})
+	}
+	for round := range uint64(3) {
+		if claims := table.BuildClaims(time.Second, time.Second, Site{}, 4).Claims; len(claims) != 4 || claims[0].Stream != 91 || !claims[0].IsDue || claims[1].Stream != 1+3*round {
+			t.Errorf("the claims are %+v, expected stream 91 as due, and three from %d on", claims, 1+3*round)
+		}
+	}
+	if claims := table.BuildClaims(time.Second, time.Second, Site{ExpeditedTag: 7}, 100).Claims; slices.ContainsFunc(claims, func(claim Claim) bool { return claim.IsDue }) {
+		t.Errorf("the claims at the recorder's own site are %+v, expected none that is due", claims)
 	}
 }
 
@@ -114,7 +129,7 @@ func TestEarlierRangeIsDueOnlyIfTheLaterOneCannotWaitForIt(t *testing.T) {
 		table.AddEntry(Entry{Range: segment.Range{Stream: 3, End: 100}, Holder: Holder{RecorderTag: 7}, Deadline: never})
 		table.AddEntry(Entry{Range: segment.Range{Stream: 3, Start: 100, End: 200}, Holder: test.current, Deadline: never})
 		table.ApplyVerdict(time.Second, &test.verdict)
-		if claims := table.BuildClaims(time.Second, time.Second, test.current, 10).Claims; len(claims) != 2 || claims[0].IsDue != test.expected {
+		if claims := table.BuildClaims(time.Second, time.Second, Site{Holder: test.current}, 10).Claims; len(claims) != 2 || claims[0].IsDue != test.expected {
 			t.Errorf("%s: the claims are %+v, expected two, of which the first has IsDue %t", name, claims, test.expected)
 		}
 	}

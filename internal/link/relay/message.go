@@ -49,24 +49,31 @@ type State struct {
 	// HasListener says that the station has no gateway, and that another one has a receive-only contact.
 	HasListener bool
 	// IsBehind says that the site's backhaul has a backlog of data segments.
-	IsBehind   bool
-	UplinkRate airtime.Rate
+	IsBehind bool
+	// IsShortOfSpace says that the recorder may fill, so it should get no bytes that must wait for another site.
+	IsShortOfSpace bool
+	UplinkRate     airtime.Rate
 	// RecorderTag is the segment.ComputeHolderTag of the recorder that takes the station's data segments now, or 0.
 	RecorderTag uint32
+	// ExpeditedTag is that of a recorder that is full, and takes only expedited segments, or 0.
+	ExpeditedTag uint32
 	// NextListener is the current or next time in which another station has a receive-only contact, or zero.
 	NextListener segmentcache.Window
 }
 
 func (s *State) listFlags() []*bool {
-	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener, &s.IsBehind}
+	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener, &s.IsBehind, &s.IsShortOfSpace}
 }
 
 const millisecond = fleet.Time(time.Millisecond)
 
 func (s State) encode() []byte {
 	message := wire.AppendVarints(nil, KindState, wire.PackFlags(s.listFlags()...), uint64(s.UplinkRate), uint64(s.RecorderTag))
-	if s.NextListener.End != 0 {
+	if s.NextListener.End != 0 || s.ExpeditedTag != 0 {
 		message = wire.AppendVarints(message, uint64(s.NextListener.Start/millisecond), uint64(s.NextListener.End/millisecond))
+	}
+	if s.ExpeditedTag != 0 {
+		message = wire.AppendVarints(message, uint64(s.ExpeditedTag))
 	}
 	return message
 }
@@ -80,6 +87,9 @@ func DecodeState(body []byte) (state State, err error) {
 		for _, field := range [...]*fleet.Time{&state.NextListener.Start, &state.NextListener.End} {
 			*field = fleet.Time(reader.ReadVarint(math.MaxInt64/uint64(millisecond))) * millisecond
 		}
+	}
+	if reader.CountUnreadBytes() > 0 {
+		state.ExpeditedTag = wire.ReadUnsigned[uint32](&reader)
 	}
 	_, err = reader.GetRemainder()
 	return state, err
@@ -95,12 +105,14 @@ type Feedback struct {
 	SendsCommands bool
 	// HasDropped asks for every unconfirmed segment again.
 	HasDropped bool
-	Progress   []segmentcache.Progress
+	// HasExpedited says that expedited data segments wait for the bulk lane, or are in it.
+	HasExpedited bool
+	Progress     []segmentcache.Progress
 }
 
 // Encode returns the message.
 func (f Feedback) Encode() []byte {
-	message := wire.AppendVarints(nil, KindFeedback, wire.PackFlags(&f.IsSelected, &f.HasDropped, &f.IsTakingOver, &f.SendsCommands), uint64(len(f.Progress)))
+	message := wire.AppendVarints(nil, KindFeedback, wire.PackFlags(&f.IsSelected, &f.HasDropped, &f.IsTakingOver, &f.SendsCommands, &f.HasExpedited), uint64(len(f.Progress)))
 	for _, progress := range f.Progress {
 		// Finished becomes 0, which is shorter, and a refusal 1.
 		message = wire.AppendVarints(message, progress.Stream, progress.Position%segmentcache.Finished<<1|wire.PackFlags(new(progress.IsPaused || progress.IsRefused)))
@@ -110,7 +122,7 @@ func (f Feedback) Encode() []byte {
 
 func decodeFeedback(body []byte) (feedback Feedback, err error) {
 	reader := wire.NewUnversionedReader(body)
-	reader.ReadFlags(&feedback.IsSelected, &feedback.HasDropped, &feedback.IsTakingOver, &feedback.SendsCommands)
+	reader.ReadFlags(&feedback.IsSelected, &feedback.HasDropped, &feedback.IsTakingOver, &feedback.SendsCommands, &feedback.HasExpedited)
 	for range reader.ReadCount() {
 		stream, value := wire.ReadUnsigned[uint64](&reader), reader.ReadVarint(segmentcache.Finished)
 		progress := segmentcache.Progress{Stream: stream, IsRefused: value == 1}

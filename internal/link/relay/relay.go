@@ -59,9 +59,9 @@ type Conditions struct {
 	MayTransmit bool
 	IsEnding    bool
 	ClusterTime fleet.Time
-	// RecorderTag and IsBehind are as in State.
-	RecorderTag uint32
-	IsBehind    bool
+	// These are as in State.
+	RecorderTag, ExpeditedTag uint32
+	IsBehind, IsShortOfSpace  bool
 	// BroadcastKey is zero unless a leader has given one.
 	BroadcastKey fleet.Key
 }
@@ -79,8 +79,8 @@ type Relay struct {
 	dialer   *hop.Dialer
 	listener hop.Listener
 	// The remaining fields describe the dialer.
-	isSelected, sendsCommands bool
-	revocations               hopRevocations
+	isSelected, sendsCommands, hasExpedited bool
+	revocations                             hopRevocations
 	// selectedAt is the last time at which IsStandby was false.
 	selectedAt time.Duration
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
@@ -135,7 +135,7 @@ func (r *Relay) openHop(now time.Duration) {
 	}
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*segmentcache.Grant{grant}
-	r.revocations.streamEnds, r.sendsCommands = map[uint64]hop.Position{}, false
+	r.revocations.streamEnds, r.sendsCommands, r.hasExpedited = map[uint64]hop.Position{}, false, false
 	r.resetLanePermits()
 	if r.dialer.IsOneWay() {
 		r.spool.ExpireInFlight(false)
@@ -164,7 +164,7 @@ func (r *Relay) sendState() {
 		HasGateway: current.HasGateway, IsEnding: current.IsEnding, IsDraining: current.IsDraining, IsUplinkOnly: r.dialer.IsOneWay(), UplinkRate: current.Rates.Send,
 		HasBacklog:  !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
 		HasListener: !current.HasGateway && r.hasListener(), NextListener: r.findNextListener(),
-		RecorderTag: current.RecorderTag, IsBehind: current.IsBehind,
+		RecorderTag: current.RecorderTag, ExpeditedTag: current.ExpeditedTag, IsBehind: current.IsBehind, IsShortOfSpace: current.IsShortOfSpace,
 	}
 	if state != r.sentState {
 		r.sentState = state
@@ -268,6 +268,9 @@ func (r *Relay) SetThrottled(lane hop.Lane, isThrottled bool) {
 	}
 }
 
+// HasExpedited is that of the spacecraft's last Feedback.
+func (r *Relay) HasExpedited() bool { return r.hasExpedited }
+
 func (r *Relay) applyFeedback(body []byte) {
 	feedback, err := decodeFeedback(body)
 	if err != nil {
@@ -276,7 +279,7 @@ func (r *Relay) applyFeedback(body []byte) {
 	if feedback.IsTakingOver && !r.isSelected {
 		r.takeoverBytes = r.conditions.Rates.Send.CountBytes(takeoverSkipTime)
 	}
-	if r.isSelected, r.sendsCommands = feedback.IsSelected, feedback.SendsCommands; feedback.HasDropped {
+	if r.isSelected, r.sendsCommands, r.hasExpedited = feedback.IsSelected, feedback.SendsCommands, feedback.HasExpedited; feedback.HasDropped {
 		r.spool.Rewind()
 	}
 	for _, progress := range feedback.Progress {

@@ -12,6 +12,7 @@ package schedule
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -75,6 +76,9 @@ func (i *Item[T]) GetRank() Rank { return i.rank }
 // Scheduler orders items. The zero value is empty. Its cost is logarithmic in
 // the items, and linear in the customers of one spacecraft.
 type Scheduler[T any] struct {
+	// AllowanceBytes, unless 0, replaces the size of each customer's expedited allowance. Set it before the first call.
+	AllowanceBytes int64
+
 	customers []*customer[T]
 	// virtualBytes is, for each priority, the served bytes of the customer served last.
 	virtualBytes [levelCount]int64
@@ -98,13 +102,15 @@ type customer[T any] struct {
 	allowanceBytes, owedShares int64
 }
 
+func (s *Scheduler[T]) getAllowanceLimit() int64 { return cmp.Or(s.AllowanceBytes, maxAllowanceBytes) }
+
 func (s *Scheduler[T]) getCustomer(id fleet.CustomerID) *customer[T] {
 	for _, known := range s.customers {
 		if known.id == id {
 			return known
 		}
 	}
-	s.customers = append(s.customers, &customer[T]{id: id, allowanceBytes: maxAllowanceBytes})
+	s.customers = append(s.customers, &customer[T]{id: id, allowanceBytes: s.getAllowanceLimit()})
 	return s.customers[len(s.customers)-1]
 }
 
@@ -171,6 +177,14 @@ func (s *Scheduler[T]) Peek() *Item[T] {
 	return best
 }
 
+// HasExpedited reports whether an expedited item waits, whatever its allowance.
+func (s *Scheduler[T]) HasExpedited() bool {
+	return slices.ContainsFunc(s.customers, func(waiting *customer[T]) bool {
+		first := waiting.peekItem()
+		return first != nil && first.rank.Priority == fleet.PriorityExpedited
+	})
+}
+
 // Charge records that byteCount bytes of the given rank were sent.
 func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	served, cost := s.getCustomer(rank.Customer), int64(byteCount)
@@ -180,7 +194,7 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	served.servedBytes[level] = s.virtualBytes[level] + cost
 	waitingCount := 0
 	for _, other := range s.customers {
-		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, maxAllowanceBytes)
+		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, s.getAllowanceLimit())
 		if len(other.shortItems)+len(other.longItems) > 0 {
 			other.owedShares += cost
 			waitingCount++

@@ -32,8 +32,8 @@ type Config struct {
 	GetDeadline func(fleet.SpacecraftID) fleet.Time
 	// MayServeClient, unless nil, decides whether a gateway other than the leader may subscribe.
 	MayServeClient func(spacecraft fleet.SpacecraftID, gateway string) bool
-	// HasSiteWindow bounds what is in flight to all gateways together. A station leaves it off, because its slower start would cost airtime.
-	HasSiteWindow bool
+	// IsRecorder has the streams announced, and bounds what is in flight to all gateways together. For a station, that slower start would cost airtime.
+	IsRecorder bool
 	// CompleteOffer, unless nil, adds to each offer. Such a holder also sends empty offers.
 	CompleteOffer func(*segment.Offer)
 }
@@ -83,6 +83,8 @@ type spacecraft struct {
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	// allowanceBytes lets an expedited file of several megabytes go first on a slow backhaul that many customers share.
+	allowanceBytes = 16 << 20
 	// Segments under another key than the leader's are deleted after staleKeyTimeout.
 	staleKeyTimeout = time.Minute
 	// A customer's segments are reported as stalled after stallTimeout without a commit.
@@ -93,6 +95,7 @@ const (
 func New(config Config) *Holder {
 	h := &Holder{config: config, store: config.Store, spacecraft: map[fleet.SpacecraftID]*spacecraft{}}
 	h.offerTimer, h.sender.timer = config.Loop.NewTimer(h.runMaintenance), config.Loop.NewTimer(h.sendSegments)
+	h.scheduler.AllowanceBytes = allowanceBytes
 	h.offerTimer.Reset(0)
 	h.store.OnChange, h.store.OnRead = h.followStream, h.SendNow
 	for _, id := range h.store.ListSpacecraft() {
@@ -313,14 +316,8 @@ func (h *Holder) LimitSpacecraft(id fleet.SpacecraftID, limitBytes uint64) {
 		return
 	}
 	excessBytes, streams := heldBytes-(limitBytes-limitBytes/8), h.store.ListStreams(id)
-	dropRange := func(held *store.Stream, start, end uint64) {
-		droppedBytes := h.store.DropRange(held, start, end)
-		excessBytes, h.store.Counters.EvictedBytes = excessBytes-min(excessBytes, droppedBytes), h.store.Counters.EvictedBytes+droppedBytes
-	}
 	dropTail := func(held *store.Stream, floor uint64) {
-		for excessBytes > 0 && held.GetEnd() > floor {
-			dropRange(held, max(held.GetEnd()-min(held.GetEnd(), excessBytes), floor), segment.Finished)
-		}
+		excessBytes -= min(excessBytes, h.dropTail(held, floor, excessBytes))
 	}
 	for _, held := range slices.Backward(streams) {
 		if current := h.spacecraft[id].streams[held]; current.pendingBytes == 0 {
@@ -329,7 +326,8 @@ func (h *Holder) LimitSpacecraft(id fleet.SpacecraftID, limitBytes uint64) {
 	}
 	for _, held := range streams {
 		if first, _, exists := held.FindPosition(0); exists {
-			dropRange(held, first, min(first+excessBytes, h.spacecraft[id].streams[held].getPosition()))
+			droppedBytes := h.store.DropRange(held, first, min(first+excessBytes, h.spacecraft[id].streams[held].getPosition()))
+			excessBytes, h.store.Counters.EvictedBytes = excessBytes-droppedBytes, h.store.Counters.EvictedBytes+droppedBytes
 		}
 	}
 	for _, held := range slices.Backward(streams) {

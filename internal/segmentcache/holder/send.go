@@ -69,7 +69,7 @@ func (h *Holder) measureRoom(gateway string) int {
 }
 
 func (h *Holder) updateSiteWindow(now time.Duration) {
-	if !h.config.HasSiteWindow {
+	if !h.config.IsRecorder {
 		h.sender.window.roomBytes = math.MaxInt
 		return
 	}
@@ -159,7 +159,7 @@ func (h *Holder) addNextSegment(current *subscription) bool {
 func (h *Holder) flushDelivery(current *subscription) {
 	delivery := current.delivery
 	delivery.Spacecraft, delivery.Epoch, delivery.IsLeader = current.spacecraft.id, current.epoch, current.isLeader
-	delivery.RequestCount, delivery.SentBytes = current.requestCount, current.sentBytes
+	delivery.RequestCount, delivery.SentBytes, delivery.Announced = current.requestCount, current.sentBytes, current.takeAnnouncements()
 	current.sentBytes, h.Counters.SentBytes = current.sentBytes+uint64(current.deliveryBytes), h.Counters.SentBytes+uint64(current.deliveryBytes)
 	current.delivery, current.deliveryBytes, current.deliveredAt = segment.Delivery{}, 0, h.config.Loop.Now()
 	h.sendDelivery(current.gateway, &delivery)

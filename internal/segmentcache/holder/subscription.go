@@ -28,6 +28,8 @@ type subscription struct {
 	cursors map[uint64]cursor
 	// unanswered has the streams that a leader was sent from their first held position, and that no request has listed since.
 	unanswered map[uint64]bool
+	// unannounced has the streams for segment.Delivery.Announced.
+	unannounced []*store.Stream
 
 	scheduler schedule.Scheduler[*stream]
 	item      schedule.Item[*subscription]
@@ -52,6 +54,8 @@ type stream struct {
 	item  schedule.Item[*stream]
 	// pendingBytes is 0 unless the stream can be sent. It includes the gaps.
 	pendingBytes uint64
+	// isBlocked says that the owner lacks earlier positions than the held ones.
+	isBlocked bool
 }
 
 func (s *subscription) getCursor(stream uint64) cursor { return s.cursors[stream] }
@@ -77,6 +81,7 @@ func (h *Holder) applyRequest(gateway string, request *segment.Request) {
 			spacecraft: target, gateway: gateway, isLeader: request.IsLeader, fence: request.Fence, keyID: request.KeyID, epoch: request.Epoch,
 			cursors: map[uint64]cursor{}, unanswered: map[uint64]bool{}, deliveredAt: now - segment.RenewalInterval,
 		}
+		added.scheduler.AllowanceBytes = allowanceBytes
 		added.item.Value, target.subscriptions = added, append(target.subscriptions, added)
 	}
 	index := slices.IndexFunc(target.subscriptions, isReplaced)
@@ -223,12 +228,15 @@ func (h *Holder) followStream(held *store.Stream) {
 			previous.cursors[held.Key.Number] = cursor{committed: previous.cursors[held.Key.Number].committed}
 		}
 	}
-	if current.owner = owner; owner == nil {
+	if owner != current.owner && owner != nil && owner.isLeader && h.config.IsRecorder {
+		owner.unannounced = append(owner.unannounced, held)
+	}
+	if current.owner, current.isBlocked = owner, false; owner == nil {
 		return
 	}
 	state := owner.cursors[held.Key.Number]
 	position, arrival, exists := held.FindPosition(state.next)
-	if !exists || state.isPaused || state.isRewound && position > state.next {
+	if current.isBlocked = exists && state.isRewound && position > state.next; !exists || state.isPaused || current.isBlocked {
 		h.rankStream(current, schedule.Rank{}, 0)
 		return
 	}

@@ -92,11 +92,24 @@ func (c *Client) GetTag(customers []fleet.CustomerID) uint32 {
 	return segment.ComputeHolderTag(c.recorder)
 }
 
+// GetExpeditedTag is GetTag for expedited segments, which a full recorder can still take.
+func (c *Client) GetExpeditedTag(customers []fleet.CustomerID) uint32 {
+	if c.receipt.TakesExpedited {
+		customers = nil
+	}
+	return c.GetTag(customers)
+}
+
 // HasRecorder reports whether the station has a recorder, which may be unreachable.
 func (c *Client) HasRecorder() bool { return c.recorder != "" }
 
 // IsBehind reports whether the recorder's last receipt showed a backlog.
 func (c *Client) IsBehind() bool { return c.receipt.IsBehind }
+
+// IsShortOfSpace reports whether the last receipt showed a disk that is half full, or that byteCount more would fill.
+func (c *Client) IsShortOfSpace(byteCount uint64) bool {
+	return c.receipt.LimitBytes > 0 && c.receipt.UsedBytes+max(byteCount, c.receipt.LimitBytes/2) > c.receipt.LimitBytes
+}
 
 // CountRoomBytes returns the credit. One segment may exceed it.
 func (c *Client) CountRoomBytes() int {

@@ -44,8 +44,12 @@ type Receipt struct {
 	// IsRefusingAll and RefusedCustomers have the station forward the passes concerned as if it had no recorder.
 	IsRefusingAll    bool               `cbor:",omitempty"`
 	RefusedCustomers []fleet.CustomerID `cbor:",omitempty"`
+	// TakesExpedited exempts the expedited segments of RefusedCustomers.
+	TakesExpedited bool `cbor:",omitempty"`
 	// IsBehind says that the backhaul has a backlog.
 	IsBehind bool `cbor:",omitempty"`
+	// UsedBytes and LimitBytes describe the disk. A recorder of 0.4 omits them.
+	UsedBytes, LimitBytes uint64 `cbor:",omitempty"`
 }
 
 // Encode returns the parts of the message, which alias the segments.

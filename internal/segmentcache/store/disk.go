@@ -23,6 +23,8 @@ const (
 	// The largest customers are refused within 1/headroomDivisor of the limit, so that the segments on their way still fit.
 	headroomDivisor  = 32
 	maxHeadroomBytes = 1 << 30
+	// maxReserveBytes is the memory for Space.HasReserve.
+	maxReserveBytes = 32 << 20
 	// reservedBytes of the disk stay free for the node's other files.
 	reservedBytes = 64 << 20
 	// maxExtentCount bounds the index to about 1 GB, even if each extent is a stream.
@@ -217,6 +219,10 @@ type Space struct {
 	UsedBytes, LimitBytes uint64
 	// BufferBytes is what can be added before the disk has caught up.
 	BufferBytes int
+	// ExcessBytes must be freed to keep the disk from becoming nearly full.
+	ExcessBytes uint64
+	// HasReserve says that even a full disk leaves memory for some segments, in which they wait for a gateway or for space.
+	HasReserve bool
 	// IsRefusingAll says that the disk fails, or is too small, or that the index is at its limit.
 	IsRefusingAll bool
 	// RefusedCustomers is empty unless the disk is nearly full. Other customers evict their files.
@@ -231,6 +237,7 @@ func (s *Store) GetSpace() Space {
 	space.IsRefusingAll = limitBytes < 2*minFileBytes || s.extentCount >= maxExtentCount || d.writer.hasFailed
 	// The second threshold keeps a disk that drains slowly from changing its state with each file.
 	neededBytes := d.usedBytes + uint64(s.memoryBytes) + headroomBytes
+	space.ExcessBytes, space.HasReserve = max(neededBytes+3*headroomBytes, limitBytes)-limitBytes, !space.IsRefusingAll && s.memoryBytes < maxReserveBytes
 	if d.isFull = neededBytes > limitBytes || d.isFull && neededBytes+headroomBytes > limitBytes; !d.isFull {
 		return space
 	}
