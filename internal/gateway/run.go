@@ -67,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	go adjustMemoryLimit(ctx, memoryLimitBytes)
+	go collapseHeap(ctx)
 	readProcessorTime := buildProcessorClock()
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
 	if err != nil {

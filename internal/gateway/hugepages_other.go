@@ -1,0 +1,7 @@
+//go:build !linux
+
+package gateway
+
+import "context"
+
+func collapseHeap(context.Context) {}
