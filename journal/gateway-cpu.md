@@ -96,6 +96,21 @@ A gateway that takes over 2.2 of 8 cores has all of them, so this lowers the cos
 With one fleet, whose heaps grew to 1.5 GB, clearing new huge pages then took 30 % of the gateways' time, where small faults had taken 4 %. This virtual machine's host seems to back free memory lazily,
 so that one fault of the guest is 512 of the host. Such hosts are common, and the cost comes just when the load rises. `30c0b8c4` removed it.
 
+## Huge pages again, collapsed in the background
+
+At ten fleets, the first load of a map's group, a span's class or a mutex was a tenth of the profile. On separate machines, two gateways with the kernel's mode `always` spent 9.5 and 10.0 % of their time in ciphers, and one without it 8.0 %.
+So the gain is real on a large heap, and only the faults were the problem. A gateway now leaves faults alone. Whenever its heap has grown by 512 MiB, a goroutine collapses the resident parts with `MADV_COLLAPSE`, in a quarter of a core.
+
+These are the cores of three gateways in seconds 60 to 88 of 45,000 streams of small writes and 12 saturated passes, on an otherwise idle machine. The builds alternated. The host was busy during the first run without collapsing.
+
+| | Plain | With a profile-guided build |
+|---|---|---|
+| Small pages | 3.50, 2.79, 2.73 | 3.27, 2.75, 2.55 |
+| Collapsed | 2.58, 2.40, 2.47 | 2.47, 2.32, 2.36 |
+
+Collapsing gains about 10 %. It costs 4 s of CPU time for each GB once, which was 4 % of the gateways' time at ten fleets while their heaps still grew. One call took at most 29 ms.
+My first version collapsed every mapping, which would have made the memory that the runtime had released resident again.
+
 ## A lock on every path
 
 An execution trace of a gateway with one fleet, on a machine whose other cores were busy, showed its loops blocked for 2.1 s in 2 s on one chain of locks.
@@ -103,3 +118,8 @@ An execution trace of a gateway with one fleet, on a machine whose other cores w
 A session now publishes its status under a mutex of its own. The gain was not measured.
 
 The same profiles showed event queries sending the cursors of all 260 shards to each, which took 4 % of the gateways' time. Each now gets its own.
+
+## Timers
+
+Firing a timer sifted a binary heap of pointers, and read a cold timer at each level: 1.0 % of a gateway at ten fleets. The heap now holds the deadlines itself, with four children for each node.
+`BenchmarkPeriodicTimers` went from 1,183, 842 and 846 ns to 559, 558 and 525, in alternating runs on a busy machine.

@@ -20,3 +20,11 @@ With 28 shards, a backlog of events now costs 1.9 times what it costs in one sha
 
 **Admission.** A listing takes a turn in the existing limiter, charged by its limit. The first version charged the customer's own share. An existing test showed why that is wrong: a customer whose traffic is refused could not read the events that say so.
 So each customer's listings have a share of their own.
+
+## Followers at ten fleets
+
+With 261 shards, 26 followers of the whole fleet still fell 15 minutes behind on six saturated gateways, and the drain could not end. When nothing else was left to do, they took 20 cores.
+A page of 1,000 events needs four from each shard, and fetches 17. So a follower paid for 261 calls, index searches and turns in the queue of scans for each page, and discarded three quarters of what it got.
+The 28 shards above had hidden that.
+
+A follower whose pages are full now doubles the pages that it reads at once, up to 64 events for each shard and 16 pages. Each page keeps its own cursor. A follower of a few shards reads as before, and holds no more memory.

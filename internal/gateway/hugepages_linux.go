@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"runtime/metrics"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -46,9 +49,18 @@ func collapseAnonymousMemory(ctx context.Context) {
 			continue
 		}
 		for address := (mapping.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); address+hugePageBytes <= mapping.EndAddr && ctx.Err() == nil; address += hugePageBytes {
-			startedAt := time.Now()
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_COLLAPSE)
-			time.Sleep(collapsePauseFactor * time.Since(startedAt))
+			if startedAt := time.Now(); isMostlyResident(address) {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_COLLAPSE)
+				time.Sleep(collapsePauseFactor * time.Since(startedAt))
+			}
 		}
 	}
+}
+
+// isMostlyResident examines the huge page at address. Collapsing any other would take back memory that the runtime has released.
+func isMostlyResident(address uintptr) bool {
+	const maxAbsentShare = 32
+	residency := make([]byte, hugePageBytes/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&residency[0])))
+	return errno == 0 && bytes.Count(residency, []byte{0}) <= len(residency)/maxAbsentShare
 }
