@@ -28,6 +28,38 @@ type KnownBoot struct {
 	DataSecret fleet.Key `cbor:",omitzero"`
 	// IsRescue says that the process has not opened the saved data, and takes only updates. The link tells it of no customer's traffic.
 	IsRescue bool `cbor:",omitempty"`
+	// Interrupted, unless nil, is the boot that a rescue process has replaced. The next process can resume its data key without a handshake.
+	Interrupted *InterruptedBoot `cbor:",omitempty"`
+}
+
+// InterruptedBoot is a KnownBoot that has a counter and a data key.
+type InterruptedBoot struct {
+	ID, HighestLostNumber  uint64
+	StartedBefore          fleet.Time
+	Secret, DataSecret     fleet.Key
+	LinkVersion            uint8
+	SoftwareVersion        string
+	MinKeySerial, DataSalt uint64
+}
+
+// Interrupt returns nil unless a later process can resume the data key of b.
+func (b KnownBoot) Interrupt() *InterruptedBoot {
+	if b.IsRescue || !b.HasCounter || b.DataSalt == 0 {
+		return nil
+	}
+	return &InterruptedBoot{b.ID, b.HighestLostNumber, b.StartedBefore, b.Secret, b.DataSecret, b.LinkVersion, b.SoftwareVersion, b.MinKeySerial, b.DataSalt}
+}
+
+// GetDataBoot returns the boot that has the key of the data segments. A rescue process needs none, because its receipts fit the session.
+func (b KnownBoot) GetDataBoot() KnownBoot {
+	i := b.Interrupted
+	if i == nil {
+		return b
+	}
+	return KnownBoot{
+		ID: i.ID, HighestLostNumber: i.HighestLostNumber, StartedBefore: i.StartedBefore, HasCounter: true, Secret: i.Secret, DataSecret: i.DataSecret,
+		LinkVersion: i.LinkVersion, SoftwareVersion: i.SoftwareVersion, MinKeySerial: i.MinKeySerial, DataSalt: i.DataSalt,
+	}
 }
 
 // GetPeer returns the part that custody's rules use.

@@ -22,7 +22,7 @@ var OperationKinds = []Operation{
 	new(SaveOneWayProgress), new(SaveDatagram), new(TakeDatagrams), new(CancelDatagrams), new(SetEstimates), new(ObservePasses), new(Expire),
 	new(SetDownlinkSource), new(SaveUptime), new(AddEvent), new(AddLocalEvents), new(ConfirmEvents), new(ResumeDatagrams), new(LockDatagrams),
 	new(UnlockDatagrams), new(RecordOverride), new(RecordRestarts), new(Archive), new(RestoreKeys), new(PutRecord), new(ClaimDevice),
-	new(ChangeBlobs), new(SetCarrier), new(RenewInbox), new(SaveSpools), new(ExtendRelease),
+	new(ChangeBlobs), new(SetCarrier), new(RenewInbox), new(SaveSpools), new(ExtendRelease), new(OrderByFirstUse),
 }
 
 var kindsByType = func() map[reflect.Type]uint64 {

@@ -52,6 +52,9 @@ type RaiseReadLimit struct{ Limit uint64 }
 // Confirm says that the client of a tentative stream was not refused.
 type Confirm struct{}
 
+// OrderByFirstUse sets IsOrderedByFirstUse of a stream that is still tentative.
+type OrderByFirstUse struct{}
+
 // Attach raises the stream's owner epoch, and saves Connection unless it is nil.
 type Attach struct {
 	Connection    []byte `cbor:",omitempty"`

@@ -43,7 +43,9 @@ func (p *pump) confirmInTurn() bool {
 		return true
 	}
 	if p.hasReached(p.orderDeadline) {
-		p.leaveConfirmationOrder()
+		if p.leaveConfirmationOrder(); p.conn.IsSynchronizing() {
+			p.attachment.OrderByFirstUse()
+		}
 	}
 	if p.conn.IsSynchronizing() {
 		return false

@@ -70,6 +70,25 @@ func TestLaterConnectionWaitsForAHandshakeWhoseACKWasLost(t *testing.T) {
 	f.expectBytes(f.acceptFrom(f.listener), []byte("second"))
 }
 
+func TestLaterConnectionOvertakesALateHandshakeInAGap(t *testing.T) {
+	f, device := startFirstFlowLoss(t)
+	f.SetContact(false)
+	waitForSavedBytes := func(byteCount int) {
+		f.waitUntil("the bytes are saved", func() bool {
+			return slices.ContainsFunc(requireValue(f.Ground.ListStreams(f.ctx, shard.StreamFilter{})), func(info custody.StreamInfo) bool { return info.SavedBytes == uint64(byteCount) })
+		})
+	}
+	first := f.dialFrom(f.engineer, payloadService)
+	sendAndClose(f.dialFrom(f.engineer, payloadService), []byte("second"))
+	waitForSavedBytes(len("second"))
+	device.isStopped.Store(true)
+	sendAndClose(first, []byte("first"))
+	waitForSavedBytes(len("first"))
+	f.SetContact(true)
+	f.expectBytes(f.acceptFrom(f.listener), []byte("second"))
+	f.expectBytes(f.acceptFrom(f.listener), []byte("first"))
+}
+
 func TestDuplicateSYNOfAPayloadDoesNotReachTheGround(t *testing.T) {
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())

@@ -52,9 +52,9 @@ type CoreConfig struct {
 	MinHistoryBatchLength int
 	// restoredKeys has the idempotency keys of Seed's backup.
 	restoredKeys restoredKeyIndex
-	// IsSeedUsed and Membership are as in controlplane.Config.
-	IsSeedUsed bool
-	Membership control.Membership
+	// IsSeedUsed, IsUpgraded and Membership are as in controlplane.Config.
+	IsSeedUsed, IsUpgraded bool
+	Membership             control.Membership
 	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
 	GenerationFile controlplane.Store
 	// OnlyCopyMarker and Witness are as in replication.Config.
@@ -109,7 +109,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
-		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership, IsSoleVoter: func() bool { return core.Replication.IsSoleVoter(fleet.ControlGroup) },
+		IsSeedUsed: config.IsSeedUsed, IsUpgraded: config.IsUpgraded, Membership: config.Membership, IsSoleVoter: func() bool { return core.Replication.IsSoleVoter(fleet.ControlGroup) },
 		GetShardLeader: func(id fleet.GroupID) string { return core.getRouter(id).GetLeader(id) },
 	})
 	if config.IsSeedUsed || fleet.GetGeneration(config.Seed.Records.Version) > 0 { // The cluster has run, so the stations may have kept its time.

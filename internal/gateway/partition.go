@@ -70,7 +70,7 @@ func (c *Core) buildHostConfig(p *partition, random *rand.Rand) server.Config {
 	config := &c.config
 	return server.Config{
 		Name: config.Name, Loop: p.loop, Router: p.router, Clock: c.Clock, Random: random,
-		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact,
+		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact, HasEarlierRelease: c.Control.HasEarlierRelease,
 		GetFreeBytes: func() uint64 { return c.Replication.GetFreeBytes() }, Routes: routeTable{c.Backhaul, p.links},
 		GetShardFreeBytes: func(id fleet.GroupID) uint64 { return c.Replication.GetGroupFreeBytes(id) },
 		IsReplicaStale:    func(id fleet.GroupID) bool { return c.Replication.IsReplicaStale(id) },

@@ -56,7 +56,7 @@ func (g *rollbackGuard) buildAuthorizer(registry *fleet.Registry, isCurrent bool
 // listSoleCommits omits the shards with several voters during a rolling upgrade, because a gateway of release 0.4 exits at that record.
 func (c *Core) listSoleCommits() control.SoleCommits {
 	commits, positions := control.SoleCommits{}, c.Replication.ListSoleCommits()
-	if !slices.ContainsFunc(c.Control.GetRegistry().Gateways, func(peer fleet.Gateway) bool { return c.config.Network.GetPath(peer.Name).IsEarlierRelease }) {
+	if !c.Control.HasEarlierRelease() {
 		maps.Copy(positions, c.Replication.ListCreatedShards())
 	}
 	for id, commit := range positions {

@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		Name:  config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: cmp.Or(int(config.StreamLimit), computeStreamLimit(memoryLimitBytes)), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
-		IsSeedUsed: startup.isSeedUsed, restoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
+		IsSeedUsed: startup.isSeedUsed, IsUpgraded: !startup.seedCreatedAt.IsZero(), restoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
 		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime, Witness: witness,
 	})

@@ -43,7 +43,7 @@ type path struct {
 	// id rises with each change of station or hop.
 	id    uint64
 	rates airtime.Rates
-	// isReliable says that both the hop and the backhaul are known to work, and LOS is not near.
+	// isReliable says that both the hop and the backhaul are known to work, and neither LOS nor a planned fall of the rate is near.
 	isReliable bool
 }
 

@@ -169,7 +169,8 @@ func (s *Space) setSite(next held.Site) {
 func (s *Space) usesSession(c *cursor) bool {
 	view, offset := c.view, c.getNextRange().start
 	isRecorded := s.downlink.holder.RecorderTag != 0 && (view.IsForInbox && view.Priority != fleet.PriorityExpedited || s.downlink.paused[c.number])
-	return s.channel.path.rates.IsTwoWay() && !isRecorded && offset >= c.dataEnd && view.SendEnd <= offset+custody.OpeningBytes && view.Priority > fleet.PriorityBulk
+	return s.channel.path.rates.IsTwoWay() && !isRecorded && offset >= c.dataEnd && view.SendEnd <= offset+custody.OpeningBytes &&
+		(view.Priority > fleet.PriorityBulk || view.Customer == fleet.OperatorCustomer) // A rescue process has no key for data segments.
 }
 
 // encodeDataSegment adds a stream's first lost range, or else new bytes, to the batch. It adds nothing while they are loaded from disk.

@@ -36,12 +36,17 @@ type fetch struct {
 	queryDeadline time.Duration
 	unanswered    []string
 	available     []segment.Range
+	// hasInterruptedSegment asks for Ground.resumeInterruptedBoot, which replaces this fetch.
+	hasInterruptedSegment bool
 }
 
 // selectDataKey returns the DataSecret and DataSalt for the process that has answered a handshake.
 // One that has resumed the current key keeps it, because the end of the pass could keep a new salt from it.
 func (g *Ground) selectDataKey(boot *session.Boot) (secret fleet.Key, salt uint64) {
-	peer := &g.peer
+	peer := g.peer
+	if !boot.IsRescue {
+		peer = peer.GetDataBoot()
+	}
 	switch {
 	case peer.DataSalt == 0 || peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(): // Whoever has stolen a revoked key may have the salt too.
 	case boot.Secret == peer.Secret && peer.DataSecret == fleet.Key{}:
@@ -53,7 +58,8 @@ func (g *Ground) selectDataKey(boot *session.Boot) (secret fleet.Key, salt uint6
 }
 
 func (g *Ground) deriveDataKey() session.DataKey {
-	return session.DeriveDataKey(cmp.Or(g.peer.DataSecret, g.peer.Secret), g.config.Keys.PeerPublic, g.config.Fence.Epoch, g.peer.DataSalt)
+	boot := g.peer.GetDataBoot()
+	return session.DeriveDataKey(cmp.Or(boot.DataSecret, boot.Secret), g.config.Keys.PeerPublic, g.config.Fence.Epoch, boot.DataSalt)
 }
 
 // startFetch begins new subscriptions under the key of g.peer, if that has one.
@@ -88,7 +94,9 @@ func (g *Ground) ensureInbox() {
 func (g *Ground) ReceiveDelivery(now time.Duration, holder string, delivery *segment.Delivery) {
 	if g.fetch != nil {
 		g.ensureInbox()
-		g.fetch.ReceiveDelivery(now, holder, delivery)
+		if g.fetch.ReceiveDelivery(now, holder, delivery); g.fetch.hasInterruptedSegment {
+			g.resumeInterruptedBoot()
+		}
 	}
 }
 
@@ -97,6 +105,10 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	received, err := chunk.OpenDataSegment(f.cipher, label, sealed, labelBytes)
 	if g.config.Counters.countError(err); err != nil {
 		return segment.ResultInvalid
+	}
+	if g.peer.Interrupted != nil { // In a two-way pass, the end of rescue mode causes a handshake.
+		f.hasInterruptedSegment = !g.hasTwoWayRoute()
+		return segment.ResultDeferred
 	}
 	g.config.Counters.ReceivedSegments++
 	if label.Start > f.GetPosition(label.Stream).Next {

@@ -237,13 +237,13 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion, MinKeySerial: g.config.Keys.GetCertifiedMinSerial(),
-		DataSalt: dataSalt, DataSecret: dataSecret, IsRescue: answer.IsRescue,
+		DataSalt: dataSalt, DataSecret: dataSecret, IsRescue: answer.IsRescue, Interrupted: g.findInterruptedBoot(&answer.Boot),
 	}
 	g.selectStore()
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)
 	g.channel = newChannel(&g.config.Config, established, g.config.Fence, g.config.LastOrder)
-	if g.channel.readTime, g.unrefreshed = g.config.Clock.Now, g.config.Store.OpenCursor(); dataSecret == (fleet.Key{}) {
+	if g.channel.readTime, g.unrefreshed = g.config.Clock.Now, g.config.Store.OpenCursor(); dataSecret == (fleet.Key{}) && g.peer.Interrupted == nil {
 		g.channel.dataSalt = dataSalt
 	}
 	if g.ensureInbox(); g.fetch == nil {

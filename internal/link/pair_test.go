@@ -108,7 +108,7 @@ func (p *pair) applyUpdate(_ string, update *segmentcache.Update) bool {
 
 func (p *pair) changeLeader(term uint64) {
 	config := p.groundLink.config
-	config.Fence.Term = term
+	config.Fence.Term, config.Store = term, p.groundLink.wholeStore
 	p.ground.store.Restart()
 	p.groundLink = NewGround(config)
 }

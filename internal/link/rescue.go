@@ -3,6 +3,8 @@ package link
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
 // rescueStore hides the customers' traffic from a spacecraft that has not opened its saved data. That process would report
@@ -22,4 +24,24 @@ func (g *Ground) selectStore() {
 	if g.config.Store = g.wholeStore; g.peer.IsRescue {
 		g.config.Store = rescueStore{g.wholeStore}
 	}
+}
+
+// findInterruptedBoot returns the custody.KnownBoot.Interrupted of the process that has answered a handshake.
+func (g *Ground) findInterruptedBoot(answer *session.Boot) *custody.InterruptedBoot {
+	if boot := g.peer.GetDataBoot(); answer.IsRescue && boot.MinKeySerial >= g.config.Keys.GetCertifiedMinSerial() {
+		return boot.Interrupt()
+	}
+	return nil
+}
+
+// resumeInterruptedBoot follows a segment under that boot's key. If the segment is from before rescue mode, the next handshake shows that.
+func (g *Ground) resumeInterruptedBoot() {
+	g.inbox.Flush(airtime.Never)
+	g.Stop()
+	g.clearInFlight(false)
+	g.peer, g.channel, g.carrier, g.initiator, g.stagers, g.fetch, g.inbox = g.peer.GetDataBoot(), nil, nil, nil, nil, nil, nil
+	g.selectStore()
+	g.config.Store.StartSession(g.peer.GetPeer())
+	g.config.Store.SaveBoot(g.peer)
+	g.startFetch()
 }

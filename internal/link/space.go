@@ -340,7 +340,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 	} else if s.hasTwoWayHop(now) && (s.selected.state.HasGateway || s.selected.state.RecorderTag != 0) {
 		state := &s.selected.state
 		if output, d.siteTag = s.selected.Connection, cmp.Or(state.RecorderTag, state.ExpeditedTag); state.HasGateway {
-			next = path{rates: s.rates, isReliable: !state.IsEnding}
+			next = path{rates: s.rates, isReliable: !state.IsEnding && !state.IsDownlinkChanging}
 		}
 		site := held.Site{Holder: held.Holder{RecorderTag: state.RecorderTag}, ExpeditedTag: state.ExpeditedTag}
 		if state.HasGateway && output == s.output && now < d.bypassUntil {

@@ -81,6 +81,8 @@ type EdgeAttachment interface {
 	MarkDelivered(offset uint64, isComplete bool)
 	Confirm()
 	Close()
+	// OrderByFirstUse gives up the position that the stream has had since its SYN, because its handshake is late.
+	OrderByFirstUse()
 	// CloseUnclaimed is Close that tells the device's owner of an established connection,
 	// because it may have listed its connections before this one was committed.
 	CloseUnclaimed()

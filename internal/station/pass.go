@@ -87,7 +87,16 @@ func (p *pass) updateConditions(now time.Duration) {
 	if p.link.IsLocked {
 		conditions.Rates = airtime.Rates{Send: airtime.Rate(p.link.UplinkBPS), Receive: airtime.Rate(p.link.DownlinkBPS)}
 	}
+	conditions.IsDownlinkChanging = p.isDownlinkChanging(conditions.ClusterTime)
 	p.cache.SetConditions(now, conditions)
+}
+
+// isDownlinkChanging reports a planned change that would strand the datagrams in the spacecraft's modem, from route.DrainTime before it until the lock shows it.
+func (p *pass) isDownlinkChanging(now fleet.Time) bool {
+	return slices.ContainsFunc(p.contact.Rates[min(len(p.contact.Rates), 1):], func(rate fleet.RatePeriod) bool {
+		isNear := rate.Start.Sub(now) <= route.DrainTime && now < rate.Start.Add(route.HoldTime)
+		return isNear && (rate.DownlinkBPS < p.link.DownlinkBPS || rate.UplinkBPS == 0 && p.link.UplinkBPS > 0)
+	})
 }
 
 // Advance has no deadline of its own, because each status of the modem runs it.

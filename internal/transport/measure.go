@@ -24,7 +24,7 @@ func (n *TLS) GetPath(name string) Path {
 	peer := n.peers[name]
 	if peer == nil {
 		n.mutex.Unlock()
-		return Path{IsConnected: name == n.config.Identity.Name}
+		return Path{IsConnected: name == n.config.Identity.Name, IsReleaseUnknown: name != n.config.Identity.Name}
 	}
 	path, primary := Path{IsConnected: peer.isConnected(), Inbound: peer.inbound}, peer.lastPrimary
 	var connections [ClassCount]*connection
@@ -33,7 +33,7 @@ func (n *TLS) GetPath(name string) Path {
 	}
 	n.mutex.Unlock()
 	path.Inbound.IsSaturated = path.Inbound.IsSaturated && path.IsConnected
-	if primary == nil {
+	if path.IsReleaseUnknown = primary == nil; primary == nil {
 		return path
 	}
 	if path.IsEarlierRelease = primary.peerVersion < maxGroundVersion; primary.usesUDP {

@@ -38,6 +38,8 @@ type Path struct {
 	Relay string
 	// IsEarlierRelease says that the peer had a lower protocol version than this node when it last connected.
 	IsEarlierRelease bool `cbor:"-"`
+	// IsReleaseUnknown says that the peer has not connected to this process.
+	IsReleaseUnknown bool `cbor:"-"`
 }
 
 // Direction holds the fields of Path that only the sender can measure.

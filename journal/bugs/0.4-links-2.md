@@ -1,9 +1,8 @@
-# links-2: a gateway of 0.4 exits during a rolling upgrade with a broken path
-
-Status: open.
+# links-2: a gateway of 0.4 exited during a rolling upgrade with a broken path
 
 - **Found by:** a model tester.
 - **Symptom:** The second gateway was upgraded while it could not reach the third. The third exited at an unknown field of the control log.
-- **Cause:** `Path.IsEarlierRelease` is false for a gateway that has not connected since this process started, so an unknown release counts as the new one. The shards, the sole commits and the registry commands all use it.
-- **Considered, not built:** Counting it as earlier would disable the new records after any restart beside a dead gateway, also long after the upgrade. The registry should record once that all gateways have had the new release, and the three checks should read that.
-- **Test:** `TestLeaderLogsNoNewFieldsWhileTheReleaseOfAGatewayIsUnknown` is expected to fail.
+- **Cause:** A gateway that had not connected since this process started counted as upgraded, and a relayed one took the release of its relay. Three checks repeated that logic.
+- **Fix:** One check, `Service.HasEarlierRelease`, counts an unknown release as earlier until the cluster is known to be upgraded: this process has seen all gateways on the new release, the control log already has a record that 0.4 cannot read, or 0.5 has written the first bootstrap file.
+- **Test:** `TestUnknownReleaseCountsAsEarlierUntilTheClusterIsUpgraded` and `TestRelayedGatewayDoesNotTakeTheReleaseOfItsRelay`.
+- **Cost:** A gateway that is lost during the upgrade keeps the new records off until it is removed.

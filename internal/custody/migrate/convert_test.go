@@ -58,6 +58,7 @@ var addedFields = map[string]string{
 	"Stream.ReadPaths":            "no account was restricted",
 	"Inbound.Carrier":             "zero means the queue's downlink source, as before",
 	"KnownBoot.IsRescue":          "no spacecraft had a rescue mode",
+	"KnownBoot.Interrupted":       "no spacecraft had a rescue mode",
 	"KnownBoot.DataSalt":          "the next handshake chooses one",
 	"history.RestartCount":        "zero until a single gateway restarts",
 	"Event.Age":                   "zero means unknown",

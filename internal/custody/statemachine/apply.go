@@ -33,6 +33,8 @@ func (t *transaction) applyStreamOperation(stream *custody.Stream, operation cus
 		t.updateStream(stream, func() { raiseReadLimit(stream, o.Limit) })
 	case *custody.Confirm:
 		t.updateStream(stream, func() { confirmOpen(stream) })
+	case *custody.OrderByFirstUse:
+		t.updateStream(stream, func() { stream.IsOrderedByFirstUse = stream.IsTentative })
 	case *custody.Attach:
 		if t.admitEdge(stream) {
 			t.updateStream(stream, func() { t.attachEdge(stream, o, t.ownerEpoch) })

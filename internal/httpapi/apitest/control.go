@@ -128,6 +128,10 @@ func (c *localControl) FetchCurrentView(context.Context) (control.View, error) {
 	return c.GetView(), nil
 }
 
+func (c *localControl) ReserveCurrentView(ctx context.Context, _ string) (control.View, error) {
+	return c.FetchCurrentView(ctx)
+}
+
 func (c *localControl) ListAuditEntries(_ context.Context, customer fleet.CustomerID, limit int) ([]control.AuditEntry, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

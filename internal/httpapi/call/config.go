@@ -38,6 +38,7 @@ type Control interface {
 	ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error)
 	ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error)
 	FetchCurrentView(ctx context.Context) (control.View, error)
+	ReserveCurrentView(ctx context.Context, author string) (control.View, error)
 	WaitForWriteQuorum(ctx context.Context, version uint64) (missingCount int, err error)
 	GetNodeVersion(name string) string
 	SetRecordedMembership(recorded *control.RecordedMembership)

@@ -25,6 +25,14 @@ func refreshView(r *call.Request) error {
 	return err
 }
 
+func reserveView(r *call.Request) error {
+	view, err := r.Control.ReserveCurrentView(r.Context, r.Account.Name)
+	if err == nil {
+		r.SetView(view)
+	}
+	return err
+}
+
 // changeRegistry commits a change in the caller's name.
 func changeRegistry(r *call.Request, requestID string, change control.RegistryChange) (control.Result, error) {
 	change.Author, change.PrunesTokens = r.Account.Name, len(change.Add.Tokens) > 0
@@ -52,10 +60,10 @@ func MakeRepeatable(remove func(*call.Request) (any, error)) func(*call.Request)
 	}
 }
 
-// updateRegistry commits the change that build derives from the current registry. It repeats both if another change commits first.
+// updateRegistry commits the change that build derives from the current registry. If another change commits first, it repeats both while the leader holds the others.
 func updateRegistry(r *call.Request, build func(*control.RegistryChange) error) (control.Result, error) {
-	for {
-		if err := refreshView(r); err != nil {
+	for readView := refreshView; ; readView = reserveView {
+		if err := readView(r); err != nil {
 			return control.Result{}, err
 		}
 		change := control.RegistryChange{ExpectedVersion: r.Registry.Version}

@@ -52,7 +52,9 @@ type State struct {
 	IsBehind bool
 	// IsShortOfSpace says that the recorder may fill, so it should get no bytes that must wait for another site.
 	IsShortOfSpace bool
-	UplinkRate     airtime.Rate
+	// IsDownlinkChanging says that a planned fall of the downlink rate, or loss of the uplink, is near.
+	IsDownlinkChanging bool
+	UplinkRate         airtime.Rate
 	// RecorderTag is the segment.ComputeHolderTag of the recorder that takes the station's data segments now, or 0.
 	RecorderTag uint32
 	// ExpeditedTag is that of a recorder that is full, and takes only expedited segments, or 0.
@@ -62,7 +64,7 @@ type State struct {
 }
 
 func (s *State) listFlags() []*bool {
-	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener, &s.IsBehind, &s.IsShortOfSpace}
+	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener, &s.IsBehind, &s.IsShortOfSpace, &s.IsDownlinkChanging}
 }
 
 const millisecond = fleet.Time(time.Millisecond)

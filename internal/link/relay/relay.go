@@ -60,8 +60,8 @@ type Conditions struct {
 	IsEnding    bool
 	ClusterTime fleet.Time
 	// These are as in State.
-	RecorderTag, ExpeditedTag uint32
-	IsBehind, IsShortOfSpace  bool
+	RecorderTag, ExpeditedTag                    uint32
+	IsBehind, IsShortOfSpace, IsDownlinkChanging bool
 	// BroadcastKey is zero unless a leader has given one.
 	BroadcastKey fleet.Key
 }
@@ -165,6 +165,7 @@ func (r *Relay) sendState() {
 		HasBacklog:  !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
 		HasListener: !current.HasGateway && r.hasListener(), NextListener: r.findNextListener(),
 		RecorderTag: current.RecorderTag, ExpeditedTag: current.ExpeditedTag, IsBehind: current.IsBehind, IsShortOfSpace: current.IsShortOfSpace,
+		IsDownlinkChanging: current.IsDownlinkChanging,
 	}
 	if state != r.sentState {
 		r.sentState = state

@@ -42,34 +42,26 @@ func (s *Service) SubmitCommand(command control.Command, done func(control.Resul
 // ChangeRegistry commits a registry change. A repeat of a recent successful
 // requestID returns the first result; an empty requestID is never a repeat.
 func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
-	requestID, err := s.prepareRequestID(ctx, requestID)
-	if err != nil {
-		return control.Result{}, err
-	}
-	return s.commitCommand(ctx, control.Command{RequestID: requestID, Registry: &change, TracksJoins: len(change.Add.Groups) > 0})
-}
-
-// hasEarlierRelease reports whether a gateway that has connected runs release 0.4. It is used on the loop.
-func (s *Service) hasEarlierRelease() bool {
-	return slices.ContainsFunc(s.GetRegistry().Gateways, func(gateway fleet.Gateway) bool { return s.config.Network.GetPath(gateway.Name).IsEarlierRelease })
+	return s.commitCommand(ctx, proposeRequest{}, control.Command{RequestID: s.prepareRequestID(requestID), Registry: &change, TracksJoins: len(change.Add.Groups) > 0})
 }
 
 // prepareRequestID omits the digest of the content while a gateway runs release 0.4, which as the leader compares whole IDs.
-func (s *Service) prepareRequestID(ctx context.Context, requestID string) (string, error) {
+func (s *Service) prepareRequestID(requestID string) string {
 	if requestID == "" {
-		return rand.Text(), nil
+		return rand.Text()
+	} else if s.HasEarlierRelease() {
+		return control.RemoveRequestContent(requestID)
 	}
-	return loop.Call(ctx, s.config.Loop, func() string {
-		if s.hasEarlierRelease() {
-			return control.RemoveRequestContent(requestID)
-		}
-		return requestID
-	})
+	return requestID
 }
 
 // FetchCurrentView returns a view that includes every change committed before the call.
 func (s *Service) FetchCurrentView(ctx context.Context) (control.View, error) {
-	barrier, err := s.commitCommand(ctx, control.Command{})
+	return s.fetchView(ctx, proposeRequest{})
+}
+
+func (s *Service) fetchView(ctx context.Context, request proposeRequest) (control.View, error) {
+	barrier, err := s.commitCommand(ctx, request, control.Command{})
 	view := s.GetView()
 	if err == nil && view.GetRevision() < barrier.GetRevision() {
 		err = fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
@@ -87,10 +79,7 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 	if len(options.Body) > maxPlanChangeBytes {
 		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Body), maxPlanChangeBytes)
 	}
-	if requestID, err = s.prepareRequestID(ctx, requestID); err != nil {
-		return result, err
-	}
-	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, requestID, options)
+	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, s.prepareRequestID(requestID), options)
 	if err != nil {
 		return result, err
 	}
@@ -113,7 +102,7 @@ func (s *Service) previewPlanChange(ctx context.Context, change control.PlanChan
 // ExpectedVersion, IsCountOnly, Author and Comment; a rollback needs no force.
 func (s *Service) RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (control.PlanResult, error) {
 	if version == 0 {
-		barrier, err := s.commitCommand(ctx, control.Command{})
+		barrier, err := s.commitCommand(ctx, proposeRequest{}, control.Command{})
 		if err != nil {
 			return control.PlanResult{}, err
 		}
@@ -148,10 +137,10 @@ func (s *Service) GetPlanVersion(ctx context.Context, version uint64) (*plan.Pla
 	return (&plan.Plan{}).ApplyDiff(diff)
 }
 
-func (s *Service) commitCommand(ctx context.Context, command control.Command) (control.Result, error) {
+func (s *Service) commitCommand(ctx context.Context, request proposeRequest, command control.Command) (control.Result, error) {
 	command.Time = s.config.Clock.Now()
 	options := rpc.Options{Body: wire.Encode(command), Timeout: callTimeout}
-	reply, _, err := invokeMethod(ctx, s, proposeMethod, proposeRequest{}, options)
+	reply, _, err := invokeMethod(ctx, s, proposeMethod, request, options)
 	if err != nil {
 		return control.Result{}, err
 	}

@@ -29,6 +29,8 @@ const (
 type proposeRequest struct {
 	// StartingGateway is set in the barrier that a gateway sends at its start. The response then has SoleCommits.
 	StartingGateway string `cbor:",omitempty"`
+	// ReservingAuthor is set in the barrier of ReserveCurrentView. A leader of release 0.4 ignores it.
+	ReservingAuthor string `cbor:",omitempty"`
 }
 
 type response struct {
@@ -85,7 +87,8 @@ type machine struct {
 	// stationRevisions has the revision of each station that checkStationRevision has asked for its last change.
 	stationRevisions map[string]uint64
 	// planQueue is nil unless this replica leads.
-	planQueue *planQueue
+	planQueue    *planQueue
+	reservations *reservationQueue
 }
 
 // pendingEntry is a committed entry, and the result of machine.Apply.
@@ -211,7 +214,7 @@ func (m *machine) PreviewCommands(commands [][]byte) error {
 
 func (m *machine) StartLeading(fence fleet.Fence) {
 	m.unservedFence, m.isOverrideProposed, m.planQueue = &fence, false, &planQueue{machine: m}
-	m.checkedRevision, m.stationRevisions = 0, map[string]uint64{}
+	m.checkedRevision, m.stationRevisions, m.reservations = 0, map[string]uint64{}, newReservationQueue(m.service.config.Loop)
 	m.serveIfCurrent()
 }
 
@@ -253,18 +256,28 @@ func (m *machine) StopLeading() {
 	if m.unservedFence == nil {
 		m.service.config.Router.Resign(fleet.ControlGroup)
 	}
-	m.unservedFence, m.planQueue = nil, nil
+	m.unservedFence, m.planQueue, m.reservations = nil, nil, nil
 }
 
 func (s *Service) handlePropose(call *rpc.Incoming[proposeRequest, response]) {
 	// A committed command that cannot be decoded would halt every replica.
 	command, err := decodeCommand(call.Body)
-	if err == nil {
-		err = s.checkFirstMoves(command.Registry)
+	if err != nil {
+		call.Reply(response{Error: newRemoteError(err)}, nil)
+		return
 	}
-	encoded := call.Body
+	queue, encoded := s.machine.reservations, slices.Clone(call.Body)
+	queue.admitCommand(call.Request.ReservingAuthor, command.Registry, func() {
+		if queue == s.machine.reservations { // Otherwise the caller repeats the call to the next leader.
+			s.proposeCommand(call, command, encoded)
+		}
+	})
+}
+
+func (s *Service) proposeCommand(call *rpc.Incoming[proposeRequest, response], command control.Command, encoded []byte) {
+	err := s.checkFirstMoves(command.Registry)
 	if err == nil && command.Registry != nil {
-		command, err = s.machine.state.PrepareRegistryCommand(command, s.hasEarlierRelease())
+		command, err = s.machine.state.PrepareRegistryCommand(command, s.HasEarlierRelease())
 		encoded = wire.Encode(command)
 	}
 	if err != nil {

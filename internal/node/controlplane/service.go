@@ -39,6 +39,8 @@ type Config struct {
 	Seed *control.Seed
 	// IsSeedUsed forbids proposing Seed, which would undo revocations and repeat stream numbers.
 	IsSeedUsed bool
+	// IsUpgraded says that the cluster was created after release 0.4.
+	IsUpgraded bool
 	// Membership is known from outside the data directory. Until the view is current, it replaces that of an
 	// earlier registry, which an old disk has, and that of a used Seed.
 	Membership control.Membership
@@ -72,6 +74,8 @@ type Service struct {
 	// witnessedCommits is from the reply to sendBarrier, once hasStartBarrier.
 	witnessedCommits control.SoleCommits
 	hasStartBarrier  bool
+	// isUpgraded says that no gateway needs the formats of release 0.4.
+	isUpgraded atomic.Bool
 	// onRollback is that of EnableStationWait.
 	onRollback func(error)
 }
@@ -86,6 +90,7 @@ func New(config Config) *Service {
 	}
 	service := &Service{publisher: newPublisher(config.Loop, initial), config: config}
 	service.startupMembership = config.Membership
+	service.isUpgraded.Store(config.IsUpgraded)
 	follower := startFollower(FollowerConfig{Name: config.Name, Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
@@ -141,7 +146,7 @@ func (s *Service) CorrectUTCOffset(offset time.Duration) {
 	}
 	s.isCorrectingUTC = true
 	previous := s.GetRegistry()
-	change := control.RegistryChange{ExpectedVersion: previous.Version, UTCOffset: &offset, RecordsUTCOffset: !s.hasEarlierRelease()}
+	change := control.RegistryChange{ExpectedVersion: previous.Version, UTCOffset: &offset, RecordsUTCOffset: !s.HasEarlierRelease()}
 	s.SubmitCommand(control.Command{Time: s.config.Clock.Now(), Registry: &change}, func(_ control.Result, err error) {
 		if s.isCorrectingUTC = false; err == nil {
 			s.config.Logger.Warn("UTC was corrected from the gateways' wall clocks", "step", offset-previous.UTCOffset)
@@ -180,6 +185,9 @@ func (s *Service) sendBarrier() {
 	proposeMethod.Call(s.config.Router, fleet.ControlGroup, proposeRequest{StartingGateway: s.config.Name}, options, func(reply response, _ []byte, err error) {
 		if !s.hasStartBarrier && reply.getError(err) == nil {
 			s.witnessedCommits, s.hasStartBarrier = reply.SoleCommits, true
+			if len(reply.SoleCommits) > 0 { // Release 0.4 cannot read a log that has them.
+				s.isUpgraded.Store(true)
+			}
 			s.notifyTimer.Reset(0)
 		}
 		if revision := reply.Result.GetRevision(); revision != 0 && revision < s.GetView().GetRevision() && !s.IsCurrent() {

@@ -62,8 +62,9 @@ func runDownlinkChange(t *testing.T, laterBPS uint64) error {
 }
 
 func TestPlannedChangeOfTheDownlinkLosesNoDatagram(t *testing.T) {
-	if err := runDownlinkChange(t, 500_000); err != nil {
-		t.Fatal(err)
+	for _, laterBPS := range []uint64{500_000, 25_000, 0} {
+		if err := runDownlinkChange(t, laterBPS); err != nil {
+			t.Error(err)
+		}
 	}
-	skiptest.ExpectFailure(t, "links-5", func() error { return runDownlinkChange(t, 25_000) })
 }

@@ -271,6 +271,16 @@ func (h *Handle) Confirm() {
 	})
 }
 
+// OrderByFirstUse implements shard.EdgeAttachment. A leader of release 0.4 does not answer.
+func (h *Handle) OrderByFirstUse() {
+	const timeout = 10 * time.Second
+	h.host.config.Loop.Post(func() {
+		options := buildOptions(h.info.Spec.Customer)
+		options.Timeout = timeout
+		h.host.SendCommand(custody.Command{Stream: h.info.ID, Operation: &custody.OrderByFirstUse{}}, options, func(protocol.StreamReply, error) {})
+	})
+}
+
 // StartDetach is Attachment.Detach for code on the loop. It follows the calls posted before it.
 func (h *Handle) StartDetach(request shard.Detachment, done func(error)) {
 	h.host.config.Loop.Post(func() {

@@ -89,6 +89,10 @@ func (r *replica) sendCommandReply(result *custody.Result, isAttaching bool, sen
 }
 
 func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, protocol.StreamReply]) {
+	if custody.IsOperation[custody.OrderByFirstUse](&call.Request) && !r.host.mayLogNewFormats() {
+		call.Reply(protocol.StreamReply{}, nil)
+		return
+	}
 	if q, requested := r.queues[call.Request.Stream.Spacecraft], custody.GetOperation[custody.Detach](&call.Request); q != nil && requested != nil {
 		detach := *requested // A caller on this node shares the original.
 		detach.OmitsEvent = detach.IsRefusal && !r.host.isOnBoard() && r.host.mayLogNewFormats()

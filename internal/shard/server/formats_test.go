@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,13 +9,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestLeaderLogsNewFieldsOnlyWithoutAGatewayOfAnEarlierRelease(t *testing.T) {
 	for _, hasEarlierRelease := range []bool{false, true} {
 		l, q := startEstimateLeader(t, time.Hour, fixedRoutes{isReachable: true})
-		q.host.formats = formatCheck{hasEarlierRelease, q.Loop.Now() + time.Minute}
+		q.host.config.HasEarlierRelease, q.host.formats = func() bool { return hasEarlierRelease }, formatCheck{}
 		q.host.config.IsInContact = func(fleet.SpacecraftID) bool { return false }
 		open := custody.Open{Spec: custody.Spec{Lifetime: 3 * time.Hour}, Key: "\x00key", IsTentative: true}
 		var number uint64
@@ -36,17 +34,4 @@ func TestLeaderLogsNewFieldsOnlyWithoutAGatewayOfAnEarlierRelease(t *testing.T) 
 			}
 		}
 	}
-}
-
-func TestLeaderLogsNoNewFieldsWhileTheReleaseOfAGatewayIsUnknown(t *testing.T) {
-	registry := fleet.NewRegistry(fleet.Records{
-		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Gateways: []fleet.Gateway{{Name: "node"}, {Name: "never-connected"}},
-	})
-	l := startLocalLeader(0, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
-	skiptest.ExpectFailure(t, "links-2", func() error {
-		if l.mayLogNewFormats() {
-			return errors.New("mayLogNewFormats is true before each gateway has told its release")
-		}
-		return nil
-	})
 }

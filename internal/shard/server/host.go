@@ -84,6 +84,8 @@ type Config struct {
 	StreamLimit int
 	// BusyWriterCount is as in client.Config.
 	BusyWriterCount int
+	// HasEarlierRelease, unless nil, reports whether a replica may run release 0.4.
+	HasEarlierRelease func() bool
 	// BootID is 0 on the ground.
 	BootID uint64
 	// GetMaxClockLag is as in clock.Onboard. It is required on board.

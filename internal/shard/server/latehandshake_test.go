@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard/client"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestLaterConnectionOvertakesALateHandshakeInAGap(t *testing.T) {
@@ -27,16 +25,19 @@ func TestLaterConnectionOvertakesALateHandshakeInAGap(t *testing.T) {
 		return number
 	}
 	late, later := openConnection("\x00late"), openConnection("\x00later")
-	for _, number := range []uint64{later, late} {
-		q.ProposeCommand(number, custody.Command{Operation: &custody.Confirm{}}, nil, nil)
-		if l.RunFor(5 * time.Second); q.Queue.GetStream(number).IsTentative {
-			t.Fatalf("stream %d is tentative after its confirmation", number)
-		}
+	sendCommand := func(number uint64, operation custody.Operation) {
+		l.SendCommand(custody.Command{Stream: q.BuildID(number), Operation: operation}, rpc.Options{}, func(_ protocol.StreamReply, err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+		l.RunFor(time.Second)
 	}
-	skiptest.ExpectFailure(t, "links-4", func() error {
-		if q.Queue.GetStream(late).GetOrderPosition() < q.Queue.GetStream(later).GetOrderPosition() {
-			return fmt.Errorf("stream %d precedes stream %d, whose handshake ended 5 s earlier", late, later)
-		}
-		return nil
-	})
+	sendCommand(late, &custody.OrderByFirstUse{})
+	sendCommand(later, &custody.Confirm{})
+	sendCommand(late, &custody.Confirm{})
+	sendCommand(later, &custody.OrderByFirstUse{}) // A delayed repeat.
+	if q.Queue.GetStream(late).IsTentative || q.Queue.GetStream(late).GetOrderPosition() < q.Queue.GetStream(later).GetOrderPosition() {
+		t.Errorf("stream %d is tentative or precedes stream %d, whose handshake ended earlier", late, later)
+	}
 }

@@ -73,6 +73,9 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 }
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
+	if !s.host.mayLogNewFormats() {
+		boot.Interrupted = nil
+	}
 	s.ProposeCommand(0, custody.Command{Operation: &custody.SaveBoot{Boot: boot}}, nil, nil)
 }
 

@@ -130,7 +130,8 @@ func (n *Network) describePath(peer string) transport.Path {
 		}
 		return path
 	}
-	path := n.inner.GetPath(open.relay)
+	path, direct := n.inner.GetPath(open.relay), n.inner.GetPath(peer)
+	path.IsEarlierRelease, path.IsReleaseUnknown = direct.IsEarlierRelease, direct.IsReleaseUnknown
 	if path.Relay, path.RoundTrip, path.MinRoundTrip = open.relay, open.stationView.RoundTrip, open.stationView.MinRoundTrip; open.peer.Role.IsAtSite() {
 		path.Kind, path.Inbound = open.stationView.Kind, open.stationView.GetOutbound()
 		path.SetOutbound(open.stationView.Inbound)

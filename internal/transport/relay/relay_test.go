@@ -191,3 +191,24 @@ func TestSilentConnectionIsClosedOnlyIfItsGatewayRuns(t *testing.T) {
 		t.Error("the connection that drops g3's messages is still open")
 	}
 }
+
+type unconnectedPeerNetwork struct {
+	transport.Network
+	peer string
+}
+
+func (n unconnectedPeerNetwork) GetPath(peer string) transport.Path {
+	path := n.Network.GetPath(peer)
+	path.IsReleaseUnknown = peer == n.peer
+	return path
+}
+
+func TestRelayedGatewayDoesNotTakeTheReleaseOfItsRelay(t *testing.T) {
+	f := newFixture(t)
+	f.startAnnouncements()
+	f.isDown["g1g3"], f.networks["g1"].inner = true, unconnectedPeerNetwork{f.networks["g1"].inner, "g3"}
+	f.RunFor(4 * time.Second)
+	if path := f.networks["g1"].GetPath("g3"); path.Relay != "g2" || !path.IsReleaseUnknown {
+		t.Errorf("the path is %+v, expected an unknown release through g2", path)
+	}
+}

@@ -1,0 +1,38 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/link/session"
+)
+
+func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
+	p := newPair(t, 1)
+	var saved SavedKey
+	p.spaceLink.config.SaveKey = func(key SavedKey) { saved = key }
+	p.startPass(1, "", true)
+	p.scheduler.RunFor(time.Second)
+	config := p.spaceLink.config
+	for round := range uint64(2) {
+		p.runGap(time.Second)
+		p.spaceLink.config.SaveKey = nil
+		p.spaceLink.config.DescribeBoot = func() session.Boot { return session.Boot{ID: 2 + round, IsRescue: true} }
+		p.restartSpacecraft()
+		p.startPass(2+3*round, "", true)
+		p.waitUntil(5*time.Second, "the handshake of rescue mode", func() bool { return p.groundLink.GetStatus().IsInRescueMode })
+		if p.runGap(time.Second); round == 1 {
+			p.changeLeader(10)
+		}
+		p.spaceLink.config = config
+		p.restartSpacecraft()
+		p.spaceLink.ResumeKey(p.getTime(), saved, true)
+		p.openFile(3+2*round, fileBytes)
+		p.setCarrier(3+3*round, 0, testRateBPS)
+		if p.scheduler.RunFor(3 * time.Second); p.ground.store.ReceivedBytes != (round+1)*fileBytes || p.groundLink.GetStatus().IsInRescueMode {
+			t.Fatalf("in round %d the ground has %d bytes and the status %+v, expected %d", round, p.ground.store.ReceivedBytes, p.groundLink.GetStatus(), (round+1)*fileBytes)
+		}
+		p.startPass(4+3*round, "", true)
+		p.waitUntilDrained(5 * time.Second)
+	}
+}
