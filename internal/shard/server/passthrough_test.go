@@ -232,3 +232,17 @@ func TestNewLeaderAcceptsTheACKOfBytesThatItNeverHad(t *testing.T) {
 	d.receiveChunks(1)
 	d.requireChunk(1)
 }
+
+func TestReadFromAnotherGatewayJoinsStoredAndBufferedChunks(t *testing.T) {
+	d := startDownload(t, []byte{1})
+	d.receiveChunks(3)
+	d.scheduler.RunFor(protocol.BufferTimeout)
+	d.receiveChunks(2)
+	d.requireCounts(3, 3, 2)
+	replica, id := d.host.replicas[1], d.handle.GetInfo().ID
+	request := &protocol.ReadRequest{Stream: id, MaxBufferedBytes: 4 * testChunkBytes}
+	extents, _ := replica.findReadable(replica.machine.GetStream(id), request)
+	if buffered := replica.readBufferAfter(request, extents); len(extents) != 3 || !bytes.Equal(bytes.Join(buffered, nil), buildChunk(3*testChunkBytes)) {
+		t.Errorf("the read has %d extents and %d buffered chunks, expected 3 and the fourth chunk", len(extents), len(buffered))
+	}
+}

@@ -17,7 +17,7 @@ const lostExtentTimeout = 5 * time.Second
 
 // findReadable returns the extents for one read, or the reason why there will
 // never be any. With neither, the reader has to wait.
-func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]custody.Extent, protocol.Failure) {
+func (r *replica) findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]custody.Extent, protocol.Failure) {
 	if stream == nil {
 		return nil, protocol.Failure(custody.FailureNotFound)
 	}
@@ -25,8 +25,12 @@ func findReadable(stream *custody.Stream, request *protocol.ReadRequest) ([]cust
 	if request.IsOutbound {
 		buffer, extents = &stream.Out.Buffer, stream.Out.FindExtents(request.Offset)
 	}
-	if extents = leader.SelectRead(extents, request.Offset); extents != nil {
-		return extents, 0
+	if count := len(leader.SelectRead(extents, request.Offset)); count > 0 {
+		// A download would not catch up with its radio at one extent in each round trip.
+		for !r.host.isOnBoard() && count < min(len(extents), leader.MaxReadExtentCount) && extents[count].End-request.Offset <= request.MaxBufferedBytes {
+			count++
+		}
+		return extents[:count], 0
 	}
 	switch {
 	case request.Offset < buffer.Start:
@@ -49,10 +53,6 @@ func (r *replica) isReadOverdue(request *protocol.ReadRequest) bool {
 
 // ReadExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte)) {
-	if extents[0].Index == custody.SourceIndex {
-		r.readSource(id, offset, extents[0].End, done)
-		return
-	}
 	r.readExtentParts(id, extents, offset, func(parts [][]byte) {
 		if parts == nil {
 			done(nil)
@@ -62,8 +62,18 @@ func (r *replica) ReadExtents(id fleet.StreamID, extents []custody.Extent, offse
 	})
 }
 
-// readExtentParts is ReadExtents for extents of the log, with one part for each.
+// readExtentParts is ReadExtents with one part for each extent.
 func (r *replica) readExtentParts(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(parts [][]byte)) {
+	if extents[0].Index == custody.SourceIndex {
+		r.readSource(id, offset, extents[0].End, func(data []byte) {
+			if data == nil {
+				done(nil)
+			} else {
+				done([][]byte{data})
+			}
+		})
+		return
+	}
 	bodies := make([]commandlog.Body, len(extents))
 	for position, extent := range extents {
 		bodies[position] = commandlog.Body{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
@@ -85,16 +95,6 @@ func (r *replica) readExtentParts(id fleet.StreamID, extents []custody.Extent, o
 		}
 		done(parts)
 	})
-}
-
-// extendRead returns the first of a reply's extents: at least minCount, and those that end within the request's MaxBufferedBytes.
-// A gateway without a replica waits a round trip for each read, and could not catch up with a download one extent at a time.
-func extendRead(stream *custody.Stream, request *protocol.ReadRequest, minCount int) []custody.Extent {
-	extents, count := stream.In.FindExtents(request.Offset), minCount
-	for count < min(len(extents), leader.MaxReadExtentCount) && extents[count].End-request.Offset <= request.MaxBufferedBytes {
-		count++
-	}
-	return extents[:count]
 }
 
 // observeRead reports whether a body has been unreadable on every replica for lostExtentTimeout.
@@ -124,7 +124,7 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 		}
 	}
 	stopWaiting := r.WaitForStream(call.Request.Stream, func() bool {
-		extents, reason := findReadable(r.machine.GetStream(call.Request.Stream), &call.Request)
+		extents, reason := r.findReadable(r.machine.GetStream(call.Request.Stream), &call.Request)
 		switch {
 		case extents != nil && r.isReadOverdue(&call.Request):
 			r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
@@ -136,31 +136,16 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 			call.ReplyWithPrefix(0, parts)
 		case reason == protocol.Failure(custody.FailureNotFound):
 			lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) {
-				if _, reason := findReadable(stream, &call.Request); reason != 0 {
+				if _, reason := r.findReadable(stream, &call.Request); reason != 0 {
 					call.Reply(reason, nil)
 				} else {
 					retryRead()
 				}
 			})
-		case reason != 0 || call.Request.IsProbe && extents[len(extents)-1].End-call.Request.Offset > protocol.MaxSmallBodyBytes:
+		case reason != 0:
 			call.Reply(reason, nil)
-		case !call.Request.IsOutbound && !call.Request.IsProbe && extents[0].End-extents[0].Offset > protocol.MaxSmallBodyBytes:
-			extents = extendRead(r.machine.GetStream(call.Request.Stream), &call.Request, len(extents))
-			r.readExtentParts(call.Request.Stream, extents, call.Request.Offset, func(parts [][]byte) {
-				if parts == nil {
-					r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
-				} else {
-					call.ReplyWithPrefix(0, parts)
-				}
-			})
 		default:
-			r.ReadExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {
-				if data == nil {
-					r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
-				} else {
-					call.Reply(0, data)
-				}
-			})
+			r.replyWithExtents(call, extents, retryRead)
 		}
 		return true
 	})
@@ -170,10 +155,39 @@ func (r *replica) handleRead(call *rpc.Incoming[protocol.ReadRequest, protocol.F
 	})
 }
 
+// replyWithExtents continues with the buffered bytes that follow extents. The reader would otherwise never overtake the bytes that are being stored.
+func (r *replica) replyWithExtents(call *rpc.Incoming[protocol.ReadRequest, protocol.Failure], extents []custody.Extent, retryRead func()) {
+	request := &call.Request
+	buffered := r.readBufferAfter(request, extents)
+	if request.IsProbe && buffered == nil && extents[len(extents)-1].End-request.Offset > protocol.MaxSmallBodyBytes {
+		call.Reply(0, nil)
+		return
+	}
+	r.readExtentParts(request.Stream, extents, request.Offset, func(parts [][]byte) {
+		switch {
+		case parts == nil:
+			r.host.config.Loop.NewTimer(retryRead).Reset(leader.ReadRetryDelay)
+		case len(parts[0]) <= protocol.MaxSmallBodyBytes: // A caller on this node would get only that part.
+			call.ReplyWithPrefix(0, append([][]byte{protocol.JoinParts(parts)}, buffered...))
+		default:
+			call.ReplyWithPrefix(0, append(parts, buffered...))
+		}
+	})
+}
+
+// readBufferAfter is readBuffer for the part of request that follows extents.
+func (r *replica) readBufferAfter(request *protocol.ReadRequest, extents []custody.Extent) [][]byte {
+	start, end := extents[len(extents)-1].End, request.Offset+request.MaxBufferedBytes
+	if start >= end {
+		return nil
+	}
+	return r.readBuffer(&protocol.ReadRequest{Stream: request.Stream, Offset: start, MaxBufferedBytes: end - start})
+}
+
 func (r *replica) HasStream(id fleet.StreamID) bool { return r.machine.GetStream(id) != nil }
 
 func (r *replica) FindLocalExtents(request *protocol.ReadRequest) []custody.Extent {
-	extents, _ := findReadable(r.machine.GetStream(request.Stream), request)
+	extents, _ := r.findReadable(r.machine.GetStream(request.Stream), request)
 	if r.isReadOverdue(request) || r.isStaleFollower() {
 		return nil
 	}

@@ -279,3 +279,37 @@ func TestDirectDownlinkUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+// Each stored byte crosses the network between gateways three times, and a gateway without a replica waits a round trip for each read.
+func TestDownloadLeavesTheStoredPath(t *testing.T) {
+	const bytesPerSecond, measuredSeconds = 6_000_000, 4
+	for name, test := range map[string]struct{ gatewayDelay, stallTime, recoveryTime time.Duration }{
+		"after a stall of its client": {15 * time.Millisecond, 4 * time.Second, 4 * time.Second},
+		"between slow gateways":       {250 * time.Millisecond, 0, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startSizedDownloadRun(*firstSeed, false, 120<<20, bytesPerSecond)
+			r.scheduler.RunFor(time.Second)
+			index := slices.IndexFunc(r.readers, func(gateway *node) bool { return gateway.process.shards.CountStreams() == 0 })
+			for _, other := range slices.Delete(slices.Clone(r.clients), index, index+1) {
+				other.transfer.acceptorBehavior.sendLength = 1
+			}
+			r.network.GetConditions = func(from, to transport.Peer) (conditions transport.Conditions) {
+				if from.Role == fleet.RoleGateway && to.Role == fleet.RoleGateway {
+					conditions.Delay = test.gatewayDelay
+				}
+				return conditions
+			}
+			r.scheduler.RunFor(11*time.Second - r.scheduler.Now())
+			r.clients[index].readAt = r.scheduler.Now() + test.stallTime
+			r.scheduler.RunFor(test.stallTime + test.recoveryTime)
+			counter := &r.readers[index].process.shards.Counters.DirectBytes
+			directBytes := counter.Load()
+			r.scheduler.RunFor(measuredSeconds * time.Second)
+			if directBytes = counter.Load() - directBytes; directBytes < measuredSeconds*bytesPerSecond*8/10 || r.result.Violation != nil {
+				t.Errorf("%d bytes were direct in %d s (violation: %v), expected %d a second", directBytes, measuredSeconds, r.result.Violation, bytesPerSecond)
+			}
+		})
+	}
+}
