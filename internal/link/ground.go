@@ -325,7 +325,8 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 			g.endStager(now, ended)
 		}
 	}
-	if len(g.stagers) == 0 {
+	// Only a stager sends bytes or reports, and each new one has all streams read again.
+	if g.config.Store.IgnoreBacklogGrowth(len(g.stagers) == 0); len(g.stagers) == 0 {
 		g.uploadRuns = runTracker{}
 	}
 	if hasNewEpoch {

@@ -19,6 +19,8 @@ type Store interface {
 	// Subscribe sets the callbacks for a stream whose LinkStream changed, was deleted
 	// or has bytes ready after a nil ReadStream, and for newly queued datagrams.
 	Subscribe(onStream func(number uint64), onDatagrams func())
+	// IgnoreBacklogGrowth, while isIgnored, lets the store omit the notification of bytes that only follow others that need the link.
+	IgnoreBacklogGrowth(isIgnored bool)
 	// StartSession must be called for each new session, before anything is released, sent or
 	// saved in it. On board, peer is the zero value. The link then sends every report again.
 	// Until the first call, the ground's peer is that of GetLastBoot.

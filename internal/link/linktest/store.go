@@ -92,18 +92,19 @@ type Store struct {
 	// ReceivedDatagrams holds the IDs of the delivered datagrams.
 	ReceivedDatagrams map[uint64]bool
 
-	t              testing.TB
-	scheduler      *loop.Scheduler
-	lastBoot       custody.KnownBoot
-	oneWayProgress []custody.StreamPosition
-	spools         []custody.Spool
-	numbers        []uint64
-	datagrams      [][]byte
-	datagramCount  uint64
-	pendingBytes   int
-	restartCount   int
-	onStream       func(uint64)
-	onDatagrams    func()
+	t               testing.TB
+	scheduler       *loop.Scheduler
+	lastBoot        custody.KnownBoot
+	oneWayProgress  []custody.StreamPosition
+	spools          []custody.Spool
+	numbers         []uint64
+	datagrams       [][]byte
+	datagramCount   uint64
+	pendingBytes    int
+	restartCount    int
+	isGrowthIgnored bool
+	onStream        func(uint64)
+	onDatagrams     func()
 }
 
 // NewStore returns an empty store.
@@ -149,10 +150,12 @@ func (s *Store) OpenStream(number uint64, customer fleet.CustomerID, priority fl
 
 // AppendBytes saves byteCount more bytes for the peer.
 func (s *Store) AppendBytes(number, byteCount uint64) {
-	s.UpdateStream(number, func(stream *Stream) {
-		stream.SendEnd += byteCount
-		stream.Report.Saved = stream.SendEnd
-	})
+	stream := s.Streams[number]
+	hasBacklog := stream.SendStart < stream.SendEnd
+	stream.SendEnd += byteCount
+	if stream.Report.Saved = stream.SendEnd; !hasBacklog || !s.isGrowthIgnored {
+		s.onStream(number)
+	}
 }
 
 // UpdateStream changes a stream and notifies the link.
@@ -177,6 +180,9 @@ func (s *Store) IsDrained() bool {
 		return stream.SendStart < stream.SendEnd || stream.Report.Spec != nil
 	})
 }
+
+// IgnoreBacklogGrowth implements link.Store.
+func (s *Store) IgnoreBacklogGrowth(isIgnored bool) { s.isGrowthIgnored = isIgnored }
 
 // Subscribe implements link.Store.
 func (s *Store) Subscribe(onStream func(uint64), onDatagrams func()) {

@@ -11,9 +11,9 @@ type ChangeNotifier struct {
 	onStream    func(number uint64)
 	onDatagrams func()
 
-	changed, spare  []uint64
-	hasNewDatagrams bool
-	notifyTimer     loop.Timer
+	changed, spare                   []uint64
+	hasNewDatagrams, isGrowthIgnored bool
+	notifyTimer                      loop.Timer
 }
 
 func newChangeNotifier(target loop.Loop) *ChangeNotifier {
@@ -29,6 +29,16 @@ func (n *ChangeNotifier) Subscribe(onStream func(number uint64), onDatagrams fun
 func (n *ChangeNotifier) NotifyLink(number uint64) {
 	n.changed = append(n.changed, number)
 	loop.ArmTimer(n.notifyTimer, 0)
+}
+
+// IgnoreBacklogGrowth implements link.Store. It spares most small writes a run of their spacecraft's link.
+func (n *ChangeNotifier) IgnoreBacklogGrowth(isIgnored bool) { n.isGrowthIgnored = isIgnored }
+
+// NotifyBacklogGrowth is NotifyLink for a plain append.
+func (n *ChangeNotifier) NotifyBacklogGrowth(number uint64) {
+	if !n.isGrowthIgnored {
+		n.NotifyLink(number)
+	}
 }
 
 func (n *ChangeNotifier) NotifyDatagrams() {

@@ -95,7 +95,7 @@ func (q *queueLeader) updateParts(command *custody.Command, result *custody.Resu
 	for _, number := range result.Changed {
 		if result.IsPlainAppend {
 			q.writers.refreshWriter(number)
-			q.Changes.NotifyLink(number)
+			q.Changes.NotifyBacklogGrowth(number)
 			continue
 		}
 		stream := q.Queue.GetStream(number)
