@@ -18,6 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
 	"github.com/kovarra-orbital/passvpn/internal/shard/server"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -131,7 +132,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		IsSaturated: core.wasRecentlySaturated, MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 		OnlyCopyMarker: config.OnlyCopyMarker, Witness: config.Witness, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
-		IsFirstStart: !config.IsSeedUsed && config.Seed.Records.Recovery.Suspension != fleet.SuspensionUnconfirmed,
+		IsUpload: commandlog.IsUpload, IsFirstStart: !config.IsSeedUsed && config.Seed.Records.Recovery.Suspension != fleet.SuspensionUnconfirmed,
 	})
 	if err != nil {
 		return nil, err

@@ -240,7 +240,7 @@ func (g *group) writeEntries(request *raftpb.Message) {
 		}
 		unstable := &unstableBody{body}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
-		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, len(body)); len(body) > 0 {
+		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, g.mayHaveWaitingReader(entry)); len(body) > 0 {
 			g.lastBodyIndex = entry.Position.Index
 		}
 		g.writeInOrder(next, body, func(location wal.Location) {

@@ -52,6 +52,8 @@ type Config struct {
 	IsMachineStalled func(fleet.GroupID) bool
 	// GetSilenceAllowance, if not nil, returns how much longer than usual a live peer may be silent.
 	GetSilenceAllowance func() time.Duration
+	// IsUpload, if not nil, reports whether no reader waits at a follower for the large body of an entry with command. It is called on Loop.
+	IsUpload func(command []byte) bool
 	// IsSaturated, if not nil, reports whether the node lacks CPU time.
 	IsSaturated func() bool
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty

@@ -172,18 +172,25 @@ type writeStreak struct {
 // minStreakTicks is the length of a writeStreak from which another entry is expected within maxStreakGap ticks.
 const minStreakTicks, maxStreakGap = 10, heartbeatTicks
 
-func (s *writeStreak) addEntry(tick int, index uint64, bodyBytes int) {
+func (s *writeStreak) addEntry(tick int, index uint64, mayHaveReader bool) {
 	if tick > s.lastTick+maxStreakGap {
 		s.firstTick = tick
 	}
-	if s.lastTick = tick; bodyBytes > maxUrgentBytes {
+	if s.lastTick = tick; mayHaveReader {
 		s.lastLargeBodyIndex = index
 	}
 }
 
+// mayHaveWaitingReader reports whether a follower may have to serve the body of a leader's entry at once.
+func (g *group) mayHaveWaitingReader(entry raftlog.Entry) bool {
+	bodyBytes, command := entry.SplitData()
+	isUpload := g.host.config.IsUpload
+	return bodyBytes > maxUrgentBytes && (isUpload == nil || !isUpload(command))
+}
+
 // omitCommit reports whether an append without entries only has a new commit index, which the next append or heartbeat
 // of a busy shard will carry. Such appends and their responses are half of a shard's messages. A follower needs the
-// index at once only to serve large bodies. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
+// index at once only to serve large bodies other than uploads. An append to a follower that has not been sent all committed entries is a probe, which no other append follows.
 func (g *group) omitCommit(to uint64, sent *peerprotocol.RaftMessage) bool {
 	previous, streak := g.reportedIndexes[to], &g.streak
 	isOmitted := sent.Type == raftpb.MsgApp && g.id != fleet.ControlGroup && previous.Term == sent.Term && sent.Commit > previous.Index && sent.Index >= sent.Commit &&

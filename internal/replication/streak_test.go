@@ -13,9 +13,13 @@ import (
 
 func TestBusyShardSendsItsCommitIndexWithItsNextEntry(t *testing.T) {
 	const entryCount, interval = 100, 40 * time.Millisecond
-	for bodyBytes, isOmitted := range map[int]bool{100: true, 2 * maxUrgentBytes: false} {
+	const uploadBytes = 3 * maxUrgentBytes
+	for bodyBytes, isOmitted := range map[int]bool{100: true, 2 * maxUrgentBytes: false, uploadBytes: true} {
 		c := newCluster(t, 1, 3, 3, 2)
 		c.startNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.host.config.IsUpload = func([]byte) bool { return bodyBytes == uploadBytes }
+		}
 		c.requireConvergence()
 		route, emptyCount := c.network.Route, 0
 		c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {

@@ -76,3 +76,16 @@ func (l *Log) CheckEntry(command []byte) error {
 	_, err := l.flusher.decoder.decodeEntry(replication.Entry{Command: command})
 	return err
 }
+
+// IsUpload implements replication.Config.IsUpload. A large body has an entry of its own, so only the first command counts.
+func IsUpload(encoded []byte) bool {
+	if !bytes.HasPrefix(encoded, []byte{batchVersion}) {
+		return false
+	}
+	var command custody.Command
+	reader := wire.NewUnversionedReader(encoded[1:])
+	reader.ReadVarint(math.MaxInt32)
+	rest, _ := reader.GetRemainder()
+	_, err := command.Decode(rest, new(custody.Append))
+	return err == nil && (custody.IsOperation[custody.Append](&command) || custody.IsOperation[custody.Merge](&command))
+}

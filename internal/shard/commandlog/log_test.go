@@ -188,3 +188,12 @@ func TestFlushCreditLimitsEntriesOfConcurrentClientsOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAppendsAndMergesAreUploads(t *testing.T) {
+	for operation, expected := range map[custody.Operation]bool{&custody.Append{}: true, &custody.Merge{}: true, &custody.Receive{}: false, &custody.ChangeBlobs{}: false} {
+		encoded := appendCommand(EncodeEmptyEntry(), &custody.Command{Operation: operation}, 1<<20)
+		if IsUpload(encoded) != expected || IsUpload(encoded[:4]) {
+			t.Errorf("IsUpload for a %T is %t, and %t for its prefix, expected %t and false", operation, IsUpload(encoded), IsUpload(encoded[:4]), expected)
+		}
+	}
+}
