@@ -37,6 +37,9 @@ func (b *Buffer) FindExtents(offset uint64) []Extent {
 
 // CountExtentsThrough returns the number of extents that end at or below offset.
 func (b *Buffer) CountExtentsThrough(offset uint64) int {
+	if len(b.Extents) == 0 || b.Extents[0].End > offset { // The later extents of a backlog are in no cache.
+		return 0
+	}
 	return sort.Search(len(b.Extents), func(index int) bool { return b.Extents[index].End > offset })
 }
 

@@ -45,7 +45,10 @@ func readNumber(reader *wire.Reader) uint64 { return wire.ReadUnsigned[uint64](r
 
 // AppendBinary implements encoding.BinaryAppender. It fails for an Operation of an unknown type.
 func (c *Command) AppendBinary(buffer []byte) ([]byte, error) {
-	kind, isKnown := kindsByType[reflect.TypeOf(c.Operation)]
+	kind, isKnown := uint64(appendKind), IsOperation[Append](c)
+	if !isKnown {
+		kind, isKnown = kindsByType[reflect.TypeOf(c.Operation)]
+	}
 	if !isKnown {
 		return nil, fmt.Errorf("the operation has type %T, expected one of OperationKinds", c.Operation)
 	}

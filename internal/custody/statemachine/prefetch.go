@@ -1,6 +1,9 @@
 package statemachine
 
 import (
+	"iter"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/prefetch"
 )
@@ -36,4 +39,29 @@ func (m *Machine) PrefetchStreams(ids []fleet.StreamID) {
 			prefetch.LoadObject(queue.usage.Get(stream.Spec.Customer))
 		}
 	})
+}
+
+// iteratePrefetched yields streams, each some elements after it has prefetched it.
+func iteratePrefetched(streams iter.Seq[*custody.Stream]) iter.Seq[*custody.Stream] {
+	const leadCount = 8
+	return func(yield func(*custody.Stream) bool) {
+		var ring [leadCount]*custody.Stream
+		next := 0
+		replaceOldest := func(stream *custody.Stream) bool {
+			prefetch.LoadObject(stream)
+			oldest := ring[next]
+			ring[next], next = stream, (next+1)%leadCount
+			return oldest == nil || yield(oldest)
+		}
+		for stream := range streams {
+			if !replaceOldest(stream) {
+				return
+			}
+		}
+		for range leadCount {
+			if !replaceOldest(nil) {
+				return
+			}
+		}
+	}
 }

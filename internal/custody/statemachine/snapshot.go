@@ -94,7 +94,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		}
 		for _, queue := range state.Queues {
 			slices.SortFunc(queue.Streams, compareStreams)
-			for _, stream := range queue.Streams {
+			for stream := range iteratePrefetched(slices.Values(queue.Streams)) {
 				appendStream(capture.copyStream(&current, stream))
 			}
 		}

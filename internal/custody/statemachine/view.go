@@ -36,10 +36,11 @@ func (v *View) IterateStreams() iter.Seq[*custody.Stream] { return v.iterateCopi
 func (v *View) iterateCopies(tree *btree.BTreeG[*custody.Stream]) iter.Seq[*custody.Stream] {
 	return func(yield func(*custody.Stream) bool) {
 		var current custody.Stream
-		tree.Ascend(func(stream *custody.Stream) bool {
-			v.readCount++
-			return yield(v.capture.copyStream(&current, stream))
-		})
+		for stream := range iteratePrefetched(iterateTree(tree)) {
+			if v.readCount++; !yield(v.capture.copyStream(&current, stream)) {
+				return
+			}
+		}
 	}
 }
 
