@@ -346,7 +346,9 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 		if state.HasGateway && output == s.output && now < d.bypassUntil {
 			site = held.Site{}
 		}
-		site.IsShortOfSpace = site.RecorderTag == 0 || state.IsShortOfSpace
+		if site.IsShortOfSpace, site.StartedAt = site.RecorderTag == 0 || state.IsShortOfSpace, d.holder.StartedAt; output != s.output {
+			site.StartedAt = now
+		}
 		s.setSite(site)
 	}
 	if output != nil {

@@ -99,7 +99,7 @@ type Position struct {
 	Committed uint64
 	// Next is the first position that the gateway lacks. It raises the cursor.
 	Next uint64
-	// IsRewound sets the cursor to Next. The holder then skips no gap until it has sent the segment that contains its cursor.
+	// IsRewound sets the cursor to Next. The holder then skips no gap until it has sent the segment that contains its cursor, and holds no other gap of the stream.
 	IsRewound bool
 	// IsPaused withholds the stream until a Position without it.
 	IsPaused bool

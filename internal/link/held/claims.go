@@ -72,21 +72,25 @@ func (t *Table) BuildClaims(now, sentBy time.Duration, current Site, maxCount in
 }
 
 func (t *Table) appendClaims(claims []Claim, now, sentBy time.Duration, current Site, entries []Entry) []Claim {
-	// An entry before lastReachable blocks that one, unless it has the same holder, or the ground hears both recorders and the later range has space to wait.
-	lastReachable := len(entries) - 1
-	for lastReachable > 0 && !current.HasEntry(&entries[lastReachable]) && !t.isRecorderReachable(now, entries[lastReachable].RecorderTag) {
-		lastReachable--
+	// An entry blocks a later one that has no space to wait in. If its recorder is silent, it also blocks any that a reachable holder has.
+	lastReachable, lastWithoutSpace := 0, 0
+	for index := range entries {
+		entry := &entries[index]
+		if current.HasEntry(entry) || t.isRecorderReachable(now, entry.RecorderTag) {
+			lastReachable = index
+		}
+		if current.HasEntry(entry) && (entry.RecorderTag == 0 || current.IsShortOfSpace) {
+			lastWithoutSpace = index
+		}
 	}
-	waiting := &entries[lastReachable]
-	canWait := waiting.RecorderTag != 0 && (!current.IsShortOfSpace || !current.HasEntry(waiting))
 	for index := range entries {
 		entry := &entries[index]
 		if entry.SentAt > sentBy {
 			continue
 		}
-		isElsewhere := current.isElsewhere(entry)
-		isBlocking := index < lastReachable && entry.Holder != waiting.Holder && (!canWait || t.IsSilent(entry))
-		claim := Claim{entry.Range, entry.RecorderTag, t.IsOverdue(now, entry) || isElsewhere && (entry.IsUrgent || isBlocking)}
+		isUrgent := entry.IsExpedited || entry.IsUrgent && entry.RecorderTag != 0 // This site may have recorded a broadcast.
+		isBlocking := index < lastWithoutSpace || index < lastReachable && entry.Holder != entries[lastReachable].Holder && t.IsSilent(entry)
+		claim := Claim{entry.Range, entry.RecorderTag, t.IsOverdue(now, entry) || current.isElsewhere(entry) && (isUrgent || isBlocking)}
 		if last := len(claims) - 1; last >= 0 && claims[last] == (Claim{segment.Range{Stream: claim.Stream, Start: claims[last].Start, End: claim.Start}, claim.RecorderTag, claim.IsDue}) {
 			claims[last].End = claim.End
 		} else {

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxSilence is how long a range stays with a holder of which the ground has no word.
 	MaxSilence = 6 * time.Hour
+	// maxForwardingTime exceeds that for which the previous station forwards its memory after a handover.
+	maxForwardingTime = 5 * time.Second
 	// Adjacent ranges share an entry if they were sent in the same joinInterval, or once both are older than CompactionAge.
 	joinInterval  = 250 * time.Millisecond
 	CompactionAge = 5 * time.Second
@@ -34,6 +36,8 @@ type Site struct {
 	ExpeditedTag uint32
 	// IsShortOfSpace says that Holder cannot keep bytes until another site has handed over the earlier ones.
 	IsShortOfSpace bool
+	// StartedAt is when the station began to take the downlink.
+	StartedAt time.Duration
 }
 
 // SelectHolder returns the holder of a new segment.
@@ -45,10 +49,19 @@ func (s Site) SelectHolder(isExpedited bool) Holder {
 }
 
 // HasEntry reports whether sending the entry again would bring it to the same holder.
-func (s Site) HasEntry(entry *Entry) bool { return entry.Holder == s.SelectHolder(entry.IsExpedited) }
+func (s Site) HasEntry(entry *Entry) bool {
+	return entry.Holder == s.SelectHolder(entry.IsExpedited) && !s.isUnlocated(entry)
+}
 
-// isElsewhere reports whether another recorder has the entry.
-func (s Site) isElsewhere(entry *Entry) bool { return entry.RecorderTag != 0 && !s.HasEntry(entry) }
+// isUnlocated reports whether the entry names no recorder, although its pass is over. If it is not lost, any recorder may have it.
+func (s Site) isUnlocated(entry *Entry) bool {
+	return entry.RecorderTag == 0 && entry.SentAt+maxForwardingTime < s.StartedAt
+}
+
+// isElsewhere reports whether the entry may wait at another recorder.
+func (s Site) isElsewhere(entry *Entry) bool {
+	return entry.RecorderTag != 0 && !s.HasEntry(entry) || s.isUnlocated(entry)
+}
 
 // Entry is one range with its holder. Times are monotonic.
 type Entry struct {

@@ -95,6 +95,22 @@ func TestExpeditedRangeAtAnotherRecorderIsInEveryClaim(t *testing.T) {
 	}
 }
 
+func TestEveryRangeThatBlocksASiteShortOfSpaceIsDue(t *testing.T) {
+	current := Site{Holder: Holder{RecorderTag: 9}, IsShortOfSpace: true, StartedAt: time.Minute}
+	table := NewTable()
+	for index, holder := range []Holder{{RecorderTag: 7}, {}, {IsBroadcast: true}, current.Holder, {RecorderTag: 7}} {
+		table.AddEntry(Entry{Range: segment.Range{Stream: 3, Start: uint64(100 * index), End: uint64(100*index + 99)}, Holder: holder, Deadline: never})
+	}
+	table.ApplyVerdict(time.Minute, &Verdict{HeardTags: []uint32{7, 9}})
+	var actual []bool
+	for _, claim := range table.BuildClaims(time.Minute, time.Minute, current, 10).Claims {
+		actual = append(actual, claim.IsDue)
+	}
+	if expected := []bool{true, true, true, false, false}; !slices.Equal(actual, expected) {
+		t.Errorf("the claims have IsDue %v, expected %v", actual, expected)
+	}
+}
+
 func FuzzClaimsAndVerdict(f *testing.F) {
 	ranges := []segment.Range{{Stream: 1 << 63, Start: 5, End: 9}, {Stream: 3, End: 1}}
 	f.Add((&Claims{time.Second, []Claim{{ranges[0], 7, true}, {ranges[1], 0, false}}}).Encode())

@@ -25,16 +25,18 @@ func (s *subscription) takeAnnouncements() (announced []segment.Range) {
 	return announced
 }
 
-// findBlocked returns the positions of the stream that follow a gap, from the first one to the last. It has none without an owner.
+// findBlocked returns the positions that follow the next gap, unless that is about to be skipped. It has none without an owner.
 func (s *stream) findBlocked() segment.Range {
 	blocked := segment.Range{Stream: s.held.Key.Number, Start: s.held.GetEnd(), End: s.held.GetEnd()}
-	if first, _, _ := s.held.FindPosition(0); s.owner == nil || !s.isBlocked && blocked.End-first == s.held.CountHeldBytes() {
+	if s.owner == nil {
 		return blocked
 	}
-	if ranges := s.held.AppendRanges(nil, s.getPosition(), segment.Finished); s.isBlocked {
-		blocked.Start = ranges[0].Start
-	} else if len(ranges) > 1 {
-		blocked.Start = ranges[1].Start
+	state := s.owner.getCursor(blocked.Stream)
+	if position, _, exists := s.held.FindPosition(state.next); exists && !state.isRewound {
+		state.next = position
+	}
+	if position, _, exists := s.held.FindPosition(s.held.FindGap(state.next)); exists {
+		blocked.Start = position
 	}
 	return blocked
 }

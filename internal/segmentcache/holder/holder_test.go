@@ -210,6 +210,23 @@ func TestGapIsNotCrossedAgainAfterARewind(t *testing.T) {
 	f.requireBetween("the position after the gap was filled", f.next[1], 20e6, 20e6)
 }
 
+func TestGapThatIsFilledInStepsIsNotCrossedAfterEach(t *testing.T) {
+	f := newFixture(t)
+	f.addRange(1, newLabel(1, 1e6, 20e6))
+	leader := f.startGateway(1, 1)
+	f.scheduler.RunFor(2 * time.Second)
+	gapCount := leader.gapCount
+	for start := uint64(0); start < 1e6; start += 200_000 {
+		f.requireBetween("the segments that followed the gap again", leader.gapCount-gapCount, 0, 0)
+		f.addRange(1, newLabel(1, start, start+100_000))
+		f.requireBetween("the backlog before the gap", f.GetBacklog(1).LeaderBytes, 100_000, 100_000)
+		f.addRange(1, newLabel(1, start+100_000, start+200_000))
+		f.scheduler.RunFor(time.Second)
+	}
+	f.scheduler.RunFor(10 * time.Second)
+	f.requireBetween("the position after the gap was filled", f.next[1], 20e6, 20e6)
+}
+
 func TestStreamFollowsClientsAndLeaders(t *testing.T) {
 	f := newFixture(t)
 	f.addRange(1, newLabel(1, 0, 60e6))

@@ -147,7 +147,7 @@ func (h *Holder) addNextSegment(current *subscription) bool {
 	if current.isLeader && state.next == 0 {
 		current.unanswered[held.Key.Number] = true
 	}
-	state.next, state.isRewound, current.sentAt = found.End, false, h.config.Loop.Now()
+	state.next, state.isRewound, current.sentAt = found.End, state.isRewound && held.HasGap(), h.config.Loop.Now()
 	current.cursors[held.Key.Number] = state
 	current.scheduler.Charge(rank, len(found.Sealed))
 	h.scheduler.Charge(rank, len(found.Sealed))

@@ -52,10 +52,8 @@ type stream struct {
 	// owner is nil while no subscription may get the stream.
 	owner *subscription
 	item  schedule.Item[*stream]
-	// pendingBytes is 0 unless the stream can be sent. It includes the gaps.
+	// pendingBytes is 0 unless the stream can be sent. It includes the gaps that may be skipped.
 	pendingBytes uint64
-	// isBlocked says that the owner lacks earlier positions than the held ones.
-	isBlocked bool
 }
 
 func (s *subscription) getCursor(stream uint64) cursor { return s.cursors[stream] }
@@ -231,16 +229,19 @@ func (h *Holder) followStream(held *store.Stream) {
 	if owner != current.owner && owner != nil && owner.isLeader && h.config.IsRecorder {
 		owner.unannounced = append(owner.unannounced, held)
 	}
-	if current.owner, current.isBlocked = owner, false; owner == nil {
+	if current.owner = owner; owner == nil {
 		return
 	}
 	state := owner.cursors[held.Key.Number]
 	position, arrival, exists := held.FindPosition(state.next)
-	if current.isBlocked = exists && state.isRewound && position > state.next; !exists || state.isPaused || current.isBlocked {
+	if !exists || state.isPaused || state.isRewound && position > state.next {
 		h.rankStream(current, schedule.Rank{}, 0)
 		return
 	}
 	pendingBytes := min(held.GetEnd()-position, held.CountHeldBytes())
+	if state.isRewound {
+		pendingBytes = held.FindGap(position) - position
+	}
 	if !held.IsAwaited {
 		arrival |= 1 << 63
 	}

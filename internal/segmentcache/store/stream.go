@@ -71,6 +71,23 @@ func (s *Stream) FindPosition(position uint64) (found, arrival uint64, exists bo
 	return 0, 0, false
 }
 
+// HasGap reports whether a position is missing between two held ones.
+func (s *Stream) HasGap() bool { return !s.IsEmpty() && s.GetEnd()-s.extents[0].start > s.heldBytes }
+
+// FindGap returns the first missing position from position on.
+func (s *Stream) FindGap(position uint64) uint64 {
+	if !s.HasGap() && !s.IsEmpty() && position >= s.extents[0].start {
+		return max(position, s.GetEnd())
+	}
+	for _, held := range s.extents[s.findExtent(position):] {
+		if held.start > position {
+			break
+		}
+		position = held.end
+	}
+	return position
+}
+
 // AppendRanges appends the held parts of start to end, and joins adjacent ones.
 func (s *Stream) AppendRanges(ranges []segment.Range, start, end uint64) []segment.Range {
 	for _, held := range s.extents[s.findExtent(start):] {
