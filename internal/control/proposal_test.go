@@ -4,10 +4,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func proposeChange(state *State, requestID string, change RegistryChange, hasEarlierRelease bool) (Result, error) {
@@ -76,15 +77,20 @@ func TestChangeLogHasEachSetOfGroupsOnce(t *testing.T) {
 	}
 }
 
+// Each sign-in has its own 150 of a customer's 1,000 groups. The first ones also log the names.
 func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
-	const signInCount, promisedCount = 20, 5000
-	state := newLoggingState(t)
+	const signInCount, warmUpCount, promisedCount = 120, 80, 5000
+	state, random := newLoggingState(t), rand.New(rand.NewPCG(1, 1))
 	addProviders(t, state)
-	initialBytes := countLogBytes(state.view.Registry.ChangeLog)
+	backup := state.ExportRegistry()
+	var initialBytes int
 	for index := range signInCount {
+		if index == warmUpCount {
+			initialBytes = countLogBytes(state.view.Registry.ChangeLog)
+		}
 		var names []string
-		for offset := range 150 {
-			names = append(names, fmt.Sprintf("%.18x", sha256.Sum256(fmt.Append(nil, index+offset))))
+		for _, number := range random.Perm(1000)[:150] {
+			names = append(names, fmt.Sprintf("%.18x", sha256.Sum256(fmt.Append(nil, number))))
 		}
 		signIn := buildSignIn("people", fmt.Sprint("person-", index), index, testNow)
 		signIn.Groups = fleet.NewGroupSet(names...)
@@ -92,10 +98,12 @@ func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	skiptest.ExpectFailure(t, "external-11", func() error {
-		if capacity := maxSessionLogBytes * signInCount / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
-			return fmt.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
-		}
-		return nil
-	})
+	if capacity := maxSessionLogBytes * (signInCount - warmUpCount) / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
+		t.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
+	}
+	restored := restoreBackup(t, backup, 1)
+	reportLog(t, restored, "gs-1", state.GetView())
+	if !slices.Equal(restored.view.Registry.Engineers, state.view.Registry.Engineers) {
+		t.Error("the restored accounts differ")
+	}
 }

@@ -35,6 +35,8 @@ type SignIn struct {
 	// MayShareGroups lets the change log replace Groups by GroupsOf, an account that has the same groups before the sign-in.
 	MayShareGroups bool             `cbor:",omitempty"`
 	GroupsOf       fleet.EngineerID `cbor:",omitempty"`
+	// KnownGroups otherwise replaces the names that listKnownGroups has. For each, a varint counts the names of that list since the previous one.
+	KnownGroups []byte `cbor:",omitempty"`
 	// TokenDigest, IssuedAt and TokenExpiry describe the provider's token, in cluster time.
 	TokenDigest           fleet.Key
 	IssuedAt, TokenExpiry fleet.Time
@@ -61,13 +63,9 @@ func refuseSignIn(format string, arguments ...any) error {
 
 // expandSignIn returns the change that signIn stands for, and the ended device, if any, that it replaces.
 func expandSignIn(current *fleet.Registry, signIn *SignIn, now fleet.Time) (change RegistryChange, replaced []fleet.Device, _ error) {
-	if signIn.GroupsOf != 0 {
-		source := current.GetEngineer(signIn.GroupsOf)
-		if source == nil {
-			return change, nil, fmt.Errorf("%w: engineer %d", ErrNotFound, signIn.GroupsOf)
-		}
-		signIn = new(*signIn)
-		signIn.Groups = source.Groups
+	signIn, err := expandGroups(current, signIn)
+	if err != nil {
+		return change, nil, err
 	}
 	provider := findProvider(current, signIn)
 	switch {
@@ -105,18 +103,6 @@ func expandSignIn(current *fleet.Registry, signIn *SignIn, now fleet.Time) (chan
 	change.Author, change.SignIn, change.Add.Devices = account.Name, signIn, []fleet.Device{device}
 	change.Add.Tokens = []fleet.Token{{Hash: signIn.TokenHash, Name: device.Name, Engineer: account.ID, Expiry: device.Session.Expiry}}
 	return change, replaced, nil
-}
-
-// shareGroups returns signIn as the change log stores it. A replay has the same accounts as current.
-func shareGroups(current *fleet.Registry, signIn SignIn) *SignIn {
-	for index := range current.Engineers {
-		if account := &current.Engineers[index]; account.Customer == signIn.Customer && account.Groups == signIn.Groups {
-			signIn.Groups, signIn.GroupsOf = "", account.ID
-			break
-		}
-	}
-	signIn.MayShareGroups = false
-	return &signIn
 }
 
 func findProvider(registry *fleet.Registry, signIn *SignIn) *fleet.IdentityProvider {

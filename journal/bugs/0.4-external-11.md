@@ -8,9 +8,8 @@ Found by a model tester.
 
 **Fix.** The change log names an account that already has the same groups, usually the person's own. Keeping only the groups that have a grant was rejected: moving a grant to another group would then cancel its members' traffic.
 
-**Test.** `TestChangeLogHasEachSetOfGroupsOnce`.
+For a combination that no account has, it logs each name that one of the customer's latest 64 accounts has as an index, of about one byte. Indexing all accounts would cost a replay 300,000 names for each sign-in.
 
-**Cost.** A sign-in with a set of groups that no account has yet still logs all of it. The leader uses the new field only once no gateway runs 0.4.
+**Test.** `TestChangeLogHasEachSetOfGroupsOnce` and `TestChangeLogHoldsSignInsWithDistinctGroups`. The second first extrapolated from 20 sign-ins, and so counted the first copy of the names 250 times. It now measures after 80, with random sets of 1,000 groups.
 
-**Still open.** The log holds about 700 such sign-ins with 150 groups each. `TestChangeLogHoldsSignInsWithDistinctGroups` is expected to fail.
-A fix could log each name that an account already has as an index into the customer's sorted names, which takes a new stored field. Names that no account has cannot be omitted, since a later grant may use them.
+**Cost.** A name that none of those accounts has is still logged whole, since a later grant may use it. `status` warns if that shortens the log to under a day. The leader uses the new fields only once no gateway runs 0.4.
