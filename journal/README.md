@@ -121,6 +121,7 @@ These decisions shape everything else.
 | [Replica recovery](replica-recovery.md) | A starting replica asks its peers before it votes | A new leader 80 ms after a crash, at the median |
 | [Voter demotion](voter-demotion.md) | Demote a dead voter, instead of using witnesses | Commits take 1.4 ms, against 81 ms |
 | [Follower lag](follower-lag.md) | Throttle bulk writes for a slow follower, and send a late one entries without payloads | Longest stall with a slow disk: 13.5 to 0.89 s. After a second fault: 29 to 2.4 s |
+| [CPU time of replication](replication-cpu.md) | Keep all groups on one loop, and send no empty append to a follower that acknowledges | 130 busy groups: 24,030 to 18,850 messages a second |
 | [Stored formats](stored-formats.md) | Stop at an unknown format, and keep each release's data as a test | Each of nine removed fsyncs fails a test |
 
 ## Speed and scale

@@ -113,3 +113,31 @@ before it repeated them ([queries-4](bugs/0.4-queries-4.md)). The first guess wa
 | **A SACK block for bytes that the connection does not have** | Chosen. RFC 2018 makes the sender keep them. Linux repeats the earlier bytes at once, and the claimed ones half a round trip after the ACK number stops there |
 
 The block is sent after 2 s, the longest timeout of `connect`'s own TCP. With `rto_min` at 120 s, a kernel's flight arrives in 3 s. A flight of one segment cannot be requested, because Linux ignores a block that starts at the ACK number.
+
+## Near capacity
+
+**Problem.** Four fleets on three gateways had ACK stalls of 12 to 21 s at each fault, and ten on six 43 to 200 s. The small model is three gateways of one core, 15 ms apart, with 20,000 streams of 3,645 devices
+in 200 uneven customers, at 60 to 70 % of each core. Counters for each half second gave these phases of a kill:
+
+| Phase | Before, s after the kill | After |
+|---|---|---|
+| Detection and elections | 0.3 | 0.3 |
+| Claims | Until 2 | Until 1.5 |
+| Lookups of connections | Until 2.5 | Until 2 |
+| Rebuilds | Until 9, at 1,000 a second and then a trickle | Until 3, at 2,700 a second |
+| The backlog of writes, which have a zero window | Until 10 | Until 3 to 7 |
+
+The longest stalls at a kill and a partition were 9.4 and 7.8 s, and 9.7 and 7.9 s, before. Afterwards they were 3.4 and 5.1 s, and 7.4 and 6.4 s, where a garbage collection on the one core fell into the backlog.
+The later builds also had cheaper writes, and the host was busy, so only the phases show these changes' own gain.
+
+| Cause | Change |
+|---|---|
+| A rebuild waited for its customer's share of the admission window, which the failover itself had shrunk. The largest customer's clients had no answer until its turn | Rebuilds bypass admission. Devices take turns for 512 slots |
+| An edge loop whose turn took 0.35 s counted as a paused gateway, and withheld all packets until every shard had answered. By the time spent polling those packets, the full-size run was in that state for about a tenth of the time. Its clients then started handshakes, which took 10 % of the CPU time after a fault | Only a pause of the main loop suspends, since only its silence causes a takeover |
+| The complete list of a failed gateway's devices raced with the other leaders' claims: 790 of one gateway's 1,900 claims, each with a lookup | That list follows a second later. At most 160 lookups a second overlap their claims |
+| Listing all sessions for a returning gateway blocked the first edge loop and all handshakes | It runs off the loop, and copies only the selected sessions |
+
+**Wrong guess.** Each device asks every shard of its customer, which looked like millions of calls. The full-size profile has 0.5 % for their callers, so they were not batched.
+
+**What remains.** `connect` picks its next gateway by itself, while a shard's leader adopts the device. Unless the adopter's handshake arrives first, the device is claimed twice: a third to two thirds of them in the model.
+Above all, the survivors need the CPU time for the failed gateway's load and for the backlog.

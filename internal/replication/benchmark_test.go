@@ -7,9 +7,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/replication/peerprotocol"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -86,5 +89,38 @@ func BenchmarkRestart(b *testing.B) {
 	commitOnDisk(b, path, *backlogMiB<<20/bodyBytes, bodyBytes, 128)
 	for b.Loop() {
 		commitOnDisk(b, path, 1, 100, 1)
+	}
+}
+
+// BenchmarkManyGroups runs one virtual second of three distant nodes, whose groups are idle or log an entry at each write tick.
+func BenchmarkManyGroups(b *testing.B) {
+	const groupCount, tickCount = 130, 25
+	for name, bodyBytes := range map[string]int{"idle": 0, "busy": 2000} {
+		b.Run(name, func(b *testing.B) {
+			c := newCluster(b, 1, 3, 3, groupCount)
+			c.segmentBytes, c.delay, c.hasWitnesses = defaultSegmentBytes, 15*time.Millisecond, true
+			c.startNodes(c.nodes...)
+			c.requireConvergence()
+			body, route, messageCount := make([]byte, bodyBytes), c.network.Route, 0
+			c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
+				sent, _ := peerprotocol.DecodeEnvelope(data)
+				messageCount += len(sent.Messages)
+				return route(from, to, protocol, data)
+			}
+			for b.Loop() {
+				for range tickCount {
+					for _, node := range c.nodes {
+						for _, g := range node.host.listGroups() {
+							if g.leadingTerm != 0 && bodyBytes > 0 {
+								c.lastID++
+								g.runner.Propose(encodeCommand(c.lastID, g.storage.GetAppliedIndex()), body, nil)
+							}
+						}
+					}
+					c.RunFor(time.Second / tickCount)
+				}
+			}
+			b.ReportMetric(float64(messageCount)/float64(b.N), "messages/op")
+		})
 	}
 }

@@ -123,7 +123,7 @@ type testNode struct {
 // testCluster checks on every Apply that all replicas follow one history.
 type testCluster struct {
 	*loop.Scheduler
-	t          *testing.T
+	t          testing.TB
 	network    *transport.Memory
 	nodes      []*testNode
 	placements []fleet.Placement
@@ -153,7 +153,7 @@ type testCluster struct {
 }
 
 // newCluster places groupCount groups on the first replicaCount nodes, and starts none.
-func newCluster(t *testing.T, seed uint64, nodeCount, replicaCount, groupCount int) *testCluster {
+func newCluster(t testing.TB, seed uint64, nodeCount, replicaCount, groupCount int) *testCluster {
 	c := &testCluster{
 		Scheduler: loop.NewScheduler(seed), t: t, segmentBytes: 64 << 10, delay: 200 * time.Microsecond,
 		histories: map[fleet.GroupID][]uint64{}, fences: map[fleet.GroupID]fleet.Fence{}, acknowledgedIDs: map[fleet.GroupID][]uint64{},

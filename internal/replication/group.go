@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,7 +37,7 @@ type group struct {
 
 	// arrived holds bodies until Raft has their entries written, and unstable until those are durable.
 	arrived  map[raftlog.Position][]byte
-	unstable map[raftlog.Position]*unstableBody
+	unstable map[raftlog.Position]*unstableEntry
 	// omittedChecksums is as arrived, for the entries that came without their bodies.
 	omittedChecksums map[raftlog.Position]uint32
 	damaged          map[uint64]*damagedBody
@@ -82,8 +83,12 @@ type proposal struct {
 	isCounted  bool
 }
 
-// unstableBody belongs to the latest write of an entry. Raft can replace and restore an entry whose first write is pending.
-type unstableBody struct{ data []byte }
+// unstableEntry belongs to the latest write of an entry. Raft can replace and restore an entry whose first write is pending.
+type unstableEntry struct {
+	entry  raftlog.Entry
+	record record
+	body   []byte
+}
 
 // pendingWrite holds the messages that may be sent once a write is durable.
 type pendingWrite struct {
@@ -94,7 +99,7 @@ type pendingWrite struct {
 func (h *Host) addGroup(id fleet.GroupID, stored *raftlog.Storage) *group {
 	g := &group{
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]raftlog.Position{},
-		unstable: map[raftlog.Position]*unstableBody{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedBody{},
+		unstable: map[raftlog.Position]*unstableEntry{}, arrived: map[raftlog.Position][]byte{}, damaged: map[uint64]*damagedBody{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*peerprotocol.Answer{}},
 		lag:      lagState{followers: map[uint64]int64{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*peerprotocol.Message{},
 		omittedChecksums: map[raftlog.Position]uint32{}, backfill: backfillState{answers: map[uint64]*peerprotocol.Message{}},
@@ -231,49 +236,56 @@ func (g *group) writeEntries(request *raftpb.Message) {
 	for _, raftEntry := range request.GetEntries() {
 		entry := raftlog.ConvertEntry(raftEntry)
 		body := g.findUnstableBody(entry.Position)
-		next := record{Entry: &entry, Commit: min(commit, entry.Position.Index)}
+		unstable := &unstableEntry{entry: entry, body: body}
+		unstable.record = record{Entry: &unstable.entry, Commit: min(commit, entry.Position.Index)}
 		if len(body) != entry.CountBodyBytes() {
 			checksum, isOmitted := g.omittedChecksums[entry.Position]
-			if next.OmittedChecksum = checksum; !isOmitted || commit < entry.Position.Index {
+			if unstable.record.OmittedChecksum = checksum; !isOmitted || commit < entry.Position.Index {
 				panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(body), entry.CountBodyBytes()))
 			}
 		}
-		unstable := &unstableBody{body}
 		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
 		if g.streak.addEntry(g.host.tickCount, entry.Position.Index, g.mayHaveWaitingReader(entry)); len(body) > 0 {
 			g.lastBodyIndex = entry.Position.Index
 		}
-		g.writeInOrder(next, body, func(location wal.Location) {
-			if !g.storage.AppendEntry(entry, next.locateBody(location)) {
-				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.GetLast()))
-			}
-			if g.unstable[entry.Position] == unstable {
-				delete(g.unstable, entry.Position)
-			}
-			if len(body) > 0 {
-				g.host.cache.AddBody(location, body, g.leadingTerm != 0)
-			}
-		})
+		g.writeInOrder(unstable.record, body, func(location wal.Location) { g.finishEntry(unstable, location) })
 	}
-	if g.lastWrite == nil {
-		g.host.config.Loop.Post(func() { g.finishWrite(request.GetResponses()) })
-	} else {
-		g.lastWrite.responses = append(g.lastWrite.responses, request.GetResponses()...)
+	switch responses := request.GetResponses(); {
+	case len(responses) == 0: // as for a new commit index
+	case g.lastWrite == nil:
+		g.host.config.Loop.Post(func() { g.finishWrite(responses) })
+	case g.lastWrite.responses == nil:
+		g.lastWrite.responses = slices.Clip(responses)
+	default:
+		g.lastWrite.responses = append(g.lastWrite.responses, responses...)
+	}
+}
+
+func (g *group) finishEntry(written *unstableEntry, location wal.Location) {
+	position := written.entry.Position
+	if !g.storage.AppendEntry(written.entry, written.record.locateBody(location)) {
+		panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, position, g.storage.GetLast()))
+	}
+	if g.unstable[position] == written {
+		delete(g.unstable, position)
+	}
+	if len(written.body) > 0 {
+		g.host.cache.AddBody(location, written.body, g.leadingTerm != 0)
 	}
 }
 
 func (g *group) findUnstableBody(at raftlog.Position) []byte {
 	if unstable := g.unstable[at]; unstable != nil {
-		return unstable.data
+		return unstable.body
 	}
 	return g.arrived[at]
 }
 
 func (g *group) writeInOrder(next record, body []byte, done func(wal.Location)) {
-	write := &pendingWrite{}
+	write, commit := &pendingWrite{}, next.Commit
 	g.lastWrite = write
 	g.writeRecord(next, body, func(location wal.Location) {
-		g.storage.Commit = max(g.storage.Commit, next.Commit)
+		g.storage.Commit = max(g.storage.Commit, commit)
 		if done(location); g.lastWrite == write {
 			g.lastWrite = nil
 		}

@@ -99,18 +99,20 @@ type Host struct {
 	reads      *bodystore.ReadQueue
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
+	placedIDs  map[fleet.GroupID][]uint64
 	peers      map[uint64]*peer
 	// sortedGroups and sortedPeers are caches, and nil after a change of their map.
 	sortedGroups []*group
 	sortedPeers  []*peer
 	// incarnation identifies this process to its peers. witnessID is that of the process that began Config.Witness.
 	incarnation, witnessID        uint64
+	witnessBuffer                 [witnessSlotBytes]byte
 	tickCount                     int
 	isLeaving, isPlacementCurrent bool
 	// hasCreatedCluster says that this process found all replicas of the control group empty, so it has forgotten nothing.
 	hasCreatedCluster     bool
 	isJoining             bool
-	isOpen, wasThrottled  bool
+	isOpen                bool
 	isHalted              atomic.Bool
 	tickDuration          time.Duration
 	flushTimer, tickTimer loop.Timer
@@ -169,11 +171,11 @@ func Open(config Config) (*Host, error) {
 // replicas that it lacks, and moves the groups that it leads toward their placement.
 // Until isCurrent, the placements may be those of before a restart, and move nothing.
 func (h *Host) SetPlacements(placements []fleet.Placement, isCurrent bool) {
-	h.placements, h.isPlacementCurrent = map[fleet.GroupID]fleet.Placement{}, isCurrent
+	h.placements, h.placedIDs, h.isPlacementCurrent = map[fleet.GroupID]fleet.Placement{}, map[fleet.GroupID][]uint64{}, isCurrent
 	for _, placement := range placements {
 		h.placements[placement.Group] = placement
 		for _, name := range placement.Replicas {
-			h.addPeer(name)
+			h.placedIDs[placement.Group] = slices.Clip(append(h.placedIDs[placement.Group], h.addPeer(name).id))
 		}
 		if h.groups[placement.Group] == nil && slices.Contains(placement.Replicas, h.config.Name) {
 			if g := h.addGroup(placement.Group, raftlog.NewStorage()); placement.Epoch == 1 {
@@ -198,6 +200,14 @@ func (h *Host) listPeers() []*peer {
 		h.sortedPeers = slices.SortedFunc(maps.Values(h.peers), func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
 	}
 	return h.sortedPeers
+}
+
+// listSortedIDs allocates nothing for an empty map, which most are at each tick.
+func listSortedIDs[Value any](values map[uint64]Value) []uint64 {
+	if len(values) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(values))
 }
 
 func (h *Host) runTick() {

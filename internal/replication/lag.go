@@ -50,7 +50,10 @@ type peerLag struct {
 	// lagBytes is the sum over the groups that this node leads.
 	lagBytes    int64
 	exemptTicks int
+	published   throttleState
 }
+
+type throttleState struct{ isThrottled, isPreferredThrottled bool }
 
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
 // The peers share 16 MiB by default, so those bodies fit the cache. Likewise, each of a follower's leaders gets only a share of its rate.
@@ -74,23 +77,27 @@ func (h *Host) isThrottledBy(remote *peer, isPreferred bool) bool {
 
 // publishThrottling updates the result of each Group.IsThrottled.
 func (h *Host) publishThrottling() {
-	isThrottled := slices.ContainsFunc(h.listPeers(), func(remote *peer) bool { return h.isThrottledBy(remote, false) })
-	if isThrottled || h.wasThrottled {
-		for _, g := range h.groups {
-			g.runner.isThrottled.Store(g.isThrottled(false))
-			g.runner.isPreferredThrottled.Store(g.isThrottled(true))
+	hasChanged := false
+	for _, remote := range h.listPeers() {
+		state := throttleState{h.isThrottledBy(remote, false), h.isThrottledBy(remote, true)}
+		remote.lag.published, hasChanged = state, hasChanged || state != remote.lag.published
+	}
+	if hasChanged {
+		for _, g := range h.listGroups() {
+			g.publishThrottling()
 		}
 	}
-	h.wasThrottled = isThrottled
 }
 
-func (g *group) isThrottled(isPreferred bool) bool {
+// publishThrottling must also follow a change of the group's followers.
+func (g *group) publishThrottling() {
+	var state throttleState
 	for member := range g.lag.followers {
-		if g.host.isThrottledBy(g.host.peers[member], isPreferred) {
-			return true
-		}
+		published := g.host.peers[member].lag.published
+		state = throttleState{state.isThrottled || published.isThrottled, state.isPreferredThrottled || published.isPreferredThrottled}
 	}
-	return false
+	g.runner.isThrottled.Store(state.isThrottled)
+	g.runner.isPreferredThrottled.Store(state.isPreferredThrottled)
 }
 
 // dependsOn reports whether remote is the only follower that answers and replicates from the log.
@@ -133,14 +140,20 @@ func (g *group) updateLag() {
 		}
 	}
 	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-		wasTracked := g.removeFollowerLag(member)
-		if member == g.host.id || progress.State != tracker.StateReplicate || g.host.tickCount-g.maintenance.heardAtTick[member] > maxSilentTicks {
+		if member == g.host.id {
+			return
+		}
+		if progress.State != tracker.StateReplicate || g.host.tickCount-g.maintenance.heardAtTick[member] > maxSilentTicks {
+			g.removeFollowerLag(member)
 			return
 		}
 		matchedCount, matchedBytes := state.findTotal(progress.Match)
-		remote := g.host.peers[member]
-		state.followers[member] = state.appliedBytes - matchedBytes
-		if remote.lag.lagBytes += state.followers[member]; matchedCount == len(state.totals) || !g.isOverdue(state.totals[matchedCount]) {
+		remote, lagBytes := g.host.peers[member], state.appliedBytes-matchedBytes
+		previousBytes, wasTracked := state.followers[member]
+		if state.followers[member] = lagBytes; !wasTracked {
+			g.publishThrottling()
+		}
+		if remote.lag.lagBytes += lagBytes - previousBytes; matchedCount == len(state.totals) || !g.isOverdue(state.totals[matchedCount]) {
 			return
 		}
 		if wasTracked && g.host.isThrottledBy(remote, true) {
@@ -152,18 +165,20 @@ func (g *group) updateLag() {
 
 func (g *group) isOverdue(total bodyTotal) bool { return g.host.tickCount-total.tick >= maxLagTicks }
 
-func (g *group) removeFollowerLag(member uint64) (wasTracked bool) {
-	lagBytes, wasTracked := g.lag.followers[member]
-	if wasTracked {
+func (g *group) removeFollowerLag(member uint64) {
+	if lagBytes, isTracked := g.lag.followers[member]; isTracked {
 		g.host.peers[member].lag.lagBytes -= lagBytes
 		delete(g.lag.followers, member)
+		g.publishThrottling()
 	}
-	return wasTracked
 }
 
 // omitBodies removes the committed bodies for which remote is too late or has no space from an append that is about to be sent.
 func (g *group) omitBodies(remote *peer, next *peerprotocol.Message) {
 	sent, totals, lastIndex := next.Raft, g.lag.totals, uint64(0)
+	if len(sent.Entries) == 0 || sent.Entries[0].Position.Index > g.storage.GetCommit() {
+		return
+	}
 	if remote.lag.exemptTicks > 0 && g.host.isLagAbove(remote, preferredShareCount) || !g.host.hasFreeSegments(remote.id, fullSegmentCount) {
 		lastIndex = g.storage.GetAppliedIndex()
 	} else if count := sort.Search(len(totals), func(position int) bool { return !g.isOverdue(totals[position]) }); count > 0 {

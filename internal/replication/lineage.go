@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -114,7 +113,7 @@ func (g *group) ignorePeer(peer uint64, isDiverged bool) {
 // listIgnoredPeers omits the peers that have become silent.
 func (g *group) listIgnoredPeers() []uint64 {
 	ignored := g.recovery.lineage.ignoredPeers
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(ignored)), func(id uint64) bool { return g.host.tickCount-ignored[id].heardAtTick > unreachableTicks })
+	return slices.DeleteFunc(listSortedIDs(ignored), func(id uint64) bool { return g.host.tickCount-ignored[id].heardAtTick > unreachableTicks })
 }
 
 func (g *group) listDivergedPeers() []uint64 {

@@ -31,6 +31,8 @@ type peer struct {
 	name         string
 	urgent, bulk []*peerprotocol.Message
 	appends      map[fleet.GroupID]*appendQueue
+	// waitingQueues has those of appends that may have messages.
+	waitingQueues []*appendQueue
 	// backfills has the answers of all groups to the peer's backfill requests.
 	backfills         appendQueue
 	lastBackfillBytes uint64
@@ -59,6 +61,12 @@ type appendQueue struct {
 	isLoading bool
 	// bulkMark is the peer's sentBytes after the last append that went as bulk.
 	bulkMark uint64
+	// ackedIndex is the highest that the peer has acknowledged, which was less than a heartbeat ago until ackExpiryTick.
+	ackedIndex    uint64
+	ackExpiryTick int
+	// isListed says that the queue is in its peer's waitingQueues.
+	isListed bool
+	group    fleet.GroupID
 }
 
 // removeRepeatedAppends drops the appends whose entries Raft sends again from next on, as it does
@@ -112,10 +120,14 @@ func (g *group) sendMessage(to uint64, next *peerprotocol.Message) {
 	case next.Backfill != nil && next.Bodies != nil:
 		remote.backfills.messages, remote.hasAppends = append(remote.backfills.messages, next), true
 	case next.Part != nil || next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
-		if remote.appends[g.id] == nil {
-			remote.appends[g.id] = &appendQueue{}
-		}
 		queue := remote.appends[g.id]
+		if queue == nil {
+			queue = &appendQueue{group: g.id}
+			remote.appends[g.id] = queue
+		}
+		if !queue.isListed {
+			queue.isListed, remote.waitingQueues = true, append(remote.waitingQueues, queue)
+		}
 		if queue.removeRepeatedAppends(next); len(queue.messages) < maxQueuedAppends {
 			queue.messages, remote.hasAppends = append(queue.messages, next), true
 		}
@@ -146,21 +158,23 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		if g.omitCommit(output.GetTo(), &part) {
 			return
 		}
-		g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: new(part), IsDeferrable: g.isDeferrable(output.GetTo(), &part)})
+		sent := peerprotocol.NewRaftMessage(part)
+		sent.IsDeferrable = g.isDeferrable(output.GetTo(), sent.Raft)
+		g.sendMessage(output.GetTo(), sent)
 		return
 	}
 	g.reportedIndexes[output.GetTo()] = raftlog.Position{Term: part.Term, Index: part.Commit}
 	partBytes := 0
 	for _, raftEntry := range output.GetEntries() {
 		if partBytes >= maxMessageBytes {
-			g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: new(part)})
+			g.sendMessage(output.GetTo(), peerprotocol.NewRaftMessage(part))
 			last := part.Entries[len(part.Entries)-1].Position
 			part.LogTerm, part.Index, part.Entries, partBytes = last.Term, last.Index, nil, 0
 		}
 		entry := raftlog.ConvertEntry(raftEntry)
 		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.CountBodyBytes()
 	}
-	g.sendMessage(output.GetTo(), &peerprotocol.Message{Raft: &part})
+	g.sendMessage(output.GetTo(), peerprotocol.NewRaftMessage(part))
 }
 
 // writeStreak tells whether a group logs an entry in at least every maxStreakGap ticks of its host.
@@ -242,7 +256,7 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 			}
 		}
 	}
-	queue.messages[0], queue.messages = nil, queue.messages[1:]
+	queue.messages = slices.Delete(queue.messages, 0, 1)
 	return true
 }
 
@@ -304,34 +318,29 @@ func (g *group) readBodies(indexes []uint64, done func([][]byte)) {
 // advanceQueues serves the control group first, and then the queue that sent bulk longest ago, so that a full window starves none.
 // Before them come the groups that have no other follower. Backfill gets its share first, and what the others leave.
 func (h *Host) advanceQueues(remote *peer) {
-	var ids []fleet.GroupID
-	for id, queue := range remote.appends {
-		if len(queue.messages) > 0 {
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, func(a, b fleet.GroupID) int {
-		return cmp.Or(cmp.Compare(min(a, 1), min(b, 1)), cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark), cmp.Compare(a, b))
+	slices.SortFunc(remote.waitingQueues, func(a, b *appendQueue) int {
+		return cmp.Or(cmp.Compare(min(a.group, 1), min(b.group, 1)), cmp.Compare(a.bulkMark, b.bulkMark), cmp.Compare(a.group, b.group))
 	})
 	if remote.isBackfillDue() {
 		h.advanceQueue(remote, &remote.backfills)
 	}
-	for _, id := range ids {
-		for g := h.groups[id]; g != nil && g.dependsOn(remote) && h.advanceQueue(remote, remote.appends[id]); {
+	unblocked := append(make([]*appendQueue, 0, 32), remote.waitingQueues...)
+	for _, queue := range unblocked {
+		for g := h.groups[queue.group]; g != nil && g.dependsOn(remote) && h.advanceQueue(remote, queue); {
 			continue
 		}
 	}
-	for remote.hasAppends = false; len(ids) > 0; {
-		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool {
-			isBlocked := !h.advanceQueue(remote, remote.appends[id])
-			remote.hasAppends = remote.hasAppends || isBlocked && len(remote.appends[id].messages) > 0
-			return isBlocked
-		})
+	for len(unblocked) > 0 {
+		unblocked = slices.DeleteFunc(unblocked, func(queue *appendQueue) bool { return !h.advanceQueue(remote, queue) })
 	}
+	remote.waitingQueues = slices.DeleteFunc(remote.waitingQueues, func(queue *appendQueue) bool {
+		queue.isListed = len(queue.messages) > 0
+		return !queue.isListed
+	})
 	for h.advanceQueue(remote, &remote.backfills) {
 		continue
 	}
-	remote.hasAppends = remote.hasAppends || len(remote.backfills.messages) > 0
+	remote.hasAppends = len(remote.waitingQueues) > 0 || len(remote.backfills.messages) > 0
 }
 
 func (h *Host) flushPeer(remote *peer) {
@@ -348,7 +357,8 @@ func (h *Host) flushPeer(remote *peer) {
 	}
 	if isUrgentDue {
 		h.sendEnvelope(remote, transport.ClassUrgent, remote.urgent, 0)
-		remote.urgent = nil
+		clear(remote.urgent)
+		remote.urgent = remote.urgent[:0]
 	}
 	if isBulkDue {
 		h.sendEnvelope(remote, transport.ClassBulk, remote.bulk, remote.sentBytes)
@@ -428,11 +438,18 @@ func (g *group) receiveMessage(from uint64, received *peerprotocol.Message) {
 	case received.Part != nil:
 		g.handlePart(received.Part, received.Bodies)
 	case input != nil && g.admitTerm(from, input) && g.admitRaftMessage(from, input):
-		g.host.peers[from].completeGroups[g.id] = input.IsComplete
+		remote := g.host.peers[from]
+		remote.completeGroups[g.id] = input.IsComplete
 		if g.markHeard(from); input.Type == raftpb.MsgHeartbeat {
 			g.maintenance.leaderBaseIndex, g.maintenance.isBlocked = input.Index, input.IsBlocked
 		} else if input.Type == raftpb.MsgHeartbeatResp {
 			g.refusesLeadership[from] = input.RefusesLeadership
+			// Raft would answer with an empty append, to find a lost one. That is needless while acknowledgements arrive.
+			if queue := remote.appends[g.id]; queue != nil && g.host.tickCount < queue.ackExpiryTick && input.Term == g.leadingTerm {
+				return
+			}
+		} else if queue := remote.appends[g.id]; queue != nil && input.Type == raftpb.MsgAppResp && !input.IsRejected && input.Index > queue.ackedIndex {
+			queue.ackedIndex, queue.ackExpiryTick = input.Index, g.host.tickCount+heartbeatTicks
 		}
 		g.stepRaft(from, input, received.Bodies)
 	}
@@ -440,7 +457,7 @@ func (g *group) receiveMessage(from uint64, received *peerprotocol.Message) {
 
 func (g *group) stepRaft(from uint64, input *peerprotocol.RaftMessage, bodies [][]byte) {
 	converted := &raftpb.Message{
-		Type: &input.Type, From: &from, To: new(g.host.id), Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,
+		Type: &input.Type, From: &from, To: &g.host.id, Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,
 		Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,
 	}
 	for index, entry := range input.Entries {

@@ -50,13 +50,8 @@ type recoveryState struct {
 
 func (g *group) listPlacedIDs() []uint64 { return g.host.listPlacedIDs(g.id) }
 
-func (h *Host) listPlacedIDs(id fleet.GroupID) []uint64 {
-	var ids []uint64
-	for _, name := range h.placements[id].Replicas {
-		ids = append(ids, computeRaftID(name))
-	}
-	return ids
-}
+// listPlacedIDs returns a read-only slice.
+func (h *Host) listPlacedIDs(id fleet.GroupID) []uint64 { return h.placedIDs[id] }
 
 func (g *group) describeStorage() *peerprotocol.Answer {
 	stored := g.storage

@@ -147,6 +147,9 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedBody) {
 }
 
 func (g *group) tickRepairs() {
+	if len(g.repairAnswers) == 0 && len(g.damaged) == 0 {
+		return
+	}
 	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *peerprotocol.Message) bool {
 		return sent.Bodies != nil && !g.host.peers[key.peer].isInTransit(sent)
 	})

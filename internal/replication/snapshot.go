@@ -3,8 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -98,7 +96,7 @@ func (g *group) abandonUpload(to uint64) {
 }
 
 func (g *group) tickTransfers() {
-	for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
+	for _, to := range listSortedIDs(g.uploads) {
 		current := g.uploads[to]
 		switch current.idleTicks++; {
 		case g.getProgress(to).PendingSnapshot == 0 && !current.manifest.IsRelay:

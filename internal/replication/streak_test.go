@@ -69,3 +69,31 @@ func TestBusyShardProbesAFollowerThatHasLostAllAppendsInFlight(t *testing.T) {
 		t.Errorf("the follower's log has grown from index %d to %d in 2 s, expected it to catch up", initialIndex, follower.host.groups[1].storage.GetLast().Index)
 	}
 }
+
+func TestHeartbeatsOfABusyShardCauseNoEmptyAppends(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	c := newCluster(t, 1, 3, 3, 2)
+	c.delay = 30 * time.Millisecond // An entry is always in flight.
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	writeEntries := func(count int) {
+		for range count {
+			c.proposeCommand(1, 100, false)
+			c.RunFor(interval)
+		}
+	}
+	writeEntries(50)
+	route, emptyCount := c.network.Route, 0
+	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, data []byte) (time.Duration, bool) {
+		sent, _ := peerprotocol.DecodeEnvelope(data)
+		for _, next := range sent.Messages {
+			if next.Raft != nil && next.Raft.Type == raftpb.MsgApp && len(next.Raft.Entries) == 0 {
+				emptyCount++
+			}
+		}
+		return route(from, to, protocol, data)
+	}
+	if writeEntries(100); emptyCount > 0 {
+		t.Errorf("the leader sent %d appends without entries, expected none", emptyCount)
+	}
+}

@@ -54,7 +54,7 @@ func (h *Host) writeWitnessSlot(slotIndex int64, previous *witnessSlot, slot wit
 	if h.config.Witness == nil || slot == *previous {
 		return true
 	}
-	data := make([]byte, crc32.Size, witnessSlotBytes)
+	data := h.witnessBuffer[:crc32.Size]
 	for _, value := range [...]uint64{slot.Identity, slot.VoteTerm, slot.LastTerm, slot.LastIndex} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}

@@ -220,7 +220,8 @@ func (l *Log) retryBatch(batch []*record) {
 type segmentWriter struct {
 	file vfs.Writer
 	// end is the synced end of file, or zero after a failure.
-	end Position
+	end    Position
+	header [headerBytes]byte
 }
 
 func (w *segmentWriter) writeBatch(directory vfs.FS, start Position, batch []*record) error {
@@ -233,7 +234,7 @@ func (w *segmentWriter) writeBatch(directory vfs.FS, start Position, batch []*re
 	w.end = Position{}
 	for _, next := range batch {
 		head := header{uint32(len(next.metadata)), uint32(len(next.body)), crc32.Checksum(next.body, castagnoli), start.Offset}
-		for _, part := range [...][]byte{head.encode(position, next.metadata), next.metadata, next.body} {
+		for _, part := range [...][]byte{head.encodeInto(&w.header, position, next.metadata), next.metadata, next.body} {
 			if _, err := w.file.Write(part); err != nil {
 				return err
 			}

@@ -62,7 +62,11 @@ func computeChecksum(version byte, position Position, fields, metadata []byte) u
 }
 
 func (h header) encode(position Position, metadata []byte) []byte {
-	encoded := append(make([]byte, 0, headerBytes), recordMagic...)
+	return h.encodeInto(new([headerBytes]byte), position, metadata)
+}
+
+func (h header) encodeInto(buffer *[headerBytes]byte, position Position, metadata []byte) []byte {
+	encoded := append(buffer[:0], recordMagic...)
 	for _, field := range [...]uint32{0, h.metadataBytes, h.bodyBytes, h.bodyChecksum, h.syncedOffset} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
 	}

@@ -99,19 +99,21 @@ func readNumbers(reader *wire.Reader) (numbers []uint32) {
 
 // readMessage copies all bytes, because a retained entry must not keep the envelope's bodies in memory.
 func readMessage(reader *wire.Reader) *Message {
-	received, flags := &Message{}, reader.ReadVarint(maxFlags)
+	flags := reader.ReadVarint(maxFlags)
 	if flags&flagRaft == 0 {
+		received := &Message{}
 		reader.ReadEncoded(received)
 		return received
 	}
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](reader) }
-	received.Group = wire.ReadUnsigned[fleet.GroupID](reader)
-	received.Raft = &RaftMessage{
+	group := wire.ReadUnsigned[fleet.GroupID](reader)
+	received := NewRaftMessage(RaftMessage{
 		Type: raftpb.MessageType(reader.ReadVarint(math.MaxInt32)),
 		Term: readNumber(), LogTerm: readNumber(), Index: readNumber(), Commit: readNumber(), RejectHint: readNumber(),
 		Context: bytes.Clone(reader.ReadBytes()), IsRejected: flags&flagRejected != 0, IsIsolated: flags&flagIsolated != 0,
 		RefusesLeadership: flags&flagRefusesLeadership != 0, IsRequired: flags&flagRequired != 0, IsBlocked: flags&flagBlocked != 0, IsComplete: flags&flagComplete != 0,
-	}
+	})
+	received.Group = group
 	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
 		received.Raft.Entries = append(received.Raft.Entries, raftlog.Entry{
 			Position: raftlog.Position{Term: readNumber(), Index: readNumber()},

@@ -69,6 +69,16 @@ type RaftMessage struct {
 	IsComplete bool
 }
 
+// NewRaftMessage returns a Message with a copy of content, in one allocation.
+func NewRaftMessage(content RaftMessage) *Message {
+	pair := &struct {
+		message Message
+		content RaftMessage
+	}{content: content}
+	pair.message.Raft = &pair.content
+	return &pair.message
+}
+
 // CountBytes returns the size of the entries and bodies that m carries.
 func (m *Message) CountBytes() (byteCount int) {
 	if m.Raft == nil {
