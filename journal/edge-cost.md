@@ -26,7 +26,7 @@ The machine's speed varied by a third between runs, so only figures of one run c
 
 | Commit | Change | Its own gain |
 |---|---|---|
-| Read larger WireGuard batches, and prefetch their peers | A read takes up to 256 datagrams | It cannot show locally. See below |
+| Read larger WireGuard batches, and prefetch their peers | A read takes up to 256 datagrams | Input through `RunAlone` at full size: 73 % to 12 %, together with all other changes between those runs. A busy socket has 16 MiB of buffers instead of 2 |
 | | Peers and sessions are prefetched, 32 at a time | Finding the peer and decrypting: 1.65 to 0.77 µs |
 | | One runtime timer for all peers, and 256 counters of path changes instead of one | 1.1 % and 0.3 % of the profile at full size |
 | Prefetch the objects of a batch of packets and steps | Flat tables of flows and devices, observers that are objects instead of closures, and one callback for all changed attachments | Input: 4.0 to 2.0 µs. Steps: 6.0 to 4.2. With the rows above: 20.0 to 14.5 |
@@ -47,5 +47,23 @@ An [earlier attempt at prefetching](write-ticks.md#what-failed) used ordinary lo
 - **Longer bursts, or fewer ACKs.** I expected bursts of about ten packets. On the field network a write has 30 on average, and the benchmark's clients send one ACK for 50 packets.
 - **Holding back the changes of status for 4 ms,** for larger batches. With four loops and 10,000 writes a second, a batch of ACKs already has 13 steps, and a read 10 packets.
 - **One clock reading for each batch.** A write makes eleven, for 0.9 µs. Four could go without affecting the pacer or the transmit gate.
+- **No implicit nil checks in the prefetch passes.** Such a check is a load that waits, and they had 0.45 % of a profile. Without them the time moved into the prefetch instructions: 0.88 against 0.75 and 0.96 µs. Page walks probably bound both.
+- **One `iovec` for a burst** instead of 44 took 4.9 instead of 5.8 µs in C, which is 0.015 s/GB.
 - **A cipher with AVX-512** might halve the 0.9 s/GB of sealing. I know of no maintained Go library that has one.
 - `releaseWithheldOutput` had 2.5 % of an earlier profile. It scans only devices with withheld output, so that was a gateway that was suspended.
+
+## What stands in the way
+
+The next run at full size had all of this but the last row and the direct bytes, beside other changes. It sealed 1.4 times as many bytes for each second, judging by the cipher's time.
+The readers' waits for their loops fell to 0.8 s in a trace, and those for datagrams rose to 4.2 s. Four loops with their readers took 0.9 cores together, so they do not bind.
+
+| Part | First run | Second run |
+|---|---|---|
+| All of `edge`, `tcp` and `tunnel`, of a gateway's CPU time | 33 % | 27 % |
+| `sendmsg` and `recvmmsg` | 6.3 % | 6.5 % |
+| Sealing | 2.3 % | 3.7 % |
+| Handshakes of responders | 3.3 % | 1.2 % |
+| The rest | 21 % | 16 % |
+
+So the edge's time was not halved. The kernel and the ciphers are nearly half of what remains, and no other function but the prefetch has 1 % of a gateway.
+A small write still touches about 25 objects, on as many pages. Fewer would need one object for a stream's `tcp.Conn`, `stream`, `pump` and `Handle`, which belong to three packages and two loops.

@@ -16,9 +16,8 @@ type tickQueue struct {
 	wakeAt time.Time
 }
 
-// queuedTick is a peer's entry in a tickQueue.
+// queuedTick is a peer's position in a tickQueue.
 type queuedTick struct {
-	deadline time.Time
 	index    int
 	isQueued bool
 }
@@ -27,10 +26,11 @@ type queuedTick struct {
 func (q *tickQueue) scheduleTick(target *peer, deadline time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if target.tick.deadline = deadline; target.tick.isQueued {
+	if target.tick.isQueued {
+		q.peers[target.tick.index].deadline = deadline
 		heap.Fix(&q.peers, target.tick.index)
 	} else {
-		heap.Push(&q.peers, target)
+		heap.Push(&q.peers, tickEntry{deadline, target})
 	}
 	q.armTimer(deadline)
 }
@@ -57,11 +57,11 @@ func (q *tickQueue) cancelTick(target *peer) {
 func (q *tickQueue) runDueTicks() {
 	q.mutex.Lock()
 	var due []*peer
-	for now := time.Now(); len(q.peers) > 0 && !q.peers[0].tick.deadline.After(now); {
+	for now := time.Now(); len(q.peers) > 0 && !q.peers[0].deadline.After(now); {
 		due = append(due, heap.Pop(&q.peers).(*peer))
 	}
 	if q.wakeAt = (time.Time{}); len(q.peers) > 0 {
-		q.armTimer(q.peers[0].tick.deadline)
+		q.armTimer(q.peers[0].deadline)
 	}
 	q.mutex.Unlock()
 	for _, next := range due {
@@ -70,10 +70,16 @@ func (q *tickQueue) runDueTicks() {
 }
 
 // tickHeap implements heap.Interface.
-type tickHeap []*peer
+type tickHeap []tickEntry
+
+// tickEntry has the deadline, so that a comparison loads no peer.
+type tickEntry struct {
+	deadline time.Time
+	*peer
+}
 
 func (h *tickHeap) Len() int           { return len(*h) }
-func (h *tickHeap) Less(i, j int) bool { return (*h)[i].tick.deadline.Before((*h)[j].tick.deadline) }
+func (h *tickHeap) Less(i, j int) bool { return (*h)[i].deadline.Before((*h)[j].deadline) }
 
 func (h *tickHeap) Swap(i, j int) {
 	peers := *h
@@ -82,14 +88,14 @@ func (h *tickHeap) Swap(i, j int) {
 }
 
 func (h *tickHeap) Push(value any) {
-	added := value.(*peer)
+	added := value.(tickEntry)
 	added.tick.index, added.tick.isQueued = len(*h), true
 	*h = append(*h, added)
 }
 
 func (h *tickHeap) Pop() any {
 	last := len(*h) - 1
-	removed := (*h)[last]
-	(*h)[last], *h, removed.tick.isQueued = nil, (*h)[:last], false
+	removed := (*h)[last].peer
+	(*h)[last], *h, removed.tick.isQueued = tickEntry{}, (*h)[:last], false
 	return removed
 }
