@@ -90,6 +90,7 @@ type EdgeAttachment interface {
 	// Read is Attachment.Read. done is not called after cancel.
 	Read(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func())
 	// ReadDirect returns up to maxBytes readable bytes at offset, if this gateway has fetched them from their holder.
+	// The memory of a byte is reused after MarkDelivered with an offset beyond it.
 	ReadDirect(offset, maxBytes uint64) [][]byte
 
 	// SaveConnection and Detach are as in Attachment.

@@ -73,24 +73,21 @@ func TestHolderIsRewoundWhenALeaderLosesBufferedBytes(t *testing.T) {
 	}
 }
 
-// A client can acknowledge bytes that the edge has yet to write, if an earlier gateway has sent them.
 func TestSegmentIsReusedOnlyAfterTheEdgeHasFinishedWithIt(t *testing.T) {
 	const segmentBytes = 1000
 	for _, test := range []struct {
-		name                                      string
-		readOffset, markedOffset, committedOffset uint64
-		isReused                                  bool
+		name                          string
+		markedOffset, committedOffset uint64
+		isReused                      bool
 	}{
-		{"written and acknowledged", segmentBytes, segmentBytes, 0, true},
-		{"acknowledged before it is written", 0, segmentBytes, 0, false},
-		{"acknowledged to another gateway", segmentBytes, 0, segmentBytes, false},
+		{"acknowledged", segmentBytes, 0, true},
+		{"partly acknowledged to another gateway", segmentBytes - 1, segmentBytes, false},
 	} {
 		handle, _ := startDirectDownload(0)
 		buffer, data := handle.direct.buffer, bytes.Repeat([]byte{7}, segmentBytes)
 		memory := bytepool.NewShared(data)
 		buffer.addSegment(0, data, &heldMessage{Shared: memory})
 		memory.Release()
-		handle.ReadDirect(test.readOffset, segmentBytes)
 		handle.progress.Offset, buffer.leaderStatus.Delivered = test.markedOffset, test.committedOffset
 		buffer.releaseAckedSegments()
 		if isReused := data[0] != 7; isReused != test.isReused || len(buffer.segments) != 0 {

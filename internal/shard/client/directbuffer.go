@@ -46,9 +46,7 @@ type directBuffer struct {
 	// ackedOffset is the client's progress. At progressAt, it last rose or was at the read limit.
 	ackedOffset uint64
 	progressAt  time.Duration
-	// readOffset is the argument of the last ReadDirect. The handle's mutex guards it.
-	readOffset uint64
-	timer      loop.Timer
+	timer       loop.Timer
 }
 
 type heldSegment struct {
@@ -199,14 +197,14 @@ func (b *directBuffer) releaseAckedSegments() {
 	b.releaseSegments(b.findSegment(offset))
 }
 
-// releaseSegments removes the first count segments. It leaves those that the edge may still read to the garbage collector.
+// releaseSegments removes the first count segments. The edge may still read those that it has not marked as delivered, so they are left to the garbage collector.
 func (b *directBuffer) releaseSegments(count int) {
 	for _, released := range b.segments[:count] {
 		b.chargeBytes(released.message, -len(released.data))
 	}
 	b.handle.mutex.Lock()
 	defer b.handle.mutex.Unlock()
-	for _, released := range b.segments[:min(count, b.findSegment(min(b.readOffset, b.handle.progress.Offset)))] {
+	for _, released := range b.segments[:min(count, b.findSegment(b.handle.progress.Offset))] {
 		released.message.Release()
 	}
 	clear(b.segments[:count])
@@ -280,18 +278,10 @@ func (b *directBuffer) extendStatus(status shard.Status) shard.Status {
 	return status
 }
 
-// ReadDirect implements shard.EdgeAttachment. A byte's memory is reused once the offsets of both MarkDelivered and the last ReadDirect are beyond it.
-func (h *Handle) ReadDirect(offset, maxBytes uint64) [][]byte {
+// ReadDirect implements shard.EdgeAttachment.
+func (h *Handle) ReadDirect(offset, maxBytes uint64) (parts [][]byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if b := h.direct.buffer; b != nil {
-		b.readOffset = offset
-	}
-	return h.listDirectParts(offset, maxBytes)
-}
-
-// listDirectParts runs on the loop, or with the mutex held.
-func (h *Handle) listDirectParts(offset, maxBytes uint64) (parts [][]byte) {
 	b := h.direct.buffer
 	if b == nil || len(b.segments) == 0 || offset < b.segments[0].offset {
 		return nil
@@ -312,7 +302,7 @@ func (h *Handle) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]b
 // StartRead is Attachment.Read for code on the loop. Bytes that a leader has lost can arrive again in
 // the buffer, so a read that waits for the leader also waits for those.
 func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
-	if parts := h.listDirectParts(offset, maxBufferedBytes); len(parts) > 0 {
+	if parts := h.ReadDirect(offset, maxBufferedBytes); len(parts) > 0 {
 		data := bytes.Clone(parts[0]) // The caller owns it.
 		timer := h.host.config.Loop.NewTimer(func() { done(data, nil) })
 		timer.Reset(0)
@@ -323,7 +313,7 @@ func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, er
 		done(data, err)
 	})
 	h.direct.retryRead = func() {
-		if len(h.listDirectParts(offset, maxBufferedBytes)) > 0 {
+		if len(h.ReadDirect(offset, maxBufferedBytes)) > 0 {
 			cancel()
 			cancelRead = h.StartRead(offset, maxBufferedBytes, done)
 		}
