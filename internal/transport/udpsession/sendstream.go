@@ -1,6 +1,10 @@
 package udpsession
 
-import "sort"
+import (
+	"sort"
+
+	"github.com/kovarra-orbital/passvpn/internal/prefetch"
+)
 
 type chunk struct {
 	offset uint64
@@ -62,6 +66,9 @@ func (s *sendStream) appendSpan(buffer []byte, taken span) []byte {
 		current := s.chunks[index]
 		end := min(current.getEnd(), taken.end)
 		buffer, offset = append(buffer, current.data[offset-current.offset:end-current.offset]...), end
+		// The next packet's bytes arrive during this one's encryption.
+		following := current.data[end-current.offset:]
+		prefetch.LoadSlice(following[:min(uint64(len(following)), taken.end-taken.start)])
 	}
 	s.lost.removeBelow(taken.end)
 	s.sent = max(s.sent, taken.end)
