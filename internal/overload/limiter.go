@@ -33,7 +33,7 @@ const (
 	// Its requests then pass while a failover holds up the commits of the heavy ones.
 	lightWindowFactor = 3
 	alwaysLightCost   = 2 * minWindowCost
-	// A backlog is small up to maxSmallBacklogCost, if it also fits an equal part of smallBacklogsCost. Rebuilds do not count.
+	// A backlog is small up to maxSmallBacklogCost, if it also fits an equal part of smallBacklogsCost.
 	maxSmallBacklogCost, smallBacklogsCost = 640, 2 * restingWindowCost
 	// chargeEpoch is half of the longest time for which a charge counts, so that a shard without a leader does not fill the window.
 	chargeEpoch = 1500 * time.Millisecond
@@ -92,7 +92,7 @@ type customer struct {
 }
 
 const (
-	rebuildQueue = iota
+	listingQueue = iota
 	pausedQueue
 	waitingQueue
 	deferredQueue
@@ -214,7 +214,7 @@ func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
 // It is false for a small backlog too, which waits only because a failover has shrunk the window.
 func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
-	backlogCost := c.getInFlightCost() + c.queuedCost - RebuildCost*c.queues[rebuildQueue].Len()
+	backlogCost := c.getInFlightCost() + c.queuedCost
 	return l.window.isSaturated(now) && backlogCost > min(maxSmallBacklogCost, smallBacklogsCost/max(l.backloggedCount, 1))
 }
 

@@ -163,7 +163,7 @@ func fillWindow(l *Limiter, id fleet.CustomerID) *Request {
 	return request
 }
 
-func TestPausedWriteKeepsItsPositionBehindRebuilds(t *testing.T) {
+func TestPausedWriteKeepsItsPosition(t *testing.T) {
 	m := newModel(0)
 	var log []string
 	build := func(name string, kind Kind) Request {
@@ -172,7 +172,6 @@ func TestPausedWriteKeepsItsPositionBehindRebuilds(t *testing.T) {
 	backlog, writer := fillWindow(m.Limiter, 0), &Writer{Limiter: m.Limiter, Request: build("write", KindPausable)}
 	writer.AdmitBytes(100)
 	m.Submit(new(build("open", KindRefusable)), OpenCost)
-	m.Submit(new(build("rebuild", KindRebuild)), RebuildCost)
 	withdrawn := new(build("withdrawn", KindRefusable))
 	m.Submit(withdrawn, OpenCost)
 	m.Finish(withdrawn)
@@ -184,13 +183,13 @@ func TestPausedWriteKeepsItsPositionBehindRebuilds(t *testing.T) {
 		t.Errorf("the paused write has verdict %d, expected Refused", verdict)
 	}
 	m.Finish(backlog)
-	if expected := []string{"write refused", "open refused", "rebuild", "write", "later open"}; !slices.Equal(log, expected) {
+	if expected := []string{"write refused", "open refused", "write", "later open"}; !slices.Equal(log, expected) {
 		t.Errorf("the order is %q, expected %q", log, expected)
 	}
-	if verdict := writer.AdmitBytes(3 * bytesPerCost); verdict != Admitted || m.GetStatus().InFlightCost != RebuildCost+4+OpenCost {
+	if verdict := writer.AdmitBytes(3 * bytesPerCost); verdict != Admitted || m.GetStatus().InFlightCost != 4+OpenCost {
 		t.Errorf("verdict %d with status %+v, expected an admitted write of cost 4", verdict, m.GetStatus())
 	}
-	if writer.RecordSaved(3 * bytesPerCost); m.GetStatus().InFlightCost != RebuildCost+OpenCost {
+	if writer.RecordSaved(3 * bytesPerCost); m.GetStatus().InFlightCost != OpenCost {
 		t.Errorf("status is %+v after the save, expected no charge for the write", m.GetStatus())
 	}
 }
@@ -307,7 +306,7 @@ func TestUnfinishedCommitsKeepTheWindowFromGrowing(t *testing.T) {
 			m.now += TickInterval / 100
 			m.Finish(request)
 		}
-		m.Submit(&Request{Customer: 1, Kind: KindRebuild, Notify: func(Verdict) {}}, restingWindowCost)
+		m.Submit(&Request{Customer: 1, Kind: KindDeferrable, Notify: func(Verdict) {}}, restingWindowCost)
 		m.Tick(Load{IsSaturated: true})
 	}
 	if status := m.GetStatus(); status.WindowCost >= restingWindowCost/2 {

@@ -20,8 +20,6 @@ const (
 	KindRefusable Kind = iota
 	// KindPausable becomes Refused, but keeps its position, and is Admitted later: the bytes of a TCP connection.
 	KindPausable
-	// KindRebuild precedes the customer's other requests, and is never refused, because its client can be answered only afterwards.
-	KindRebuild
 	// KindDeferrable follows the customer's other requests, and is never refused, because no byte of it waits
 	// for an answer: the reopening of a TCP window, the next chunk of a blob, or the next attempt of a job.
 	KindDeferrable
@@ -89,8 +87,8 @@ func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) V
 		l.admitRequest(request, now)
 	case request.Kind == KindRefusable && l.isQueueFull(c, now) && l.isAboveShare(c, now):
 		l.refuseRequest(request, now)
-	case request.Kind == KindRebuild || c.isListing:
-		l.queueRequest(request, rebuildQueue, now)
+	case c.isListing:
+		l.queueRequest(request, listingQueue, now)
 	case request.Kind == KindDeferrable:
 		l.queueRequest(request, deferredQueue, now)
 	default:
