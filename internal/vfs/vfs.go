@@ -56,9 +56,10 @@ func (f AtomicFile) Load() ([]byte, error) {
 // Save replaces the content durably. After a crash the file has the old or the new content.
 func (f AtomicFile) Save(data []byte) error { return f.SaveParts(slices.Values([][]byte{data})) }
 
-// SaveParts is Save for the concatenation of parts.
+// SaveParts is Save for the concatenation of parts. Both sync a large file as it grows.
 func (f AtomicFile) SaveParts(parts iter.Seq[[]byte]) error {
-	return f.SaveFrom(func(output io.Writer) error {
+	return f.replaceFile(func(file Writer) error {
+		output := IncrementalWriter{Writer: file}
 		for part := range parts {
 			if _, err := output.Write(part); err != nil {
 				return err
@@ -70,6 +71,10 @@ func (f AtomicFile) SaveParts(parts iter.Seq[[]byte]) error {
 
 // SaveFrom is Save for the output of write. It changes nothing if write fails.
 func (f AtomicFile) SaveFrom(write func(io.Writer) error) error {
+	return f.replaceFile(func(file Writer) error { return write(file) })
+}
+
+func (f AtomicFile) replaceFile(write func(Writer) error) error {
 	temporaryName := f.Name + ".new"
 	writer, err := f.FS.OpenWriter(temporaryName, 0)
 	if err != nil {

@@ -112,7 +112,8 @@ func (l *Log) extendReserve(checkpointBytes int) {
 	if missingBytes <= 0 {
 		return
 	}
-	if writer, err := l.config.FS.OpenWriter(reserveName, size); err == nil {
+	if file, err := l.config.FS.OpenWriter(reserveName, size); err == nil {
+		writer := &vfs.IncrementalWriter{Writer: file}
 		for zeros := make([]byte, 64<<10); missingBytes > 0 && err == nil; missingBytes -= int64(len(zeros)) {
 			_, err = writer.Write(zeros[:min(missingBytes, int64(len(zeros)))])
 		}
