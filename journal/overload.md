@@ -130,6 +130,25 @@ That is the rule which the section above applied only after a slow write. So the
 I had rejected it because it delays the answer to a real overload. But a request waits for up to a second before its refusal anyway: in the overload scenario the longest wait stayed at 1.5 s.
 The lateness that extends the liveness timeouts still follows the short mean, since it must precede an election.
 
+### The window between bursts
+
+With a busy loop beside each gateway, the new signal flapped. The window stayed at its minimum while the saturation was remembered, and the whole backlog was then admitted at once, which took the commit delay past 1 s.
+The window now grows by 8 % in each tick without saturation, that memory is 2 s, and the target is 0.2 s, because a small write waits up to 0.09 s for its tick at any window. The three were not timed apart.
+
+| `generate overload`, shortened; one run in each cell | Before | After |
+|---|---|---|
+| Half a core each, twice what that serves: longest wait for an answer; refused SYNs | 2.8 s; 215 | 1.7 s; 0 |
+| Goodput against the peak there, with a gateway killed; while it returns | 0.75; 0.96 | 0.97; 0.77 |
+| One core each, at 1.4 times: longest wait | 1.4 s | 1.4 s and 1.3 s |
+| Goodput there, with a gateway killed; while it returns | 0.97; 0.95 | 1.0; 0.79, and 0.99; 0.94 |
+
+### The main loop is always busy
+
+I had guessed that 95 % would separate a full loop from a busy one. Ten fleets on six gateways refuted that for the main loop. It was 60 to 88 % busy in second 2, at a twentieth of the load, and 85 to 99 % from then on,
+while the data loops were at 30 to 60 %. It alone caused 96 % of the saturated samples. It used 0.45 cores, and a trace showed it scheduled 3,800 times a second: its batches shrink until they fill its time.
+Admitting fewer writes does not relieve it either, since it works for each entry and not for each write. The windows fell to about 1,000, and a fifth of each machine was idle.
+So the main loop counts as behind only if ten ticks in a row are 20 ms late, which is the length of its turns.
+
 ## The checker excused a failover's silence
 
 It left out 10 s at each end of a gateway fault, and allowed 10 s more, so a writer could be silent for 20 s. The bound is now the documented 8 s and 0.5 s for the path, and only a lost majority, a full disk or an outage of the clients' path suspends it.

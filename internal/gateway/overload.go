@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -29,10 +30,13 @@ type saturationReport struct {
 
 const (
 	// A gateway is saturated if it has not caught up for saturationWindow: it has used saturatedProcessorUtilization of its processors,
-	// one of its loops has been running or runnable for saturatedLoopUtilization of that time, or a WireGuard socket has not been empty.
+	// a data or edge loop has been running or runnable for saturatedLoopUtilization of that time, a WireGuard socket has not been empty,
+	// or the main loop has run every tick saturatedLateness late.
 	// A shorter load is a burst, such as a write tick, a collection, or the work that has waited for a slow disk. See journal/overload.md.
 	saturationWindow                                        = overload.MaxWait
 	saturatedProcessorUtilization, saturatedLoopUtilization = 0.85, 0.95
+	// The main loop's batches shrink until they fill its time, at almost any load. So its utilization does not show a backlog.
+	saturatedLateness, neverSaturated = 20 * time.Millisecond, math.MaxFloat64
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
 	// Downloads treat a gateway as saturated for saturationMemory longer, in which their backlog drains.
@@ -51,6 +55,8 @@ type loadMonitor struct {
 	resources   []resourceLoad
 	sampledAt   time.Duration
 	decideTimer loop.Timer
+	// lateTickCount counts the consecutive ticks that were saturatedLateness late, so that a pause is only one.
+	lateTickCount int
 	// isBusy and isSaturated are those of the last tick.
 	isBusy, isSaturated   bool
 	remoteSaturationUntil time.Duration
@@ -133,7 +139,7 @@ func buildProcessorClock() func() time.Duration {
 func (c *Core) startLoadMonitor() {
 	main := c.config.Loop
 	m := &loadMonitor{core: c, sampledAt: main.Now()}
-	m.addResource("main_loop", main.GetBusyTime, saturatedLoopUtilization)
+	m.addResource("main_loop", main.GetBusyTime, neverSaturated)
 	for index, dataLoop := range c.config.DataLoops {
 		m.addResource(fmt.Sprint("data_loop_", index), dataLoop.GetBusyTime, saturatedLoopUtilization)
 	}
@@ -186,7 +192,11 @@ func (m *loadMonitor) sampleLoad(now time.Duration) {
 	if m.getInputDelay != nil {
 		m.inputDelay = m.getInputDelay()
 	}
-	m.sampledAt, m.isBusy, m.isSaturated = now, false, m.inputDelay >= saturationWindow
+	if m.lateTickCount++; now-m.sampledAt < overload.TickInterval+saturatedLateness {
+		m.lateTickCount = 0
+	}
+	m.sampledAt, m.isBusy = now, false
+	m.isSaturated = m.inputDelay >= saturationWindow || m.lateTickCount >= int(saturationWindow/overload.TickInterval)
 	for index := range m.resources {
 		resource := &m.resources[index]
 		resource.addSample(now)

@@ -20,6 +20,15 @@ import (
 type slowDiskLoop struct {
 	loop.Loop
 	writeTime time.Duration
+	// isBusy makes the loop report that it has never been idle.
+	isBusy bool
+}
+
+func (l *slowDiskLoop) GetBusyTime() time.Duration {
+	if l.isBusy {
+		return l.Now()
+	}
+	return 0
 }
 
 func (l *slowDiskLoop) RunInBackground(work, done func()) {
@@ -118,6 +127,27 @@ func TestLoopIsSaturatedOnlyIfItDoesNotCatchUp(t *testing.T) {
 			if status := core.Limiter.GetStatus(); status.RefusedRequests > 0 != isOverload {
 				t.Errorf("with a loop that is %d %% busy, gateway %d has the status %+v", busyPercent, index, status)
 			}
+		}
+	}
+}
+
+func TestBusyMainLoopIsSaturatedOnlyIfItStaysLate(t *testing.T) {
+	for _, test := range []struct {
+		lateness    time.Duration
+		tickCount   int
+		isSaturated bool
+	}{{0, 30, false}, {10 * time.Second, 1, false}, {2 * saturatedLateness, 12, true}} {
+		r := startLoadRun(t)
+		monitor, mainLoop := r.cores[0].load, r.disk.Loop.(*loop.Virtual)
+		r.disk.isBusy = true
+		for range test.tickCount {
+			mainLoop.Pause()
+			r.scheduler.RunFor(monitor.sampledAt + overload.TickInterval + test.lateness - mainLoop.Now())
+			mainLoop.Resume()
+			r.scheduler.RunFor(time.Microsecond)
+		}
+		if status := r.cores[0].Limiter.GetStatus(); status.IsSaturated != test.isSaturated {
+			t.Errorf("with %+v the status is %+v", test, status)
 		}
 	}
 }
