@@ -221,7 +221,7 @@ func (s *Space) listRepeats(now time.Duration) []segment.Range {
 		return !d.holder.HasEntry(entry)
 	}
 	ranges := d.table.ListRanges(func(entry *held.Entry) bool { return d.table.IsSilent(entry) && isRepeated(entry) })
-	if len(ranges) == 0 {
+	if state := &s.selected.state; len(ranges) == 0 && (!state.IsBehind || !state.IsShortOfSpace) { // Copies must not take the space of later passes.
 		ranges = d.table.ListRanges(isRepeated)
 	}
 	slices.SortStableFunc(ranges, func(a, b segment.Range) int { return cmp.Compare(b.Stream, a.Stream) })

@@ -97,8 +97,8 @@ type subscription struct {
 // fetchedStream is a stream that one holder has sent, or has been asked for.
 type fetchedStream struct {
 	isChanged, isRewindDue, isAnnounced bool
-	// duplicateSince is 0 unless the holder's latest segments were duplicates.
-	duplicateSince time.Duration
+	// The holder last sent new bytes at acceptedAt. duplicateSince is 0 unless its latest segments were duplicates.
+	acceptedAt, duplicateSince time.Duration
 	// Deliveries with a lower RequestCount than rewindCount were sent before the last rewind.
 	rewindCount uint64
 	pausedUntil time.Duration
@@ -167,6 +167,9 @@ func (f *Fetcher) ReceiveDelivery(now time.Duration, holder string, delivery *De
 		if result != ResultAccepted || f.config.ListStreams == nil {
 			s.applyResult(now, delivery.RequestCount, label.Range, result)
 		}
+		if result <= ResultDuplicate && f.config.ListStreams == nil {
+			f.judgeRace(now, s, label.Stream, result)
+		}
 	}
 	if f.config.ListStreams == nil {
 		f.trackAnnounced(now, s, delivery)
@@ -194,7 +197,7 @@ func (s *subscription) applyResult(now time.Duration, requestCount uint64, recei
 	if result == ResultDeferred {
 		stream.pausedUntil = now + deferralTime
 	}
-	if stream.judgeRace(now, result == ResultDuplicate); result > ResultDuplicate && requestCount >= stream.rewindCount {
+	if result > ResultDuplicate && requestCount >= stream.rewindCount {
 		stream.isRewindDue, s.isUrgent = true, true
 	}
 }

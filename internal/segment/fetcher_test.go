@@ -137,3 +137,16 @@ func TestAnnouncedStreamsAreAnsweredAndBounded(t *testing.T) {
 		t.Errorf("the subscription has %d streams, expected %d", count, maxTrackedCount)
 	}
 }
+
+func TestDuplicatesPauseNoHolderWithoutAnotherThatSends(t *testing.T) {
+	r := newFetchRun()
+	r.ReceiveDelivery(r.now, "holder", &Delivery{Epoch: r.getLastRequest().Epoch, Announced: []Range{{Stream: 3, End: 9}}})
+	r.result = ResultDuplicate
+	for range 3 {
+		r.now += raceTime
+		r.deliverSegment(3, 1, 10)
+	}
+	if positions := r.getLastRequest().Positions; len(positions) != 1 || positions[0].IsPaused {
+		t.Errorf("the positions are %+v, expected one that is not paused", positions)
+	}
+}

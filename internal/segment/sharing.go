@@ -1,6 +1,9 @@
 package segment
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file coordinates the holders of a stream that several have parts or copies of.
 
@@ -28,13 +31,17 @@ func (f *Fetcher) trackAnnounced(now time.Duration, s *subscription, delivery *D
 }
 
 // judgeRace pauses an announced stream whose segments keep arriving after another holder's. A station announces nothing, because its segments cannot wait.
-func (s *fetchedStream) judgeRace(now time.Duration, isDuplicate bool) {
-	switch {
-	case !isDuplicate || !s.isAnnounced || now < s.pausedUntil:
-		s.duplicateSince = 0
-	case s.duplicateSince == 0:
-		s.duplicateSince = now
-	case now-s.duplicateSince >= raceTime:
-		s.pausedUntil = now + racePauseTime
+func (f *Fetcher) judgeRace(now time.Duration, s *subscription, number uint64, result Result) {
+	switch stream := s.streams[number]; {
+	case result == ResultAccepted:
+		stream.acceptedAt, stream.duplicateSince = now, 0
+	case !stream.isAnnounced || now < stream.pausedUntil:
+		stream.duplicateSince = 0
+	case stream.duplicateSince == 0:
+		stream.duplicateSince = now
+	case now-stream.duplicateSince >= raceTime && slices.ContainsFunc(f.subscriptions, func(other *subscription) bool {
+		return other.streams[number] != nil && other.streams[number].acceptedAt > now-raceTime
+	}):
+		stream.pausedUntil = now + racePauseTime
 	}
 }
