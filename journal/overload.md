@@ -147,7 +147,7 @@ The window now grows by 8 % in each tick without saturation, that memory is 2 s,
 I had guessed that 95 % would separate a full loop from a busy one. Ten fleets on six gateways refuted that for the main loop. It was 60 to 88 % busy in second 2, at a twentieth of the load, and 85 to 99 % from then on,
 while the data loops were at 30 to 60 %. It alone caused 96 % of the saturated samples. It used 0.45 cores, and a trace showed it scheduled 3,800 times a second: its batches shrink until they fill its time.
 Admitting fewer writes does not relieve it either, since it works for each entry and not for each write. The windows fell to about 1,000, and a fifth of each machine was idle.
-So the main loop counts as behind only if ten ticks in a row are 20 ms late, which is the length of its turns.
+So the main loop counts as behind only if ten ticks in a row are 50 ms late. That is the length of its turns, which was 3 to 29 ms in the mean of that run, by the number of ticks in its logs.
 
 ## The checker excused a failover's silence
 

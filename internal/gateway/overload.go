@@ -31,12 +31,12 @@ type saturationReport struct {
 const (
 	// A gateway is saturated if it has not caught up for saturationWindow: it has used saturatedProcessorUtilization of its processors,
 	// a data or edge loop has been running or runnable for saturatedLoopUtilization of that time, a WireGuard socket has not been empty,
-	// or the main loop has run every tick saturatedLateness late.
+	// or the main loop has run every tick minLateness late.
 	// A shorter load is a burst, such as a write tick, a collection, or the work that has waited for a slow disk. See journal/overload.md.
 	saturationWindow                                        = overload.MaxWait
 	saturatedProcessorUtilization, saturatedLoopUtilization = 0.85, 0.95
 	// The main loop's batches shrink until they fill its time, at almost any load. So its utilization does not show a backlog.
-	saturatedLateness, neverSaturated = 20 * time.Millisecond, math.MaxFloat64
+	neverSaturated = math.MaxFloat64
 	// remoteSaturationTimeout bridges a late notification.
 	remoteSaturationTimeout = 3 * overload.TickInterval
 	// Downloads treat a gateway as saturated for saturationMemory longer, in which their backlog drains.
@@ -55,7 +55,7 @@ type loadMonitor struct {
 	resources   []resourceLoad
 	sampledAt   time.Duration
 	decideTimer loop.Timer
-	// lateTickCount counts the consecutive ticks that were saturatedLateness late, so that a pause is only one.
+	// lateTickCount counts the consecutive ticks that were minLateness late, so that a pause is only one.
 	lateTickCount int
 	// isBusy and isSaturated are those of the last tick.
 	isBusy, isSaturated   bool
@@ -192,7 +192,7 @@ func (m *loadMonitor) sampleLoad(now time.Duration) {
 	if m.getInputDelay != nil {
 		m.inputDelay = m.getInputDelay()
 	}
-	if m.lateTickCount++; now-m.sampledAt < overload.TickInterval+saturatedLateness {
+	if m.lateTickCount++; now-m.sampledAt < overload.TickInterval+minLateness {
 		m.lateTickCount = 0
 	}
 	m.sampledAt, m.isBusy = now, false

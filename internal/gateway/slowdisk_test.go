@@ -136,7 +136,7 @@ func TestBusyMainLoopIsSaturatedOnlyIfItStaysLate(t *testing.T) {
 		lateness    time.Duration
 		tickCount   int
 		isSaturated bool
-	}{{0, 30, false}, {10 * time.Second, 1, false}, {2 * saturatedLateness, 12, true}} {
+	}{{0, 30, false}, {10 * time.Second, 1, false}, {2 * minLateness, 12, true}} {
 		r := startLoadRun(t)
 		monitor, mainLoop := r.cores[0].load, r.disk.Loop.(*loop.Virtual)
 		r.disk.isBusy = true
