@@ -100,6 +100,7 @@ These decisions shape everything else.
 | [Delivery estimates](delivery-estimates.md) | Run the link's scheduler on the queue | The right pass for 97.3 % of streams, against a formula's 82.7 % |
 | [Downlink pass-through](downlink-pass-through.md) | Serve a client from memory, and store only late bytes | Written: 44 to 50 GB, then 12 to 15 |
 | [Recorder](recorder.md) | One store and one holder, in a station's memory or on a site's disk | Radio yield on the imaging workload: 0.28 to 0.94 |
+| [Slow sites](slow-sites.md) | Give a site that is short of space only streams that need not wait for another | Share of the maximum flow: 0.81 to 0.88 in virtual time |
 | [Downlink segments](downlink-segments.md) | Label downlink bytes by range, and leave them at a holder until a gateway asks | Radio yield on `imaging`: 0.28 to 0.95 |
 | [Gigabit passes](gigabit-passes.md) | Save files between passes, encrypt beside the loop, and interleave the last parity | Radio yield on `imaging`: 0.93 to 0.97. At 5 Gbit/s: 0.69 to 0.91 |
 | [Narrow uplink](narrow-uplink.md) | Open the hop quickly, outlast fades, and size parity by the airtime that remains | Yield at 30 % loss and 9.6 kbit/s up, on 40 new seeds: 0.77 to 0.92, and in fades 0.66 to 0.88 |
