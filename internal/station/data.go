@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -123,7 +124,9 @@ func (p *pass) checkBackhaul(now time.Duration, leader string) {
 
 func (p *pass) carriesRadioRate(path transport.Path) bool {
 	const minRateShare = 0.9
-	return 8*path.RateBytesPerSecond >= minRateShare*float64(p.link.DownlinkBPS)
+	// A radio without lock has no rate yet.
+	rateBPS := cmp.Or(p.link.DownlinkBPS, p.contact.GetRate(max(p.core.config.Clock.Now(), p.contact.Start)).DownlinkBPS)
+	return rateBPS > 0 && 8*path.RateBytesPerSecond >= minRateShare*float64(rateBPS)
 }
 
 // isPathSlow is false for a path that merely has a burst to send, as after a repair on the radio.

@@ -141,6 +141,20 @@ func TestSlowBackhaulIsNotSplitBetweenGateways(t *testing.T) {
 	}
 }
 
+// The clients' gateways subscribe at the second station before its radio has a rate.
+func TestSlowBackhaulIsNotSplitAfterAHandover(t *testing.T) {
+	t.Parallel()
+	r := startDownloadRun(*firstSeed, true)
+	r.limitBackhaulRate(downloadBytesPerSecond / 2)
+	for _, gateway := range r.readers {
+		r.saturateGateway(gateway)
+	}
+	r.scheduler.RunFor(downloadFaultTime + 6*time.Second - r.scheduler.Now())
+	if directBytes, _ := r.countDownlinkPaths(); directBytes > 0 || r.countReceivedBytes() == 0 {
+		t.Errorf("%d of %d bytes were direct, expected 0 of some", directBytes, r.countReceivedBytes())
+	}
+}
+
 // saturateGateway has a gateway report that it uses all of its processors.
 func (r *downloadRun) saturateGateway(gateway *node) { gateway.readProcessorTime = r.scheduler.Now }
 
@@ -282,7 +296,7 @@ func TestDirectDownlinkUnderFaults(t *testing.T) {
 
 // Each stored byte crosses the network between gateways three times, and a gateway without a replica waits a round trip for each read.
 func TestDownloadLeavesTheStoredPath(t *testing.T) {
-	const bytesPerSecond, measuredSeconds = 6_000_000, 4
+	const bytesPerSecond, measuredSeconds = 6_000_000, 8
 	for name, test := range map[string]struct{ gatewayDelay, stallTime, recoveryTime time.Duration }{
 		"after a stall of its client": {15 * time.Millisecond, 4 * time.Second, 4 * time.Second},
 		"between slow gateways":       {250 * time.Millisecond, 0, 4 * time.Second},
@@ -304,10 +318,11 @@ func TestDownloadLeavesTheStoredPath(t *testing.T) {
 			r.scheduler.RunFor(11*time.Second - r.scheduler.Now())
 			r.clients[index].readAt = r.scheduler.Now() + test.stallTime
 			r.scheduler.RunFor(test.stallTime + test.recoveryTime)
+			// The counter follows the commits of ACKs, which can be a second apart.
 			counter := &r.readers[index].process.shards.Counters.DirectBytes
 			directBytes := counter.Load()
 			r.scheduler.RunFor(measuredSeconds * time.Second)
-			if directBytes = counter.Load() - directBytes; directBytes < measuredSeconds*bytesPerSecond*8/10 || r.result.Violation != nil {
+			if directBytes = counter.Load() - directBytes; directBytes < measuredSeconds*bytesPerSecond*2/3 || r.result.Violation != nil {
 				t.Errorf("%d bytes were direct in %d s (violation: %v), expected %d a second", directBytes, measuredSeconds, r.result.Violation, bytesPerSecond)
 			}
 		})
