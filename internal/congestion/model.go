@@ -34,6 +34,8 @@ type round struct {
 	minRoundTrip              time.Duration
 	// isSaturated says that a sample was not app-limited.
 	isSaturated, isCongested bool
+	// hasRaisedSample says that isRoundTripMinimal was false for a sample.
+	hasRaisedSample bool
 }
 
 // model is what the sender knows of its path.
@@ -109,6 +111,8 @@ func (m *model) addRoundTrip(now, roundTrip time.Duration) {
 	}
 	if m.isRoundTripMinimal() {
 		m.minConfirmedAt = now
+	} else {
+		m.round.hasRaisedSample = true
 	}
 }
 

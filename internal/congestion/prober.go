@@ -43,6 +43,8 @@ type prober struct {
 	appLimitedCount          int
 	// isCompeting says that a queue stood before the probe, so a raised round trip does not end it.
 	isCompeting bool
+	// hasJitter says that the round before the probe had both minimal and raised round trips, and that no shallow buffer explains this. One raised sample then shows no queue.
+	hasJitter bool
 }
 
 func (p *prober) enterPhase(next phase) { *p = prober{phase: next, appLimitedCount: p.appLimitedCount} }
@@ -100,7 +102,12 @@ func (p *prober) finishRound(path *model, finished round) {
 	case p.phase == phaseCruise && p.roundCount >= cruiseRounds:
 		p.enterPhase(phaseProbeUp)
 		p.isCompeting = path.hasQueue()
+		p.hasJitter = finished.hasRaisedSample && path.minConfirmedAt > finished.startedAt && finished.startedAt >= path.shallowUntil
 	}
+}
+
+func (p *prober) seesQueue(now time.Duration, path *model) bool {
+	return !path.isRoundTripMinimal() && (!p.hasJitter || now-path.minConfirmedAt > path.minRoundTrip/4)
 }
 
 func (p *prober) updatePhase(now time.Duration, path *model, inFlightBytes int) {
@@ -111,7 +118,7 @@ func (p *prober) updatePhase(now time.Duration, path *model, inFlightBytes int) 
 		path.minRoundTrip, path.minConfirmedAt = path.previous.minRoundTrip, now
 	case isMinStale:
 		p.enterPhase(phaseProbeRoundTrip)
-	case p.phase == phaseProbeUp && !p.isCompeting && !path.isRoundTripMinimal() && float64(inFlightBytes) >= p.getPacingGain(path)*path.getPipeBytes():
+	case p.phase == phaseProbeUp && !p.isCompeting && p.seesQueue(now, path) && float64(inFlightBytes) >= p.getPacingGain(path)*path.getPipeBytes():
 		// The extra bytes only queue. The end of the round would be too late for a buffer that is shorter than the path.
 		p.enterPhase(phaseDrain)
 	case p.phase == phaseDrain && float64(inFlightBytes) <= path.getPipeBytes():

@@ -100,6 +100,14 @@ func TestSenderOutgrowsASuggestedCapacity(t *testing.T) {
 	requireRange(t, "goodput", pair.measureRate(3*time.Second)/pair.rate, 0.85, 1.1)
 }
 
+func TestSenderOutgrowsASuggestedCapacityOnALongPathWithJitter(t *testing.T) {
+	pair := startPair(t, 1, conditions{rate: 20 * megabit, roundTrip: 620 * ms, loss: 0.005, jitter: 25 * ms})
+	pair.sender.SuggestCapacity(pair.Now(), pair.rate/5)
+	pair.sender.writeBytes(bulk, int(25*pair.rate))
+	pair.RunFor(18 * time.Second)
+	requireRange(t, "goodput", pair.measureRate(6*time.Second)/pair.rate, 0.8, 1.1)
+}
+
 func TestWindowsGrowToALongFastPath(t *testing.T) {
 	pair := startPair(t, 1, conditions{rate: 1500 * megabit, roundTrip: 180 * ms, loss: 0.0005})
 	pair.sender.startWriting(bulk, 1200*megabit, 10*ms)
