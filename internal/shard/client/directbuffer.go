@@ -243,7 +243,7 @@ func (b *directBuffer) checkTimeout() {
 		return
 	}
 	now, receivedAt := b.handle.host.config.Loop.Now(), b.segments[0].receivedAt
-	if now-receivedAt >= protocol.BufferTimeout {
+	if now-receivedAt >= protocol.CongestedBufferTimeout {
 		b.receiver.lateUntil = now + 2*protocol.BufferTimeout
 	}
 	if delay := b.computeDeadline(receivedAt) - now; delay > 0 {
