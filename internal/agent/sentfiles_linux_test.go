@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -171,4 +172,15 @@ func TestLinuxUnverifiedFileOutlastsALackOfSpace(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer(t *testing.T) {
+	o := newTestOutbox(t)
+	directory := filepath.Join(o.root.Name(), "outbox/day")
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=2m"); err != nil {
+		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
+	}
+	t.Cleanup(func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	keepUnverifiedFile(t, o, "outbox/day/scene", 1)
+	requirePresence(t, o, "outbox/day/scene", false)
 }
