@@ -11,7 +11,10 @@ import (
 const readErrorLogInterval = 10 * time.Second
 
 // ReadBody is as in Group, on the host's loop.
-func (g *group) ReadBody(index uint64, done func([]byte, error)) {
+func (g *group) ReadBody(index uint64, done func([]byte, error)) { g.readBody(index, false, done) }
+
+// readBody caches a small body if isForMachine. Copies and peers read each body once.
+func (g *group) readBody(index uint64, isForMachine bool, done func([]byte, error)) {
 	host := g.host
 	location := g.storage.Bodies.GetLocation(index)
 	if location.Length == 0 || g.isDropped {
@@ -34,9 +37,12 @@ func (g *group) ReadBody(index uint64, done func([]byte, error)) {
 	host.reads.AddRead(location, func(body []byte, err error) {
 		switch {
 		case err == nil:
+			if isForMachine {
+				host.cache.AddSharedBody(location, body)
+			}
 			done(body, nil)
 		case g.isDropped || g.storage.Bodies.GetLocation(index) != location:
-			g.ReadBody(index, done) // it was moved or freed, and its segment deleted
+			g.readBody(index, isForMachine, done) // it was moved or freed, and its segment deleted
 		default:
 			// Without a peer, the reader repeats the read for as long as it fails.
 			if now := host.config.Loop.Now(); g.hasPeers() || now >= host.nextReadErrorLogAt {
@@ -50,9 +56,9 @@ func (g *group) ReadBody(index uint64, done func([]byte, error)) {
 
 func (h *Host) newReadQueue() *bodystore.ReadQueue {
 	readBody := func(location wal.Location) ([]byte, error) { return wal.ReadBody(h.config.FS, location) }
-	// An entry holds the small writes of many streams, whose other readers follow.
+	// Two spools may get the same bytes, and further readers follow.
 	return bodystore.NewReadQueue(h.config.Loop, readBody, func(location wal.Location, body []byte) {
-		if h.cache.GetBody(location) == nil {
+		if h.cache.AddSharedBody(location, body); h.cache.GetBody(location) == nil {
 			h.cache.AddBody(location, body, false)
 		}
 	})

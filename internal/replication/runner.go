@@ -179,7 +179,7 @@ func (r *machineRunner) SetRebuilding(isRebuilding bool) { r.isRebuilding.Store(
 // ReadBody implements Group.
 func (r *machineRunner) ReadBody(index uint64, done func([]byte, error)) {
 	r.runOnHostLoop(func() {
-		r.group.ReadBody(index, func(body []byte, err error) {
+		r.group.readBody(index, true, func(body []byte, err error) {
 			r.runOnMachineLoop(func() { done(body, err) })
 		})
 	})
