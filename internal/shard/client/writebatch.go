@@ -16,6 +16,9 @@ const (
 	maxSharedAppendCount = 4 * protocol.MaxBatchLength
 )
 
+// Each piece of an upload is an entry. So on a busy gateway, a piece below minBusyPieceBytes waits for the answer to the previous one.
+const minBusyPieceBytes = 128 << 10
+
 // outdatedRetryDelay lets a gateway apply the change of grants behind rpc.ErrOutdated, which renews the credential or ends the request.
 const outdatedRetryDelay = 50 * time.Millisecond
 
@@ -86,7 +89,7 @@ func (c *customerWrites) scheduleHandle(handle *Handle) {
 		queue.isWaiting, c.handles, c.waitingCount = true, append(c.handles, handle), c.waitingCount+1
 		c.hasPromptAppend = c.hasPromptAppend || !c.inputs.isReadingTick
 		c.scheduleCalls()
-	case queue.isBulk() || queue.pendingCount == 0 || !c.host.writeLoad.isBusy.Load():
+	case queue.queuedBytes >= minBusyPieceBytes || queue.pendingCount == 0 || !c.host.writeLoad.isBusy.Load():
 		queue.isWaiting = true
 		c.separateSends.Add(handle.info.Spec.Customer, 1, handle.sendSeparately)
 	}

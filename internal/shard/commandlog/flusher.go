@@ -21,15 +21,22 @@ const (
 	// for the path's delay, and for the peerTickTime in which a loaded gateway sends its calls and this one handles them.
 	tickJoinDelay = 2 * time.Millisecond
 	peerTickTime  = 8 * time.Millisecond
+	// Prompt commands wait for the tick from a standing delay of 1/standingDelayDivisor of it. The tick doubles until it exceeds that delay, up to maxTickFactor times its length.
+	standingDelayDivisor, maxTickFactor = 4, 4
+	// That ends the delay, which would return at once. So they go on waiting for backedUpTime.
+	backedUpTime = 10 * time.Second
 )
 
 // Flusher proposes the batches of a node's logs together, so that they share messages and an fsync.
 // A log with a prompt command is flushed as soon as there is credit, and every log at the next tick.
+// An entry costs the main loop of each replica the same, whatever its size. So while all are late, small prompt commands wait for the tick too, and that lengthens.
 type Flusher struct {
 	// Counter is required for Options.IsCounted.
 	Counter *replication.Counter
 	// GetPathDelay, if not nil, returns the one-way delay from the farthest gateway, which is 0 without one.
 	GetPathDelay func() time.Duration
+	// IsAdaptive makes fewer entries while all are late.
+	IsAdaptive bool
 
 	loop                   loop.Loop
 	clock                  fleet.Clock
@@ -38,9 +45,14 @@ type Flusher struct {
 	// logs lists those with unsent batches.
 	logs         []*Log
 	waitingBytes int
-	// isTickDue says that tickTimer is armed for the current tick.
-	isTickDue   bool
-	commitDelay time.Duration
+	// tickTimer expires at tickDueAt, which suits the urgencies of isTickArmedFor.
+	tickDueAt      time.Duration
+	isTickArmedFor [UrgencyNextTick + 1]bool
+	// heldWritesAt is the cluster time of the latest tick's first command with UrgencyOnTick.
+	heldWritesAt  time.Duration
+	commitDelay   time.Duration
+	standing      standingDelay
+	backedUpUntil time.Duration
 	// unappliedCount counts the proposed commands of all logs. The flush credit is spent up to spentUntil.
 	unappliedCount int
 	spentUntil     time.Duration
@@ -63,16 +75,53 @@ func (f *Flusher) scheduleFlush(log *Log, bodyBytes int, urgency Urgency) {
 	log.waitingBytes += bodyBytes
 	switch f.waitingBytes += bodyBytes; {
 	case f.waitingBytes >= maxWaitingBytes:
-		f.isTickDue = true
-		f.tickTimer.Reset(0)
-	case urgency == UrgencyPrompt:
-		log.isPrompt = true
-		f.schedulePromptFlush()
-	case urgency == UrgencyOnTick && !f.isTickDue:
-		f.isTickDue = true
-		f.tickTimer.Reset(max(f.getJoinDelay()-time.Duration(f.clock.Now())%f.tick, tickJoinDelay))
-	case !f.tickTimer.IsArmed():
-		f.tickTimer.Reset(f.tick - (time.Duration(f.clock.Now())+f.tick-f.getJoinDelay())%f.tick)
+		f.armTickTimer(0)
+	case urgency == UrgencyPrompt && (bodyBytes > maxBatchBytes || !f.isBackedUp()):
+		f.schedulePromptFlush(log)
+	case !f.isTickArmedFor[urgency]:
+		f.isTickArmedFor[urgency] = true
+		f.armTickTimer(f.computeTickDelay(urgency))
+	}
+}
+
+// isBackedUp reports whether entries wait so long for each other that a command gains more from fewer of them than it loses by a tick.
+func (f *Flusher) isBackedUp() bool {
+	return f.unappliedCount > 1 && f.loop.Now() < f.backedUpUntil
+}
+
+// addSmallEntry follows the commit of an entry that was delay late.
+func (f *Flusher) addSmallEntry(delay time.Duration) {
+	now := f.loop.Now()
+	if f.standing.addEntry(now, delay); f.IsAdaptive && f.standing.getDelay() >= f.tick/standingDelayDivisor {
+		f.backedUpUntil = now + backedUpTime
+	}
+}
+
+// computeTickDelay returns when a command that waits for a tick is due.
+func (f *Flusher) computeTickDelay(urgency Urgency) time.Duration {
+	now, joinDelay, interval := time.Duration(f.clock.Now()), f.getJoinDelay(), f.tick
+	for f.isBackedUp() && interval < maxTickFactor*f.tick && f.standing.getDelay() >= interval {
+		interval *= 2
+	}
+	switch urgency {
+	case UrgencyOnTick:
+		if f.heldWritesAt = now; now%interval < f.tick {
+			return max(joinDelay-now%interval, tickJoinDelay)
+		}
+	case UrgencyNextTick:
+		if (now - f.heldWritesAt).Abs() < maxTickFactor*f.tick { // Held writes follow within two ticks, and their entry takes it along.
+			interval = max(interval, 2*f.tick)
+		}
+	case UrgencyPrompt:
+	}
+	return interval - (now+interval-joinDelay)%interval
+}
+
+// armTickTimer keeps an earlier expiry.
+func (f *Flusher) armTickTimer(delay time.Duration) {
+	if dueAt := f.loop.Now() + delay; !f.tickTimer.IsArmed() || dueAt < f.tickDueAt {
+		f.tickDueAt = dueAt
+		f.tickTimer.Reset(delay)
 	}
 }
 
@@ -87,8 +136,8 @@ func (f *Flusher) getJoinDelay() time.Duration {
 }
 
 // schedulePromptFlush aligns the delayed flushes of all of a node's loops, so that they share messages and an fsync too.
-func (f *Flusher) schedulePromptFlush() {
-	if f.promptTimer.IsArmed() {
+func (f *Flusher) schedulePromptFlush(log *Log) {
+	if log.isPrompt = true; f.promptTimer.IsArmed() {
 		return
 	}
 	if now := f.loop.Now(); f.spentUntil > now+flushBurstTime {
@@ -98,10 +147,12 @@ func (f *Flusher) schedulePromptFlush() {
 	}
 }
 
-// EndDeferral makes all waiting commands prompt.
+// EndDeferral flushes the logs whose waiting bodies may hold credit.
 func (f *Flusher) EndDeferral() {
 	for _, log := range f.logs {
-		f.scheduleFlush(log, 0, UrgencyPrompt)
+		if log.mayHoldCredit {
+			f.schedulePromptFlush(log)
+		}
 	}
 }
 
@@ -122,12 +173,12 @@ func (f *Flusher) flushLogs(isSelected func(*Log) bool) {
 			return false
 		}
 		log.proposeUnsent()
-		f.waitingBytes, log.waitingBytes, log.isPrompt = f.waitingBytes-log.waitingBytes, 0, false
+		f.waitingBytes, log.waitingBytes, log.isPrompt, log.mayHoldCredit = f.waitingBytes-log.waitingBytes, 0, false, false
 		return true
 	})
 	if f.promptTimer.Stop(); len(f.logs) == 0 {
 		f.tickTimer.Stop()
-		f.isTickDue = false
+		clear(f.isTickArmedFor[:])
 	}
 }
 

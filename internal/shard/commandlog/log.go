@@ -51,6 +51,8 @@ type Log struct {
 	// waitingBytes counts the bodies of unsent, and isPrompt says that it has a command with UrgencyPrompt.
 	waitingBytes int
 	isPrompt     bool
+	// mayHoldCredit says that unsent has a body other than a held write or a small merge.
+	mayHoldCredit bool
 }
 
 // batch is an entry that this replica proposes.
@@ -103,6 +105,7 @@ func (l *Log) Propose(command *custody.Command, body []byte, options Options, ob
 		last.body = append(last.body, body...)
 	}
 	last.observers, last.isCounted = append(last.observers, observer), last.isCounted || options.IsCounted
+	l.mayHoldCredit = l.mayHoldCredit || len(body) > maxBatchBytes || len(body) > 0 && options.Urgency != UrgencyOnTick && !custody.IsOperation[custody.Merge](command)
 	l.flusher.unappliedCount++
 	l.flusher.scheduleFlush(l, len(body), options.Urgency)
 }
@@ -214,5 +217,8 @@ func (l *Log) takeCommitted() *batch {
 	elapsed := l.flusher.loop.Now() - committed.proposedAt
 	l.minCommitTime, l.lastCommitTime = min(cmp.Or(l.minCommitTime, elapsed), elapsed), elapsed
 	l.flusher.addCommitDelay(elapsed-l.minCommitTime, len(committed.observers))
+	if !committed.isExclusive {
+		l.flusher.addSmallEntry(elapsed - l.minCommitTime)
+	}
 	return committed
 }

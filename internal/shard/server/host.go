@@ -154,6 +154,7 @@ func (h *Host) findReplica(id fleet.GroupID) client.LocalReplica {
 func (h *Host) start(caller *client.Host) {
 	h.Host, h.router, h.replicas = caller, h.config.Router, map[fleet.GroupID]*replica{}
 	h.usage, h.flusher = newUsageMeter(h), commandlog.NewFlusher(h.config.Loop, h.config.Clock, h.getDeferralInterval())
+	h.flusher.IsAdaptive = !h.isOnBoard()
 	h.flusher.GetPathDelay = func() time.Duration { return h.router.GetLongestRoundTrip() / 2 }
 	h.index, h.streamLimit = merge.NewIndex(h.config.Loop, h.totals), newStreamLimiter(h)
 	h.historyScans = historyindex.NewScanQueue(h.config.Loop)
