@@ -42,15 +42,22 @@ func TestWithheldPacketIsSentOnceItsDevicesShardHasAnswered(t *testing.T) {
 func TestOnlyAPauseOfTheMainLoopSuspendsTransmission(t *testing.T) {
 	scheduler := loop.NewScheduler(1)
 	g := &Gateway{Edge: &Edge{Scope: lifetime.Scope{Loop: scheduler.NewLoop()}, timing: timing}, config: GatewayConfig{MainLoop: scheduler.NewLoop()}}
-	var pause time.Duration
+	var pause, allowance time.Duration
+	g.config.GetSilenceAllowance = func() time.Duration { return allowance }
 	g.gate.Start(func() time.Duration { return g.Loop.Now() + pause }, timing)
 	g.startMonitor()
 	g.monitor.ticker.Stop() // The edge's loop is busy.
 	if scheduler.RunFor(time.Minute); !g.gate.IsOpen() {
 		t.Error("a busy edge has suspended transmission, although no gateway can have taken its devices")
 	}
-	pause = timing.StallTimeout
+	allowance = time.Second
+	scheduler.RunFor(time.Second)
+	pause, allowance = time.Second, 0
+	if scheduler.RunFor(time.Second); !g.gate.IsOpen() {
+		t.Error("a pause that the other gateways tolerate has suspended transmission")
+	}
+	pause += timing.StallTimeout
 	if scheduler.RunFor(time.Second); g.gate.IsOpen() {
-		t.Errorf("transmission continues after a pause of %v in the main loop", pause)
+		t.Errorf("transmission continues after a pause of %v in the main loop", timing.StallTimeout)
 	}
 }

@@ -33,6 +33,8 @@ type GatewayConfig struct {
 	Tunnel   Tunnel
 	// MainLoop tells the other gateways that this one is live, and is nil if that is Loop. Only its pauses can cause a takeover, so a busy edge suspends nothing.
 	MainLoop loop.Loop
+	// GetSilenceAllowance is as in rpc.Config. It is required with MainLoop, and runs there.
+	GetSilenceAllowance func() time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Limiter, if set, admits the devices' traffic.

@@ -38,11 +38,12 @@ func (g *Gateway) startMonitor() {
 	})
 	main := g.config.MainLoop
 	if main != nil {
-		main.Post(func() { loop.StartTicker(main, 2*g.timing.MonitorInterval, g.gate.RecordTick) })
+		recordTick := func() { g.gate.RecordTick(g.config.GetSilenceAllowance()) }
+		main.Post(func() { loop.StartTicker(main, 2*g.timing.MonitorInterval, recordTick) })
 	}
 	m.ticker = g.StartTicker(g.timing.MonitorInterval, func() {
 		if main == nil {
-			g.gate.RecordTick()
+			g.gate.RecordTick(0)
 		}
 		g.monitorOwnership()
 		if g.releaseWithheldOutput(); g.isFirstWorker() {

@@ -254,7 +254,7 @@ func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	g := &Gateway{tunnel: &tunnel.Server{}}
 	g.gate.Start(func() time.Duration { return now }, timing)
 	now += time.Minute
-	if g.gate.RecordTick(); g.gate.TakePause() == 0 || g.mayTransmit(deviceAddress, false) {
+	if g.gate.RecordTick(0); g.gate.TakePause() == 0 || g.mayTransmit(deviceAddress, false) {
 		t.Error("the tunnel may transmit before ownership is verified")
 	}
 }

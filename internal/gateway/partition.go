@@ -31,6 +31,9 @@ type partition struct {
 	linkCounters atomic.Value
 }
 
+// Every commit passes through the main loop several times. With this many cores it keeps one, instead of queueing behind all other goroutines. See journal/replication-cpu.md.
+const minCoresWithoutYield = 4
+
 // countDataLoops returns no more loops than can run at once, since fewer loops have larger batches.
 func countDataLoops() int { return min(runtime.GOMAXPROCS(0), fleet.PartitionCount) }
 

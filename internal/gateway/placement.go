@@ -33,14 +33,12 @@ const (
 func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers]) {
 	isCongested := call.Group != fleet.ControlGroup && c.getPartition(call.Group).shards.IsCongested()
 	c.config.Loop.PostFrom(c.getLoop(call.Group), func() {
-		for _, status := range c.Replication.GetStatus() {
-			if status.Group == call.Group {
-				members := control.GroupMembers{Voters: status.Voters, Learners: status.Learners, Lagging: status.Lagging}
-				if isCongested {
-					members.CongestedLeader = c.config.Name
-				}
-				c.getLoop(call.Group).PostFrom(c.config.Loop, func() { call.Reply(members, nil) })
+		if status, exists := c.Replication.GetGroupStatus(call.Group); exists {
+			members := control.GroupMembers{Voters: status.Voters, Learners: status.Learners, Lagging: status.Lagging}
+			if isCongested {
+				members.CongestedLeader = c.config.Name
 			}
+			c.getLoop(call.Group).PostFrom(c.config.Loop, func() { call.Reply(members, nil) })
 		}
 	})
 }

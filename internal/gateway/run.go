@@ -74,6 +74,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer runtime.Close()
+	runtime.Loop.NeverYields = countDataLoops() >= minCoresWithoutYield
 	directory, err := vfs.OpenDirectory(config.DataDirectory)
 	if err != nil {
 		return err
@@ -205,7 +206,8 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
 	customerEdge, err := edge.ServeGateway(c.Shards, server, edge.GatewayConfig{
-		Name: config.Name, MainLoop: c.config.Loop, Logger: runtime.Logger, Registry: c.GetCurrentRegistry, Limiter: c.Limiter, CheckHealth: func() error { return c.CheckHealth(ctx) },
+		Name: config.Name, MainLoop: c.config.Loop, GetSilenceAllowance: c.getSilenceAllowance, Logger: runtime.Logger,
+		Registry: c.GetCurrentRegistry, Limiter: c.Limiter, CheckHealth: func() error { return c.CheckHealth(ctx) },
 	})
 	if err != nil {
 		return nil, err

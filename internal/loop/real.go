@@ -25,6 +25,9 @@ const (
 // Real is a Loop in real time. A turn runs the posted callbacks, then the due timers. Turns never
 // overlap, but they run on the goroutine of Run, of any caller of PostAndRun or RunOnCaller, or of a loop that called PostFrom.
 type Real struct {
+	// NeverYields keeps the processor for longer than timeSlice. Set it before Run, for a loop on which all others wait, if there are processors for those.
+	NeverYields bool
+
 	wakeup     chan struct{}
 	sleepTimer *time.Timer
 	// meanRunTime is the time.Duration of recent calls of runTurns.
@@ -115,7 +118,7 @@ func (r *Real) finishCallback() {
 		runChain(r.successors, 0)
 		r.successors = r.successors[:0]
 	}
-	if now > r.yieldAt {
+	if now > r.yieldAt && !r.NeverYields {
 		r.callbackMutex.Unlock()
 		runtime.Gosched()
 		r.callbackMutex.Lock()

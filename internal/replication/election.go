@@ -72,6 +72,12 @@ func (g *group) runTick() {
 	}
 }
 
+// hearsLeader reports whether this replica follows another, and has heard it within a heartbeat.
+func (g *group) hearsLeader() bool {
+	election := &g.election
+	return election.lastLeader != raft.None && election.lastLeader != g.host.id && election.silentTicks+election.allowedTicks <= heartbeatTicks
+}
+
 func (h *Host) countAllowedTicks() int {
 	if h.config.GetSilenceAllowance == nil {
 		return 0

@@ -217,8 +217,8 @@ func (h *Host) runTick() {
 	h.tickJoins()
 	h.tickOnlyCopyMarker()
 	for _, g := range h.listGroups() {
-		g.hasInput = true
 		g.runTick()
+		g.hasInput = g.hasInput || !g.hearsLeader() // Otherwise the next heartbeat flushes it.
 	}
 	interval := tickInterval
 	for _, remote := range h.listPeers() {
@@ -315,36 +315,47 @@ type GroupStatus struct {
 }
 
 // GetStatus describes this node's replicas, in order.
-func (h *Host) GetStatus() []GroupStatus {
-	var statuses []GroupStatus
+func (h *Host) GetStatus() (statuses []GroupStatus) {
 	for _, g := range h.listGroups() {
-		members := g.storage.Members
-		status := GroupStatus{
-			Group: g.id, State: StateFollower, AppliedIndex: g.storage.GetAppliedIndex(), BodyCount: g.storage.Bodies.CountLocations(),
-			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.GetLast().Index == 0,
-			Diverged: h.listNames(g.listDivergedPeers()),
-		}
-		switch {
-		case g.node == nil:
-			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
-			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
-			if len(status.Awaited) == 0 && !g.recovery.isStarting {
-				_, status.IsRolledBack = g.checkSoleCopy()
-				_, isLost := g.checkCreation()
-				status.IsLost = (isLost || g.hasLostMajority()) && status.IsEmpty && !status.IsRolledBack
-			}
-		case g.leadingTerm != 0:
-			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))
-		case g.isOtherVoterLost():
-			status.State, status.Awaited = StateRecovering, h.listNames([]uint64{g.findOnlyOtherVoter()})
-		case !g.mayCampaign() || !g.isComplete():
-			status.State = StateRebuilding
-		}
-		status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack && !status.IsLost ||
-			status.State == StateLeader && !g.isComplete()
-		statuses = append(statuses, status)
+		statuses = append(statuses, h.describeGroup(g))
 	}
 	return statuses
+}
+
+// GetGroupStatus returns false if this node has no replica of group id.
+func (h *Host) GetGroupStatus(id fleet.GroupID) (GroupStatus, bool) {
+	if g := h.groups[id]; g != nil {
+		return h.describeGroup(g), true
+	}
+	return GroupStatus{}, false
+}
+
+func (h *Host) describeGroup(g *group) GroupStatus {
+	members := g.storage.Members
+	status := GroupStatus{
+		Group: g.id, State: StateFollower, AppliedIndex: g.storage.GetAppliedIndex(), BodyCount: g.storage.Bodies.CountLocations(),
+		Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.GetLast().Index == 0,
+		Diverged: h.listNames(g.listDivergedPeers()),
+	}
+	switch {
+	case g.node == nil:
+		status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
+		status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
+		if len(status.Awaited) == 0 && !g.recovery.isStarting {
+			_, status.IsRolledBack = g.checkSoleCopy()
+			_, isLost := g.checkCreation()
+			status.IsLost = (isLost || g.hasLostMajority()) && status.IsEmpty && !status.IsRolledBack
+		}
+	case g.leadingTerm != 0:
+		status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.ListAll(), g.isAvailable))
+	case g.isOtherVoterLost():
+		status.State, status.Awaited = StateRecovering, h.listNames([]uint64{g.findOnlyOtherVoter()})
+	case !g.mayCampaign() || !g.isComplete():
+		status.State = StateRebuilding
+	}
+	status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack && !status.IsLost ||
+		status.State == StateLeader && !g.isComplete()
+	return status
 }
 
 func (h *Host) listNames(ids []uint64) []string {

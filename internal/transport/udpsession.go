@@ -17,6 +17,8 @@ const (
 	udpQuantumBytes = 64 << 10
 	// socketRetryDelay follows a write that found the socket's buffer full.
 	socketRetryDelay = time.Millisecond
+	// A loop is busy if a posted callback has waited for busyLoopDelay.
+	busyLoopDelay = time.Millisecond
 )
 
 var packetBuffers = sync.Pool{New: func() any { return new([rawio.MaxSegmentedBytes]byte) }}
@@ -161,7 +163,15 @@ func (u *udpSession) resumeInput() {
 	u.sendPackets()
 }
 
-// writeQueuedMessages runs on the loop.
+// startWrite runs on the loop. A busy one leaves the encryption and the system calls to another goroutine, which is otherwise not worth its wakeup.
+func (u *udpSession) startWrite(postedAt time.Duration) {
+	if rawio.ReadTime()-postedAt < busyLoopDelay {
+		u.writeQueuedMessages()
+	} else {
+		go u.writeQueuedMessages()
+	}
+}
+
 func (u *udpSession) writeQueuedMessages() {
 	u.connection.network.mutex.Lock()
 	u.connection.isWriting = false

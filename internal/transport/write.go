@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/kovarra-orbital/passvpn/internal/rawio"
 )
 
 // maxInlineBytes is the largest batch that the loop encrypts and writes itself, in about 0.2 ms.
@@ -21,7 +23,8 @@ func (c *connection) scheduleWrite() {
 		return
 	}
 	if c.isWriting = true; c.usesUDP {
-		c.network.config.Loop.Post(c.udp.writeQueuedMessages)
+		postedAt := rawio.ReadTime()
+		c.network.config.Loop.Post(func() { c.udp.startWrite(postedAt) })
 	} else {
 		c.network.config.Loop.Post(c.writeBatchInline)
 	}

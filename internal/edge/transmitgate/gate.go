@@ -17,6 +17,8 @@ type Gate struct {
 	lastTick, suspendedAt atomic.Int64
 	// pause is the latest that RecordTick has found, until TakePause.
 	pause atomic.Int64
+	// allowance is the argument of the latest RecordTick.
+	allowance atomic.Int64
 }
 
 // DeviceState is a device's part of the Gate.
@@ -55,7 +57,7 @@ func (g *Gate) IsOpenToDevice(device *DeviceState, isUnsolicited bool) bool {
 
 // IsStalled reports whether a pause is in progress.
 func (g *Gate) IsStalled() bool {
-	return g.GetTime()-g.lastTick.Load() > int64(g.timing.StallTimeout)
+	return g.GetTime()-g.lastTick.Load() > int64(g.timing.StallTimeout)+g.allowance.Load()
 }
 
 // isOpenAfter reports whether a device whose ownership was verified during the suspension that began at suspendedAt may be answered.
@@ -70,15 +72,17 @@ func (g *Gate) isOpenFor(lastReceive int64) bool {
 
 // RecordTick suspends the gate if its caller has been paused since the last call. That must be the loop which tells the other gateways that this one is live.
 // A short pause does not restart a suspension, which would then never end on a gateway that lacks CPU time.
-func (g *Gate) RecordTick() {
-	now := g.GetTime()
-	if pause := time.Duration(now - g.lastTick.Load()); pause > g.timing.StallTimeout {
+// allowance is the additional silence that saturated gateways tolerate, and applies to the next pause.
+func (g *Gate) RecordTick(allowance time.Duration) {
+	now, previousAllowance := g.GetTime(), time.Duration(g.allowance.Load())
+	if pause := time.Duration(now - g.lastTick.Load()); pause > g.timing.StallTimeout+previousAllowance {
 		if pause > g.timing.MinTakeoverDelay || g.suspendedAt.Load() == 0 {
 			g.SuspendTransmission()
 		}
 		g.pause.Store(int64(pause))
 	}
 	g.lastTick.Store(now)
+	g.allowance.Store(int64(allowance))
 }
 
 // TakePause returns the duration of a pause that has ended since the last call, or 0.

@@ -22,7 +22,7 @@ func TestOnlyALongPauseRestartsASuspension(t *testing.T) {
 		gate := startGate(&now)
 		gate.SuspendTransmission()
 		now += pause
-		if gate.RecordTick(); gate.TakePause() == 0 || gate.isOpenAfter(1) == expectsRestart {
+		if gate.RecordTick(0); gate.TakePause() == 0 || gate.isOpenAfter(1) == expectsRestart {
 			t.Errorf("after a pause of %v, suspendedAt is %d", pause, gate.suspendedAt.Load())
 		}
 	}
