@@ -133,7 +133,7 @@ The later builds also had cheaper writes, and the host was busy, so only the pha
 | Cause | Change |
 |---|---|
 | A rebuild waited for its customer's share of the admission window, which the failover itself had shrunk. The largest customer's clients had no answer until its turn | Rebuilds bypass admission. Devices take turns for 512 slots |
-| An edge loop whose turn took 0.35 s counted as a paused gateway, and withheld all packets until every shard had answered. By the time spent polling those packets, the full-size run was in that state for about a tenth of the time. Its clients then started handshakes, which took 10 % of the CPU time after a fault | Only a pause of the main loop suspends, since only its silence causes a takeover |
+| An edge loop whose turn took 0.35 s counted as a paused gateway, and withheld all packets until every shard had answered. By the time spent polling those packets, the full-size run was in that state for about a tenth of the time. Its clients then started handshakes, which took 10 % of the CPU time after a fault | Only a pause of the main loop suspends, since only its silence causes a takeover. The next run still had 16 such pauses in 170 s, none of which a peer took for a failure. The limit now includes their allowance for saturation |
 | The complete list of a failed gateway's devices raced with the other leaders' claims: 790 of one gateway's 1,900 claims, each with a lookup | That list follows a second later. At most 160 lookups a second overlap their claims |
 | Listing all sessions for a returning gateway blocked the first edge loop and all handshakes | It runs off the loop, and copies only the selected sessions |
 

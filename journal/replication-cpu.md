@@ -2,8 +2,8 @@
 
 ## Problem
 
-With ten fleets on six gateways, each has 130 groups on one main loop. The question was whether that loop binds before the eight cores do. It does not:
-in a profile of that run, all of replication took 12.4 % of a gateway's 4.0 cores, and its part of the main loop 0.27 cores.
+With ten fleets on six gateways, each has 130 groups on one main loop. The question was whether that loop binds before the eight cores do. A profile suggested that it does not:
+all of replication took 12.4 % of a gateway's 4.0 cores, and its part of the main loop 0.27 cores. [That was wrong](#the-main-loop-binds).
 
 | Part | Share of the gateways' CPU time |
 |---|---|
@@ -27,6 +27,23 @@ in a profile of that run, all of replication took 12.4 % of a gateway's 4.0 core
 - Each flush scanned the queues of all groups for a peer, and each flush of a throttled node all groups' followers: 0.64 % in the profile. Both now follow changes.
 
 Omitting a busy group's heartbeats would save 4,000 more messages. It was rejected on paper: a follower's longest silence would double, against a lease of 0.4 s.
+
+## The main loop binds
+
+In the next run the loop was busy for 87 to 95 % of the time on five gateways of six, and the data loops for 45 %. A profile counts neither stolen time nor waits.
+In two execution traces of 2 s, the loop ran for about three fifths of its busy time, waited for a processor for a quarter, mostly after its own yields, and for locks for the rest.
+It also encrypted and sent the messages of all loops. So each call between gateways waited for its turns, which took up to 45 ms.
+
+| Part of the main loop's CPU time | Share | Change in "Take waits and sends off a busy main loop" |
+|---|---|---|
+| Raft and the log | 60 % | The changes above. A tick no longer flushes a follower that hears its leader |
+| Sending | 20 % | A goroutine sends if the loop is 1 ms late. The loop still decides when, so a turn's messages share packets |
+| Stations' messages | 5 % | None |
+| The status of all groups, for each query of one | 2 % | It describes that group |
+
+With four cores or more, the loop no longer yields. These changes were not timed: three gateways of several cores do not saturate on the reserved CPUs.
+
+What remains costs by the entry, about 2,600 a second on each gateway, and so follows the number of shards. Fewer shards, or a Raft loop for each partition over one log, would be next.
 
 ## Uplink and stored bytes
 
