@@ -101,9 +101,10 @@ func (g *group) publishThrottling() {
 }
 
 // dependsOn reports whether remote is the only follower that answers and replicates from the log.
+// An elected leader tracks no follower until its first commit, and may depend on any.
 func (g *group) dependsOn(remote *peer) bool {
 	_, isFollower := g.lag.followers[remote.id]
-	return isFollower && len(g.lag.followers) == 1
+	return isFollower && len(g.lag.followers) == 1 || g.election.leadingTicks > 0 && g.leadingTerm == 0
 }
 
 func (s *lagState) addBody(index uint64, byteCount, tick int) {

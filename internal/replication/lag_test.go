@@ -2,9 +2,11 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -171,4 +173,33 @@ func TestGroupWithOneFollowerOvertakesOtherGroupsOnASlowPath(t *testing.T) {
 	if c.RunFor(2 * time.Second); len(c.histories[2]) == startCount {
 		c.failTest("group 2 committed nothing in 2 s")
 	}
+}
+
+// Node 0 leads groups 1 to 3, which get a backlog of 8 s for node 2, their only follower. Node 1 led group 5.
+func TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower(t *testing.T) {
+	c := newCluster(t, 1, 3, 3, 6)
+	names := []string{c.nodes[0].name, c.nodes[1].name, c.nodes[2].name}
+	for group := range c.placements {
+		c.placements[group].Replicas = names
+	}
+	c.placements[5].Replicas, c.segmentBytes = []string{names[1], names[0], names[2]}, 32<<20
+	c.startNodes(c.nodes...)
+	c.waitUntil("the preferred leaders", convergenceTimeout, func() bool {
+		return c.nodes[1].isLeading(5) && !slices.ContainsFunc([]fleet.GroupID{1, 2, 3, 4}, func(id fleet.GroupID) bool { return !c.nodes[0].isLeading(id) })
+	})
+	c.limitInboundRate(c.nodes[2], 4e6)
+	c.RunFor(time.Second)
+	c.nodes[2].isInboundBlocked = true
+	lastIndex := c.nodes[0].host.groups[5].writtenLast.Index
+	c.proposeCommand(5, 400<<10, false)
+	for c.nodes[0].host.groups[5].writtenLast.Index == lastIndex {
+		c.RunFor(c.delay / 2) // The next leader must not learn of the commit, or it would omit the body.
+	}
+	c.crashNodes(c.nodes[1])
+	c.RunFor(2 * c.delay)
+	c.nodes[2].isInboundBlocked = false
+	for index := range fleet.GroupID(63) {
+		c.proposeCommand(1+index%3, maxMessageBytes, false)
+	}
+	c.waitUntil("the new leader's first commit", 3*time.Second, func() bool { return c.nodes[0].isLeading(5) })
 }
