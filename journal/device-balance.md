@@ -19,5 +19,17 @@ did not lead to a claim.
 **Measured.** In a test, 51 clients on one gateway end within four of each other on three. Three standard runs on separate machines had no reset and no violation,
 and mean uplink yields of 0.981 to 0.982. In one of them the gateways made at least 1,638 offers.
 
-**Limits.** A device that never falls silent for 2 s stays. Its owner's packets would make it roam back during the claim, and its transfer would halt.
+**Active devices.** With ten fleets on six gateways, each device made five writes a second, so none was ever silent for 2 s, and a gateway that refused traffic offered nothing at all.
+After four faults, three gateways admitted 13,000 to 33,000 requests a second and refused more, while two that had returned admitted 2,000 and 6,000.
+A refusing gateway now offers a device after 0.2 s of silence, unless one of its writes is unacknowledged or paused, since that answer would make it roam back.
+
+| 300 such devices, 100 ms from their gateways; one run each, with the rule forced on | Writes a second, 20 s after a gateway's return | Longest wait for an answer |
+|---|---|---|
+| Before | 0, 969, 581 | 0.72 s |
+| After | 431, 663, 462 | 0.86 s |
+
+Both runs were valid. With writes that were evenly 0.2 s apart, only a quarter as many devices moved. It has not been measured under a real overload.
+Without one, active devices still stay, because a move delays their next write.
+
+**Limits.** A device that never falls silent stays. Its owner's packets would make it roam back during the claim, and its transfer would halt.
 `connect` behind NAT stays too.

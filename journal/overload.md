@@ -159,7 +159,7 @@ An `unconfirmed` event also counted as a cut, which [hid a reset reply](bugs/0.4
 
 - Waits above 2 s without a fault coincide with the heap's growth and its collection. A gateway then has 30,000 page faults a second, and commits fall to a third for 2 to 3 s.
 - Goodput with a gateway down is lost in the first 4 to 8 s, in which its connections are rebuilt, and are silent. A returning gateway stops it for another 2 to 4 s, probably for the snapshots.
-- A returning gateway gets no shard and no client while the overload lasts, since it does not stay caught up for 10 s. The handover of each shard then delays commands by up to 0.8 s, which is the slow recovery; the queues are empty after 3 s.
+- A returning gateway gets no shard while the overload lasts, since it does not stay caught up for 10 s. The handover of each shard then delays commands by up to 0.8 s, which is the slow recovery; the queues are empty after 3 s.
 - In one run, the writes to one shard had no ACK for 4.8 s, 9 s after the kill. The cause was not found.
 - A stall of the gateway or the client for a second makes `connect` change gateway. After one of 1.5 s, 80 moves followed, and waits of 8 s.
 - The CPU time of downloads and of computing differences is not attributed to their customers, so it is the heavy writers who are refused.

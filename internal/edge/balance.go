@@ -27,11 +27,11 @@ func (g *Gateway) balanceDevices() {
 			loads = append(loads, load)
 		}
 	}
-	if g.gate.IsOpen() && (!isHealthy || !g.limiter.IsRefusing()) { // A device whose windows are closed only seems idle.
+	if g.gate.IsOpen() {
 		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
 		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
 		// Each worker makes its share of the moves, rounded up.
-		g.moveDevices(online, receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)])
+		g.moveDevices(online, receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)], isHealthy && g.limiter.IsRefusing())
 	}
 }
 
@@ -40,14 +40,19 @@ func (g *Gateway) countsAsLoad(device *ownedDevice) bool {
 	return age != 0 && (age < g.timing.OnlineTimeout || len(device.streams) > 0)
 }
 
-func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string) {
+// moveDevices also moves devices between two of their writes if isOverloaded, because those that stay silent carry no load.
+func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string, isOverloaded bool) {
 	now := g.getTime()
 	for _, device := range devices {
 		if len(receivers) == 0 {
 			return
 		}
-		endpoint := g.tunnel.GetEndpoint(device.address)
-		if g.getTrafficAge(device) < g.timing.MinIdleDuration || now.Sub(device.moveStartedAt) < g.timing.MoveRetryInterval || !endpoint.IsValid() || device.claim.isFloating {
+		endpoint, age := g.tunnel.GetEndpoint(device.address), g.getTrafficAge(device)
+		isIdle := age >= g.timing.MinIdleDuration
+		if isOverloaded {
+			isIdle = age >= g.timing.OverloadIdleDuration && !device.awaitsAnswer()
+		}
+		if !isIdle || now.Sub(device.moveStartedAt) < g.timing.MoveRetryInterval || !endpoint.IsValid() || device.claim.isFloating {
 			continue
 		}
 		g.service.NotifyGateway(receivers[0], shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint})
@@ -56,4 +61,14 @@ func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string) {
 		// A client roams at the initiation, even if its response is lost.
 		device.RunAfter(g.timing.MoveTimeout, func() { g.repeatConnect(device, endpoint, 0, g.timing.FirstConnectDelay) })
 	}
+}
+
+// awaitsAnswer reports whether the device only seems idle. An ACK or a reopened window would make it roam back during its move.
+func (d *ownedDevice) awaitsAnswer() bool {
+	for _, s := range d.streams {
+		if s.pump != nil && (s.pump.isPaused || s.pump.committed.saved < s.conn.CountReceivedBytes()) {
+			return true
+		}
+	}
+	return len(d.openings) > 0
 }
