@@ -56,6 +56,7 @@ At full size, the transport was 12 % of the gateways' time and the opening of se
 | "Reuse the messages that carry downlink segments" | `BenchmarkAssembleDeliveries`, which includes a decryption: 990 to 1,080 ns a packet, then 580 to 940. With the prefetch of the destination, 450 to 680. At full size, assembling messages fell from 2.3 to 1.6 % of the time, at about 1.5 times the bytes |
 | "Reuse a segment as soon as the edge has marked it delivered" | The first version also waited for the edge's next read, and so still allocated 11 of about 25 GB at full size. The new rate was not measured there |
 | "Prefetch the bytes of a node packet during the previous one's encryption" | Copying and sealing a cold packet: 770 to 820 ns, then 640 to 690, in three of four pairs on a busy machine. The fourth was slower |
+| "Do not clear a message before it is received" | A message that is not reused, in the same benchmark: 900 to 1,270 ns, then 670 to 1,200. Each of five pairs on a busy machine was faster, by 13 % in the mean |
 | "Run a poller's overflowing tasks in batches" | `BenchmarkWakeupOfManyTasks`: 7.2 to 8.2 µs of CPU time for each task, then 3.8 to 5.0. The last of 100 tasks finishes 0.5 ms later |
 
 Earlier entries rejected the reuse of messages, because one early release sends a customer another's bytes. Here a message that nobody releases goes to the collector, so only the two common paths release: the leader's join, and the client's ACK. Tests overwrite each released message.

@@ -5,8 +5,10 @@
 package bytepool
 
 import (
+	"strings"
 	"sync"
 	"testing"
+	"unsafe"
 )
 
 const (
@@ -25,13 +27,25 @@ var pools [maxBytes/pageBytes + 1]sync.Pool
 // AllocateBytes returns a slice of byteCount bytes with arbitrary content, which may be another customer's. The caller must overwrite all of it.
 func AllocateBytes(byteCount int) []byte {
 	if byteCount < minBytes || byteCount > maxBytes {
-		return make([]byte, byteCount)
+		return AllocateUncleared(byteCount)
 	}
 	pageCount := (byteCount + pageBytes - 1) / pageBytes
 	if reused, exists := pools[pageCount].Get().(*Shared); exists {
 		return reused.data[:byteCount]
 	}
-	return make([]byte, byteCount, pageCount*pageBytes)
+	return AllocateUncleared(pageCount * pageBytes)[:byteCount]
+}
+
+// AllocateUncleared is AllocateBytes for a slice that nobody will release. Unlike make, it does not write the memory.
+func AllocateUncleared(byteCount int) []byte {
+	if byteCount == 0 {
+		return []byte{}
+	}
+	// No other function of the standard library returns such memory.
+	var builder strings.Builder
+	builder.Grow(byteCount)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), byteCount)
 }
 
 // Shared counts the users of a slice. It is not safe for concurrent use. The methods of a nil Shared do nothing.

@@ -39,7 +39,7 @@ func (h *messageHeader) allocateMessage(class Class, limitBytes int) (inboundMes
 	if Protocol(h[0]) == ProtocolHolder { // No other handler releases its messages.
 		return inboundMessage{class, ProtocolHolder, bytepool.AllocateBytes(int(length))}, nil
 	}
-	return inboundMessage{class, Protocol(h[0]), make([]byte, length)}, nil
+	return inboundMessage{class, Protocol(h[0]), bytepool.AllocateUncleared(int(length))}, nil
 }
 
 // messageAssembler cuts the pieces of one class's byte stream into messages.
