@@ -142,6 +142,7 @@ These decisions shape everything else.
 | [Data loops](data-loops.md) | Shards run on up to 7 loops; Raft and the log stay on the main one | New streams on three gateways: 17,800 a second, then 67,700 |
 | [Small writes](small-writes.md) | A turn's commands share a Raft entry, and customers share the turn. **Partly replaced** by [ticks](write-ticks.md) | Another customer's p99 beside 120,000 writes a second: 570 to 750 ms, then 160 to 280 |
 | [Write ticks](write-ticks.md) | Busy gateways hold small writes for a common tick, instead of keeping an ingest log | A write of 100 bytes: 200 to about 80 µs |
+| [The cost of a write](write-cost.md) | Batches prefetch their records, uploads are not merged, and commands join ticks while entries are late | Custody and shards: 30 to 20 µs for each write |
 | [End-to-end rates](end-to-end-rates.md) | The API keeps two requests for a stream, so that a late repeat cannot deliver twice | New streams a second with 30,000 queued: 26,000 by TCP, 15,000 by API |
 | [Credit](credit.md) | One rule shares memory and network, and the network's budget follows delay | Slowest save on a saturated path: 3.2 to 0.9 s |
 | [Backlog memory](backlog-memory.md) | Merge small extents, and limit the index | RSS after 2.6 million small writes: 1,208 to 414 MiB |

@@ -60,7 +60,7 @@ An append that would wait at its leader, for earlier bytes or for the history, w
 ## What failed
 
 - **Prefetching.** A stream that writes once a second is in no cache, and a map lookup takes 0.7 µs. Loading an entry's streams in short loops first moved the time
-  into those loops: 6.9 against 7.3 µs for handling and applying. It was not committed.
+  into those loops: 6.9 against 7.3 µs for handling and applying. It was not committed. [A later attempt](write-cost.md) without built-in maps worked.
 - **Huge pages,** requested for the heap with `madvise`, gave 5 % at 10,000 a second (two runs each, within the noise), and 10 to 20 % at 50,000, with half the p99.
   Go has no call for it. The experiment allocated and freed 4 GiB to mark the addresses, which a host without overcommit refuses. Setting the kernel's mode to `always` should do the same.
 - **Deferring every commit index** that covers only small payloads, busy or not, changed the random draws of `TestRebuildOfManyGroupsWastesLittleOfASlowPath`, which then failed.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -32,7 +33,7 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 				pair.ground.apply(number, custody.Command{Operation: &custody.Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
 				mergeCount++
 			}
-			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, custody.MergeSmallExtents)
+			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, fineScope)
 		}
 		for offset, deadline := range deadlines {
 			if offset < out.Start {
@@ -54,7 +55,7 @@ func TestLargeExtentsAreNotMerged(t *testing.T) {
 	for range 20 {
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: stream.Out.Saved}}, 32<<10)
 	}
-	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, custody.MergeSmallExtents); run != nil {
+	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, fineScope); run != nil {
 		t.Fatalf("FindMergeableRun returned %+v, expected nil", run)
 	}
 }
@@ -74,7 +75,7 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 	stream, start, rewrittenBytes := pair.ground.getStream(pair.ground.openStream(0)), pair.now, 0
 	for range writeCount {
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: stream.Out.Saved}}, 1)
-		if run, offset := stream.FindMergeableRun(false, max(stream.Out.Saved, 2)-2, stream.Out.Saved, custody.MergeLargeExtents); run != nil {
+		if run, offset := stream.FindMergeableRun(false, max(stream.Out.Saved, 2)-2, stream.Out.Saved, coarseScope); run != nil {
 			byteCount := int(run[len(run)-1].End - offset)
 			pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Merge{Offset: offset}}, byteCount)
 			rewrittenBytes += byteCount
@@ -93,7 +94,7 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 }
 
 func TestMergeKeepsTheDeadlineOfTheOldestByte(t *testing.T) {
-	for _, scope := range []custody.MergeScope{custody.MergeSmallExtents, custody.MergeLargeExtents} {
+	for _, scope := range []custody.MergeScope{fineScope, coarseScope} {
 		pair := newTestPair(t)
 		stream, expected := pair.ground.getStream(pair.ground.openStream(0)), pair.now.Add(testLifetime)
 		for range 20 {
@@ -103,7 +104,12 @@ func TestMergeKeepsTheDeadlineOfTheOldestByte(t *testing.T) {
 		run, offset := stream.FindMergeableRun(false, 0, stream.Out.Saved, scope)
 		pair.ground.apply(stream.ID.Number, custody.Command{Operation: &custody.Merge{Offset: offset}}, int(run[len(run)-1].End-offset))
 		if actual := stream.Out.GetDeadline(); actual != expected || len(stream.Out.Extents) != 2 {
-			t.Errorf("with scope %d, the deadline is %d and %d extents remain, expected %d and 2", scope, actual, len(stream.Out.Extents), expected)
+			t.Errorf("with scope %+v, the deadline is %d and %d extents remain, expected %d and 2", scope, actual, len(stream.Out.Extents), expected)
 		}
 	}
 }
+
+var (
+	fineScope   = custody.MergeScope{MaxExtentBytes: admission.LargeExtentBytes}
+	coarseScope = custody.MergeScope{MaxExtentBytes: custody.RunBlockBytes, IsCoarse: true}
+)

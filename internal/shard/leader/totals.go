@@ -40,6 +40,11 @@ func (t *Totals) IsExtentIndexFull(customer fleet.CustomerID, queueBytes int64) 
 	return admission.IsIndexFull(queueBytes, t.GetCustomerTotals(customer).extentIndexBytes.Load(), t.ExcessIndexBytes.Load())
 }
 
+// IsExtentIndexFarFromFull reports whether a customer has under a sixth of the excess index that it may have alone, and the node under half of its budget.
+func (t *Totals) IsExtentIndexFarFromFull(customer fleet.CustomerID) bool {
+	return t.GetCustomerTotals(customer).extentIndexBytes.Load() < admission.MaxIndexBytes/6 && t.ExcessIndexBytes.Load() < admission.MaxIndexBytes*3/4
+}
+
 // DescribeDisk returns the state of a disk on which PromisedBytes of freeBytes count as used.
 func (t *Totals) DescribeDisk(registry *fleet.Registry, freeBytes, promisedBytes int64) admission.Disk {
 	return admission.Disk{FreeBytes: freeBytes - promisedBytes, UsedBytes: t.HeldBytes.Load() + promisedBytes, CustomerCount: len(registry.Customers)}

@@ -241,17 +241,26 @@ func TestNewLeaderSpreadsTheMergesThatItInherits(t *testing.T) {
 }
 
 func TestLargeExtentsAreMergedOnlyInAnIndexThatOutweighsItsStreams(t *testing.T) {
-	const writeBytes, writeCount, streamCount = 40 << 10, 32, 10_000
-	for extentCount, isMerged := range map[int]bool{2 * merge.LargeIndexExtentCount: false, merge.LargeIndexExtentCount + merge.SpareExtentsPerStream*(streamCount+10): true} {
+	const writeCount, streamCount = 32, 10_000
+	const spareCount = merge.SpareExtentsPerStream * (streamCount + 10)
+	for _, test := range []struct {
+		writeBytes  uint64
+		customer    fleet.CustomerID
+		extentCount int
+		isMerged    bool
+	}{
+		{40 << 10, 2, spareCount, false}, {40 << 10, 2, spareCount + merge.LargeIndexExtentCount, true},
+		{10 << 10, 2, spareCount / 2, false}, {10 << 10, 2, spareCount, true}, {10 << 10, 1, spareCount / 2, true}, {1 << 10, 2, spareCount / 2, true},
+	} {
 		scheduler, q, streams := startIndexFixture(t)
-		usage := q.Queue.GetCustomerUsage(2)
-		usage.OutboundExtentCount, usage.StreamCount = extentCount, streamCount
+		usage, writeBytes := q.Queue.GetCustomerUsage(test.customer), test.writeBytes
+		usage.OutboundExtentCount, usage.StreamCount = test.extentCount, streamCount
 		for index := range uint64(writeCount) {
 			q.ProposeCommand(streams[0].ID.Number, custody.Command{Operation: &custody.Append{Offset: index * writeBytes}}, make([]byte, writeBytes), nil)
 			scheduler.RunFor(5 * time.Millisecond)
 		}
-		if scheduler.RunFor(merge.MaxCollectionTime + 3*merge.Delay); (len(streams[0].Out.Extents) < writeCount) != isMerged {
-			t.Errorf("beside %d extents of %d streams, %d writes have %d extents", extentCount, streamCount, writeCount, len(streams[0].Out.Extents))
+		if scheduler.RunFor(merge.MaxCollectionTime + 3*merge.Delay); (len(streams[0].Out.Extents) < writeCount) != test.isMerged {
+			t.Errorf("with %+v, %d writes of customer 1 have %d extents", test, writeCount, len(streams[0].Out.Extents))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/idmap"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/prefetch"
@@ -31,7 +32,9 @@ const (
 	// Merging large extents writes and replicates every upload twice. So it waits until the index has this many more
 	// extents for each stream, which is when it takes about as much memory as the streams' other records.
 	SpareExtentsPerStream = 48
-	coarseMergeDelay      = Delay / 4
+	// With fewer extents than that for each stream, and far from the limits of the index, only those below smallExtentBytes are merged.
+	smallExtentBytes = 4 << 10
+	coarseMergeDelay = Delay / 4
 	// A merge costs as much as several writes, so it waits for BatchLength new extents, or for MaxCollectionTime.
 	BatchLength       = 16
 	MaxCollectionTime = 30 * time.Second
@@ -215,15 +218,15 @@ func (x *Index) isIndexLarge() bool {
 	return x.totals.ExtentCount.Load() >= LargeIndexExtentCount
 }
 
-func (x *Index) selectScope() custody.MergeScope {
-	switch {
-	case x.totals.ExtentCount.Load() >= LargeIndexExtentCount+SpareExtentsPerStream*x.totals.StreamCount.Load():
-		return custody.MergeLargeExtents
-	case x.isIndexLarge():
-		return custody.MergeDistantWrites
-	default:
-		return custody.MergeSmallExtents
+func (x *Index) selectScope(customer fleet.CustomerID) custody.MergeScope {
+	scope, totals := custody.MergeScope{MaxExtentBytes: admission.LargeExtentBytes, IsCoarse: x.isIndexLarge()}, x.totals
+	switch surplusCount := totals.ExtentCount.Load() - SpareExtentsPerStream*totals.StreamCount.Load(); {
+	case surplusCount >= LargeIndexExtentCount:
+		scope.MaxExtentBytes = custody.RunBlockBytes
+	case surplusCount < 0 && totals.IsExtentIndexFarFromFull(customer):
+		scope.MaxExtentBytes = smallExtentBytes
 	}
+	return scope
 }
 
 func (x *Index) getMergeDelay() time.Duration {
@@ -271,7 +274,7 @@ func (t *mergeTask) mergeNextRun() {
 		return
 	}
 	t.end = cmp.Or(t.end, stream.GetBuffer(t.isInbound).Saved)
-	run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end, x.selectScope())
+	run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end, x.selectScope(stream.Spec.Customer))
 	if q.window.HasBacklog() {
 		run, offset = omitLargeExtents(run, offset)
 	}
