@@ -44,6 +44,7 @@ Not built: several reads at once. Above 300 ms, 2 MiB for each round trip still 
 | One late sample ended a probe for more rate, so jitter left a long path 6 % of growth in 5 s | That pass took 90 s to reach its rate again, without a queue. In virtual time, with 25 ms of jitter, a sender that started at 0.2 of the path had 0.30 to 0.36 after 36 s | After a round with jitter, all samples of a quarter of the round trip must be late: 0.84 to 0.98 after 15 s. Applied to every probe, that took Cubic's share behind a shallow buffer |
 | The 80 MiB for direct downloads held 0.4 s of a gateway's 200 MB/s | Messages took 300 to 500 MB of most heaps, which is more than that budget and its overdraft | A 24th of the memory limit. The next run used up to 400 MB. Its own gain was not measured |
 | A saturated gateway withheld credit once a segment was 1 s late, which stops the whole pass for one slow connection | 2 % of the subscriptions at full size, mostly behind a connection whose window had shrunk for 5 to 10 s | 3 s, which the holder still covers. One of two clients slowed for 6 s: 0.95 to 0.98; for 12 s: 0.72 to 0.79 |
+| A path to a client's gateway that fell below 90 % of the radio's rate sent the whole pass through its leader for a minute | At full size, one path was at 75 % for a few seconds, after its sender had backed off. Such minutes yielded a third to two thirds, because a busy leader's path is slow | 6 s times the ratio of the rates, so 8 s there. Shown only in virtual time |
 
 With only the third of these and that hour's savings of CPU time, the run at full size yielded 0.85.
 
@@ -54,7 +55,7 @@ At full size, the transport was 12 % of the gateways' time and the opening of se
 | Change | Its own gain |
 |---|---|
 | "Reuse the messages that carry downlink segments" | `BenchmarkAssembleDeliveries`, which includes a decryption: 990 to 1,080 ns a packet, then 580 to 940. With the prefetch of the destination, 450 to 680. At full size, assembling messages fell from 2.3 to 1.6 % of the time, at about 1.5 times the bytes |
-| "Reuse a segment as soon as the edge has marked it delivered" | The first version also waited for the edge's next read, and so still allocated 11 of about 25 GB at full size. The new rate was not measured there |
+| "Reuse a segment as soon as the edge has marked it delivered" | The first version also waited for the edge's next read, and so still allocated 11 of about 25 GB at full size. Now that is 0.4 GB, and live messages fell from about 400 to 76 MB on the one gateway that was read |
 | "Prefetch the bytes of a node packet during the previous one's encryption" | Copying and sealing a cold packet: 770 to 820 ns, then 640 to 690, in three of four pairs on a busy machine. The fourth was slower |
 | "Do not clear a message before it is received" | A message that is not reused, in the same benchmark: 900 to 1,270 ns, then 670 to 1,200. Each of five pairs on a busy machine was faster, by 13 % in the mean |
 | "Run a poller's overflowing tasks in batches" | `BenchmarkWakeupOfManyTasks`: 7.2 to 8.2 µs of CPU time for each task, then 3.8 to 5.0. The last of 100 tasks finishes 0.5 ms later |

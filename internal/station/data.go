@@ -22,8 +22,9 @@ const (
 	// The memory for a pass holds holdTime of the radio's rate: what waits for the backhaul, and what awaits its commit.
 	holdTime     = 4 * time.Second
 	minHoldBytes = 8 << 20
-	// If the path to a client's gateway stops that credit, all segments go to the leader for this long.
-	leaderOnlyTime = time.Minute
+	// If the path to a client's gateway stops that credit, all segments go to the leader for minLeaderOnlyTime times the ratio
+	// of the radio's rate to the path's. A path that is only a little slower costs little when it is tried again.
+	minLeaderOnlyTime, maxLeaderOnlyTime = 6 * time.Second, time.Minute
 	// maxCustomerCount bounds what a spacecraft can make a pass remember.
 	maxCustomerCount = 256
 )
@@ -129,10 +130,12 @@ func (p *pass) carriesRadioRate(path transport.Path) bool {
 	return rateBPS > 0 && 8*path.RateBytesPerSecond >= minRateShare*float64(rateBPS)
 }
 
-// isPathSlow is false for a path that merely has a burst to send, as after a repair on the radio.
-func (p *pass) isPathSlow(gateway string) bool {
-	path := p.core.config.Network.GetPath(gateway)
-	return !path.IsConnected || path.IsSaturated && !p.carriesRadioRate(path)
+// avoidSlowPath ends the split of the downlink, unless path merely has a burst to send, as after a repair on the radio.
+func (p *pass) avoidSlowPath(now time.Duration, path transport.Path) {
+	if !path.IsConnected || path.IsSaturated && !p.carriesRadioRate(path) {
+		factor := min(max(float64(p.link.DownlinkBPS)/max(8*path.RateBytesPerSecond, 1), 1), float64(maxLeaderOnlyTime/minLeaderOnlyTime))
+		p.data.maySplit, p.data.leaderOnlyUntil = false, max(p.data.leaderOnlyUntil, now+time.Duration(factor*float64(minLeaderOnlyTime)))
+	}
 }
 
 // takeData empties the hop's bulk lane as far as the recorder has room, and reports whether the spacecraft must wait.
@@ -177,8 +180,10 @@ func (p *pass) takeData(now time.Duration, leader string) (isThrottled bool) {
 		backhaulRate := p.getBackhaulRate(c.config.Network.GetPath(leader))
 		isThrottled = backlog.LeaderBytes+backlog.ClientBytes > uint64(backhaulRate.CountBytes(readyTime))
 	}
-	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes && slices.ContainsFunc(c.holder.ListWaitingClients(p.spacecraft), p.isPathSlow) {
-		p.data.maySplit, p.data.leaderOnlyUntil = false, now+leaderOnlyTime
+	if isThrottled && backlog.ClientBytes > backlog.LeaderBytes {
+		for _, gateway := range c.holder.ListWaitingClients(p.spacecraft) {
+			p.avoidSlowPath(now, c.config.Network.GetPath(gateway))
+		}
 	}
 	if p.cache.HasExpedited() && backlog.HasLeader && p.hasHoldRoom(roomBytes) {
 		isThrottled = false

@@ -206,6 +206,28 @@ func TestSlowPathToASaturatedGatewayIsNotAvoided(t *testing.T) {
 	r.requireDirectShare(t, 0.9)
 }
 
+// A busy host can lower a path's rate for a few seconds, and the leader's path costs more.
+func TestSlightlySlowPathIsTriedAgainSoon(t *testing.T) {
+	t.Parallel()
+	r := startSizedDownloadRun(*firstSeed, false, 64<<20, downloadBytesPerSecond)
+	for _, other := range r.clients[1:] {
+		other.transfer.acceptorBehavior.sendLength = 1
+	}
+	r.scheduler.RunFor(10*time.Second - r.scheduler.Now())
+	r.limitPathRate(r.readers[0], downloadBytesPerSecond*0.7)
+	r.scheduler.RunFor(6 * time.Second)
+	r.limitPathRate(r.readers[0], 0)
+	counter := &r.readers[0].process.shards.Counters.DirectBytes
+	measureDirectBytes := func(duration time.Duration) uint64 {
+		before := counter.Load()
+		r.scheduler.RunFor(duration)
+		return counter.Load() - before
+	}
+	if earlyBytes, laterBytes := measureDirectBytes(2*time.Second), measureDirectBytes(14*time.Second); earlyBytes > 0 || laterBytes < 5*downloadBytesPerSecond {
+		t.Errorf("%d bytes were direct in the first 2 s, and %d in the next 14 s; expected none, and those of 5 s", earlyBytes, laterBytes)
+	}
+}
+
 func TestBurstAtTheStationKeepsDownloadsDirect(t *testing.T) {
 	t.Parallel()
 	r := startDownloadRun(*firstSeed, false)
