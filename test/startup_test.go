@@ -272,7 +272,11 @@ func TestTwoEmptyDisksAndAnOldOneUndoNoRevocation(t *testing.T) {
 		requireSuccess(t, os.RemoveAll(filepath.Join(d.root, "data", name)))
 	}
 	d.startNodes("gateway", deployedGateways...)
-	d.waitForBlockedRecovery()
+	waitUntil(d.ctx, t, "both empty gateways wait for an override", func() bool {
+		const message = "most voters have lost their log"
+		return strings.Contains(d.nodes["gateway-1"].stderr.String(), message) && strings.Contains(d.nodes["gateway-2"].stderr.String(), message)
+	})
+	d.waitForProblem("no_leader")
 	d.requireProfileRejection("engineer.2")
 	waitUntil(d.ctx, t, "an override has resumed the cluster", func() bool {
 		for _, name := range []string{"gateway-3", "gateway-1"} {

@@ -195,7 +195,7 @@ func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.G
 		upgradeRemedy = transport.UpgradeRemedy
 	}
 	if len(leaderless) > 0 {
-		remedy := "start their gateways; if one is permanently lost and another has restarted, " + overrideRemedy
+		remedy := "start their gateways; if one is permanently lost and another has restarted, or two have lost their disks, " + overrideRemedy
 		if isReplaying && !slices.Contains(leaderless, fleet.ControlGroup) {
 			remedy = replayRemedy
 		}

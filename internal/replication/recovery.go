@@ -30,6 +30,8 @@ type recoveryState struct {
 	isStarting, isOverridden bool
 	// isWitnessed says that the log has everything that this replica has ever acknowledged (witness.go).
 	isWitnessed bool
+	// isMajorityLost is the last result of hasLostMajority.
+	isMajorityLost bool
 	// minEpoch is the lowest epoch in which an overridden replica starts.
 	minEpoch uint64
 	// hasLostEntries says that the leader counts on entries that this replica does not have.
@@ -314,7 +316,14 @@ func (g *group) tryFinishRecovery() {
 		return
 	}
 	isUncreated := g.isKnownUncreated()
-	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing() || g.hasLostMajority()) {
+	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
+		return
+	}
+	wasMajorityLost := state.isMajorityLost
+	if state.isMajorityLost = g.hasLostMajority(); state.isMajorityLost {
+		if !wasMajorityLost {
+			g.host.config.Logger.Error("most voters have lost their log; start one on its disk, or run `passvpn cluster override-recovery`, last for this gateway", "group", g.id)
+		}
 		return
 	}
 	if mayStart, _ := g.checkSoleCopy(); !mayStart && !state.isOverridden {
