@@ -53,7 +53,7 @@ type peerLag struct {
 	published   throttleState
 }
 
-type throttleState struct{ isThrottled, isPreferredThrottled bool }
+type throttleState struct{ isThrottled, isPreferredThrottled, isBacklogged bool }
 
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
 // The peers share 16 MiB by default, so those bodies fit the cache. Likewise, each of a follower's leaders gets only a share of its rate.
@@ -75,11 +75,28 @@ func (h *Host) isThrottledBy(remote *peer, isPreferred bool) bool {
 	return h.isLagAbove(remote, 1)
 }
 
+// isBacklogged reports whether more than a window waits for remote in the groups that have no other follower.
+// Those bytes are uncommitted, so they are no lag and cannot be omitted, and every commit of their groups waits for them.
+func (h *Host) isBacklogged(remote *peer) bool {
+	remainingBytes := int(remote.getWindowBytes())
+	for _, queue := range remote.waitingQueues {
+		if g := h.groups[queue.group]; g == nil || !g.dependsOn(remote) {
+			continue
+		}
+		for _, next := range queue.messages {
+			if remainingBytes -= next.CountBytes(); remainingBytes < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // publishThrottling updates the result of each Group.IsThrottled.
 func (h *Host) publishThrottling() {
 	hasChanged := false
 	for _, remote := range h.listPeers() {
-		state := throttleState{h.isThrottledBy(remote, false), h.isThrottledBy(remote, true)}
+		state := throttleState{h.isThrottledBy(remote, false), h.isThrottledBy(remote, true), h.isBacklogged(remote)}
 		remote.lag.published, hasChanged = state, hasChanged || state != remote.lag.published
 	}
 	if hasChanged {
@@ -94,17 +111,25 @@ func (g *group) publishThrottling() {
 	var state throttleState
 	for member := range g.lag.followers {
 		published := g.host.peers[member].lag.published
-		state = throttleState{state.isThrottled || published.isThrottled, state.isPreferredThrottled || published.isPreferredThrottled}
+		state.isThrottled = state.isThrottled || published.isThrottled
+		state.isPreferredThrottled = state.isPreferredThrottled || published.isPreferredThrottled
+	}
+	for _, voter := range g.storage.Members.Voters {
+		if remote := g.host.peers[voter]; g.leadingTerm != 0 && remote != nil && remote.lag.published.isBacklogged && g.dependsOn(remote) {
+			state.isThrottled, state.isPreferredThrottled = true, true
+		}
 	}
 	g.runner.isThrottled.Store(state.isThrottled)
 	g.runner.isPreferredThrottled.Store(state.isPreferredThrottled)
 }
 
-// dependsOn reports whether remote is the only follower that answers and replicates from the log.
-// An elected leader tracks no follower until its first commit, and may depend on any.
+// dependsOn reports whether remote is a voter, and no other one answers and replicates from the log. An elected leader knows of none until its first commit.
 func (g *group) dependsOn(remote *peer) bool {
-	_, isFollower := g.lag.followers[remote.id]
-	return isFollower && len(g.lag.followers) == 1 || g.election.leadingTicks > 0 && g.leadingTerm == 0
+	voters := g.storage.Members.Voters
+	return slices.Contains(voters, remote.id) && !slices.ContainsFunc(voters, func(voter uint64) bool {
+		_, isFollower := g.lag.followers[voter]
+		return isFollower && voter != remote.id
+	})
 }
 
 func (s *lagState) addBody(index uint64, byteCount, tick int) {

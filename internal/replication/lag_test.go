@@ -203,3 +203,28 @@ func TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower(t *testing.T) {
 	}
 	c.waitUntil("the new leader's first commit", 3*time.Second, func() bool { return c.nodes[0].isLeading(5) })
 }
+
+func TestSlowOnlyFollowerThrottlesBulkProposals(t *testing.T) {
+	c := newCluster(t, 1, 3, 3, 3)
+	for group := range c.placements {
+		c.placements[group].Replicas = []string{c.nodes[0].name, c.nodes[1].name, c.nodes[2].name}
+	}
+	c.segmentBytes = defaultSegmentBytes
+	c.startNodes(c.nodes...)
+	leader := c.nodes[0]
+	c.waitUntil("the preferred leaders", convergenceTimeout, func() bool { return leader.isLeading(1) && leader.isLeading(2) })
+	c.limitInboundRate(c.nodes[2], 2e6)
+	c.crashNodes(c.nodes[1])
+	c.RunFor(time.Second)
+	for range 200 {
+		if !leader.machines[1].group.IsThrottled(true) {
+			c.proposeCommand(1, 256<<10, false)
+		}
+		c.RunFor(25 * time.Millisecond)
+	}
+	if count := len(c.histories[1]); count < 30 {
+		c.failTest("%d bodies were committed in 5 s, expected at least 30 on a full path", count)
+	}
+	c.proposeCommand(1, 0, false)
+	c.waitUntil("the commit of a small command", 2*time.Second, func() bool { return slices.Contains(c.histories[1], c.lastID) })
+}

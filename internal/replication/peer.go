@@ -101,6 +101,9 @@ func (p *peer) setPath(path transport.Path) {
 	p.queueBytes = min(cmp.Or(uint64(path.RateBytesPerSecond*maxPeerQueueTime.Seconds()), peerWindowBytes), peerWindowBytes)
 }
 
+// getWindowBytes limits the unacknowledged bulk bytes.
+func (p *peer) getWindowBytes() uint64 { return max(p.queueBytes, 2*maxMessageBytes) + p.pipeBytes }
+
 func (p *peer) addBulk(next *peerprotocol.Message) {
 	p.bulk, p.sentBytes = append(p.bulk, next), p.sentBytes+uint64(next.CountBytes())+1
 	next.BulkMark = p.sentBytes
@@ -244,7 +247,7 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 		}
 		switch isSmall := next.CountBytes() <= maxUrgentBytes; {
 		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
-			!isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes,
+			!isSmall && remote.sentBytes-remote.ackedBytes >= remote.getWindowBytes(),
 			next.Bodies == nil && !g.attachBodies(remote, queue):
 			return false
 		case isSmall && queue.bulkMark <= remote.ackedBytes:
