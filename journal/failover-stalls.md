@@ -141,3 +141,21 @@ The later builds also had cheaper writes, and the host was busy, so only the pha
 
 **What remains.** `connect` picks its next gateway by itself, while a shard's leader adopts the device. Unless the adopter's handshake arrives first, the device is claimed twice: a third to two thirds of them in the model.
 Above all, the survivors need the CPU time for the failed gateway's load and for the backlog.
+
+## A shard with one follower
+
+**Problem.** With ten fleets on six gateways, elections took 1 to 4 s and most streams stalled for 1 to 7 s. But single shards needed 8 to 22 s for each commit, for as long as a gateway was down.
+A shard then commits with its slower follower. [Throttling](follower-lag.md) counted only committed bytes, and that shard's bytes are uncommitted, so megabytes of them queued on one path.
+The small model is four gateways, one of them behind paths of 16 Mbit/s, with 16 downloads and a kill of 25 s. Each row is one run on a busy host.
+
+| Build | Longest ACK stall, s | Violations of P3 |
+|---|---|---|
+| Before, with elections of 7 to 8 s | 11.8 | 0 |
+| Queues served by bytes instead of in turn: a wrong guess | 21.8 | |
+| A new leader's first commit passes the other shards' queues | 22.9 | 14 |
+| The same, with an initial bulk limit of 256 KiB | 23.1 | 20 |
+| **The same priority, and bulk proposals wait while over a send window is queued for the only follower** | 12.7 | 0 |
+
+So the priority alone only let new leaders fill the path sooner. With the throttle, the slow commits take 2 to 7 s, but the longest stall is no shorter than before. Its effect at full size is not measured.
+
+**What remains.** A new leader admits 3 MiB for each shard before it has measured anything, and its slow first commit extends the budget of bytes in flight. Both are likely to cause the first stall.
