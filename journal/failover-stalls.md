@@ -146,7 +146,7 @@ Above all, the survivors need the CPU time for the failed gateway's load and for
 
 **Problem.** With ten fleets on six gateways, elections took 1 to 4 s and most streams stalled for 1 to 7 s. But single shards needed 8 to 22 s for each commit, for as long as a gateway was down.
 A shard then commits with its slower follower. [Throttling](follower-lag.md) counted only committed bytes, and that shard's bytes are uncommitted, so megabytes of them queued on one path.
-The small model is four gateways, one of them behind paths of 16 Mbit/s, with 16 downloads and a kill of 25 s. Each row is one run on a busy host.
+The small model is four gateways, one of them behind paths of 16 Mbit/s, with 16 downloads and a kill of 25 s. Each figure is one run on a busy host.
 
 | Build | Longest ACK stall, s | Violations of P3 |
 |---|---|---|
@@ -154,8 +154,10 @@ The small model is four gateways, one of them behind paths of 16 Mbit/s, with 16
 | Queues served by bytes instead of in turn: a wrong guess | 21.8 | |
 | A new leader's first commit passes the other shards' queues | 22.9 | 14 |
 | The same, with an initial bulk limit of 256 KiB | 23.1 | 20 |
-| **The same priority, and bulk proposals wait while over a send window is queued for the only follower** | 12.7 | 0 |
+| **The same priority, and bulk proposals wait while over a send window is queued for the only follower** | 12.7 and 18.7 | 0 and 0 |
+| The same, with an initial bulk limit of 256 KiB, in a run that the host's load made invalid | 20.4 | 1 |
 
-So the priority alone only let new leaders fill the path sooner. With the throttle, the slow commits take 2 to 7 s, but the longest stall is no shorter than before. Its effect at full size is not measured.
+So the priority alone only let new leaders fill the path sooner. With the throttle, later commits take 2 to 3 s, but the first ones take up to 10 s, and the longest stall is no shorter than before both changes. The effect at full size is not measured.
+There, with 96 shards and no throttle, 13 shards on five paths took 9 to 20 s for a commit. Three of those paths had been slow before the fault, for an unknown reason.
 
 **What remains.** A new leader admits 3 MiB for each shard before it has measured anything, and its slow first commit extends the budget of bytes in flight. Both are likely to cause the first stall.
