@@ -24,6 +24,12 @@ So any rule that ever deletes such a file in the second run loses it in the firs
 
 The agent therefore deletes the oldest copies once they take more space than is free. A payload that had been on in the pass would have deleted the same files then, and the restore would have lost them too.
 
+A model tester, who did not write this, agrees only in part:
+
+- It proves that no rule both frees the disk and survives a restore that nothing on board knows of. Never deleting is possible, and is the choice for writers below. Deleting is right here, because the gateways did save the file, while a full disk loses new data in plain use.
+- It did not cover a restore that the spacecraft [does know of](bugs/0.4-files3-2.md). That is fixed for the files that an agent has queried, which are those of the oldest 1,024 transfers.
+- It does not cover the limit of 16,384 files, or an outbox on its own file system. Those [can be fixed](bugs/0.4-outbox2-4.md).
+
 ### Cost
 
 Up to half of the payload's free space, and up to 32 more queries in each gap. A kept file that expires from the inbox, or is cancelled there, comes down again. Each query renews the parts of a kept large file.

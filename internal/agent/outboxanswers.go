@@ -44,14 +44,20 @@ func (a *agent) saveQueryRecord(connection net.Conn, transfers []protocol.Transf
 	return name
 }
 
-// loadEarlierAnswers fills earlierAnswers. Of two answers for a transfer, one with missing streams counts.
+// loadEarlierAnswers fills earlierAnswers, and the verifications of sent files. Of two answers for a transfer, one with missing streams counts.
 func (a *agent) loadEarlierAnswers() {
 	names, _ := fs.Glob(a.root.FS(), queryRecordPrefix+"*") // Without a record, its transfers are queried again.
 	for _, name := range names {
 		var record queryRecord
 		_ = a.loadRecord(name, &record) // The zero key has no receipt.
 		answer, err := a.queryReceipts(receipt.Query{Keys: []receipt.Key{record.Key}})
-		if err != nil || answer.Receipts[0].State == receipt.StateWaiting {
+		if err == nil && answer.Receipts[0].State == receipt.StateWaiting {
+			continue
+		}
+		for _, transferID := range record.TransferIDs {
+			a.sent.recordEarlierAnswer(transferID, verificationLost)
+		}
+		if err != nil {
 			continue
 		}
 		_ = a.root.Remove(name)
@@ -61,8 +67,10 @@ func (a *agent) loadEarlierAnswers() {
 			case len(states) != len(record.TransferIDs):
 			case len(state.MissingIndexes) > 0:
 				a.queries.earlierAnswers.Store(record.TransferIDs[index], state)
+				a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationMissing)
 			case state.IsSaved:
 				a.queries.earlierAnswers.LoadOrStore(record.TransferIDs[index], state)
+				a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationRepeated)
 			}
 		}
 	}

@@ -43,15 +43,20 @@ type sentLabel struct {
 	bootID string
 	// transferID, unless empty, is the identifyTransfer of a file that the ground may have lost since its answer.
 	transferID string
+	// doubt is doubtSuffix from the loss of an answer for transferID until the next answer, and otherwise empty.
+	doubt string
 }
 
+const doubtSuffix = "doubt"
+
 func (l sentLabel) getDirectory() string {
-	return path.Join(sentDirectory, strings.TrimRight(l.version+"."+l.bootID+"."+l.transferID, "."))
+	return path.Join(sentDirectory, strings.TrimRight(l.version+"."+l.bootID+"."+l.transferID+"."+l.doubt, "."))
 }
 
 func parseSentLabel(name string) (label sentLabel) {
 	label.version, name, _ = strings.Cut(name, ".")
-	label.bootID, label.transferID, _ = strings.Cut(name, ".")
+	label.bootID, name, _ = strings.Cut(name, ".")
+	label.transferID, label.doubt, _ = strings.Cut(name, ".")
 	return label
 }
 
@@ -123,7 +128,7 @@ func (a *agent) evictSentFile(name string) error {
 }
 
 // checkSentFiles, if it is due, returns to the outbox each file that has changed or that the ground lacks, and removes each that is no longer needed.
-// It then evicts the oldest unverified files while they take more space than they leave free. It never removes a file that may have a writer.
+// It then evicts the oldest unverified files while they take more space than they leave free. It never removes a file that may have a writer, or whose latest answer is lost.
 func (a *agent) checkSentFiles(now time.Time) {
 	a.sent.mutex.Lock()
 	defer a.sent.mutex.Unlock()
@@ -145,7 +150,7 @@ func (a *agent) checkSentFiles(now time.Time) {
 		case sentFileWritable:
 			writableBytes += file.info.Size()
 		}
-		if file.transferID != "" && !isReferenced[file.transferID] && a.sent.verifications[file.transferID] == 0 {
+		if file.transferID != "" && !isReferenced[file.transferID] && a.sent.verifications[file.transferID] != verificationRunning {
 			a.sent.dueTransferIDs = append(a.sent.dueTransferIDs, file.transferID)
 		}
 		isReferenced[file.transferID] = true
@@ -190,13 +195,19 @@ type sentFileState uint8
 const (
 	sentFileGone      sentFileState = iota
 	sentFileEvictable               // it has no writer, and awaits its verification
+	sentFileInDoubt                 // it has no writer, and its latest answer is lost
 	sentFileWritable                // it may have a writer, or an operation has failed
 )
 
 func (a *agent) settleSentFile(file *sentFile) sentFileState {
 	label, state := file.sentLabel, a.sent.verifications[file.transferID]
-	if label.bootID = cmp.Or(label.bootID, a.bootID); state == verificationSaved {
-		label.transferID = ""
+	switch label.bootID = cmp.Or(label.bootID, a.bootID); state {
+	case verificationSaved:
+		label.transferID, label.doubt = "", ""
+	case verificationRepeated:
+		label.doubt = ""
+	case verificationLost:
+		label.doubt = doubtSuffix
 	}
 	if label != file.sentLabel && a.root.Rename(file.getDirectory(), label.getDirectory()) == nil {
 		file.sentLabel = label
@@ -210,6 +221,8 @@ func (a *agent) settleSentFile(file *sentFile) sentFileState {
 		err = a.restoreFile(file.getKeptName(), file.name)
 	case mayHaveWriter:
 		return sentFileWritable
+	case label.doubt != "":
+		return sentFileInDoubt
 	case label.transferID != "":
 		return sentFileEvictable
 	default:

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -174,6 +175,43 @@ func TestLinuxUnverifiedFileOutlastsALackOfSpace(t *testing.T) {
 	})
 }
 
+func TestLinuxEvictionFollowsTheLatestAnswer(t *testing.T) {
+	for _, latestAnswer := range []string{"missing", "discarded", "discarded, then saved"} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newSimulatedGround(t)
+			g.stopAgent()
+			g.agent = newSmallOutbox(t).agent
+			g.startAgent()
+			digest := g.writeFile("outbox/scene", "", 1<<20)
+			for range 2 {
+				g.runGapAndPass(isNeverLost)
+			}
+			if g.runFor(time.Minute); countSentFiles(g.agent) != 1 {
+				t.Fatal("the file is not kept while only the inbox has it")
+			}
+			g.stopAgent()
+			isSaved := latestAnswer == "discarded, then saved"
+			g.loseStreams(func(*simulatedStream) bool { return !isSaved })
+			g.update(func() { g.isInContact, g.keepsAnswers = true, latestAnswer == "missing" })
+			g.setContact(false)
+			requireSuccess(t, g.agent.root.WriteFile("work", make([]byte, 13<<19), 0o600))
+			for range 2 { // The second agent has no record of the query.
+				g.startAgent()
+				g.runFor(time.Minute)
+				g.stopAgent()
+			}
+			g.startAgent()
+			if countSentFiles(g.agent) == 0 && !g.isInOutbox("outbox/scene") {
+				t.Fatalf("the file is evicted, although its latest answer is %s", latestAnswer)
+			}
+			g.runGapAndPass(isNeverLost)
+			if g.runFor(2 * sentCheckInterval); isSaved && countSentFiles(g.agent) != 0 || (g.countCopies(digest) == 1) != isSaved {
+				t.Errorf("after the answer %q, %d files are kept, and %d streams have the file", latestAnswer, countSentFiles(g.agent), g.countCopies(digest))
+			}
+		})
+	}
+}
+
 func TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer(t *testing.T) {
 	o := newTestOutbox(t)
 	directory := filepath.Join(o.root.Name(), "outbox/day")
@@ -183,4 +221,10 @@ func TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer(t *testing.T) {
 	t.Cleanup(func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 	keepUnverifiedFile(t, o, "outbox/day/scene", 1)
 	requirePresence(t, o, "outbox/day/scene", false)
+	skiptest.ExpectFailure(t, "outbox2-4", func() error {
+		if kept, _ := o.listSentFiles(); len(kept) == 0 {
+			return errors.New("the file is removed with half of its file system free, although the ground may have lost it since its answer")
+		}
+		return nil
+	})
 }

@@ -17,11 +17,26 @@ const maxVerificationCount = maxOpenQueryCount / 4 * protocol.MaxQueriedTransfer
 // verification is the state of the query for a sentLabel.transferID.
 type verification uint8
 
+// Of two earlier answers for a transfer, the one with the higher value counts.
 const (
 	verificationRunning verification = iota + 1
+	// verificationLost says that the spacecraft has no answer to an earlier agent's query, as after a restore.
+	verificationLost
+	// verificationRepeated says that the ground had the file in the latest pass.
+	verificationRepeated
 	verificationSaved
 	verificationMissing
 )
+
+// recordEarlierAnswer precedes the first checkSentFiles, which must not evict a file against that answer.
+func (s *sentFiles) recordEarlierAnswer(transferID string, state verification) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.verifications == nil {
+		s.verifications = map[string]verification{}
+	}
+	s.verifications[transferID] = max(s.verifications[transferID], state)
+}
 
 // verifySentFiles queries the ground for each of dueTransferIDs, until it gets an answer that no restore can have outdated.
 func (o *outbox) verifySentFiles(ctx context.Context) {

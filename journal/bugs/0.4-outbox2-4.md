@@ -10,4 +10,7 @@ The stated cost of [files2-1](0.4-files2-1.md), reproduced by a model tester.
 
 **Open.** A lack of space still evicts it, and no fix for that [is possible](../sent-files.md#what-no-design-can-do). `TestLinuxUnverifiedFileOutlastsALackOfSpace` is expected to fail.
 
+An outbox that is a file system of its own keeps no file, whatever its free space, because the rename fails. A model tester lost a file so with 95 % free. `TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer` expects that failure.
+A second directory of sent files in the outbox would fix it. The outbox's writers could create that directory, so the agent must not trust its names. Leaving the files in the outbox would hash all of them at each start.
+
 **Test.** `TestFileThatIsLostAfterAnEarlierAnswerIsSentAgain`, `TestNoFileOfAPayloadThatIsOftenOffIsLost`, `TestUnverifiedFileIsRemovedOnAPresentAnswerOrOnceItIsTaken`, `TestFileIsTakenOnlyOnceNoPartIsInTheInbox`.
