@@ -45,6 +45,8 @@ type CoreConfig struct {
 	SegmentBytes uint32
 	// SoftwareVersion defaults to that of the executable.
 	SoftwareVersion string
+	// HasEarlierSupervisor says that the installed executable is of release 0.4. It is the last fallback, so it must be able to read the log.
+	HasEarlierSupervisor bool
 
 	// isTrial makes a log that seems damaged an error, because the executable may be misreading it.
 	isTrial bool
@@ -99,6 +101,7 @@ func (c *Core) openCustody(environment *CoreConfig, links server.Links, bootID u
 		GetFreeBytes:      func() uint64 { return c.Replication.GetFreeBytes() },
 		GetTotalFreeBytes: func() uint64 { return c.Replication.GetTotalFreeBytes() },
 		GetMaxClockLag:    onboardClock.GetMaxLag,
+		HasEarlierRelease: func() bool { return environment.HasEarlierSupervisor },
 	})
 	var err error
 	c.Replication, err = replication.Open(replication.Config{

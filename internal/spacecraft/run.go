@@ -83,7 +83,7 @@ func (c *Command) serveTraffic(ctx context.Context, config Config, launch update
 	core, err := NewCore(CoreConfig{
 		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: files.data, CounterFile: files.counter, Witness: files.witness, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
-		SoftwareVersion: describeVersion(launch), isRescue: isRescue,
+		SoftwareVersion: describeVersion(launch), HasEarlierSupervisor: launch.StorePath == "", isRescue: isRescue,
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()

@@ -36,7 +36,7 @@ type Launch struct {
 	FallbackCause string
 	// Rescued, unless nil, is the current slot, and Slot is to run in rescue mode: it opens no saved data, and takes only updates of that slot.
 	Rescued *Slot `cbor:"-"`
-	// StorePath is the directory of the store. If it is empty, that is the one beside the configuration.
+	// StorePath is the directory of the store. If it is empty, that is the one beside the configuration. For the step run, only release 0.4 leaves it so.
 	StorePath string `cbor:"-"`
 	// IsStoreWritable says that it was when the parent selected it, and that the parent selects again if the process ends after it has failed.
 	IsStoreWritable bool `cbor:"-"`

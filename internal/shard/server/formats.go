@@ -11,7 +11,7 @@ type formatCheck struct {
 	expiry            time.Duration
 }
 
-// mayLogNewFormats reports whether every gateway can apply what release 0.5 has added to the log.
+// mayLogNewFormats reports whether every gateway, or on board the installed executable, can apply what release 0.5 has added to the log.
 func (h *Host) mayLogNewFormats() bool {
 	if now := h.config.Loop.Now(); now >= h.formats.expiry && h.config.HasEarlierRelease != nil {
 		h.formats = formatCheck{expiry: now + formatCheckInterval, hasEarlierRelease: h.config.HasEarlierRelease()}

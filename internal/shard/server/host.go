@@ -84,7 +84,7 @@ type Config struct {
 	StreamLimit int
 	// BusyWriterCount is as in client.Config.
 	BusyWriterCount int
-	// HasEarlierRelease, unless nil, reports whether a replica may run release 0.4.
+	// HasEarlierRelease, unless nil, reports whether a replica, or a spacecraft's last fallback, may run release 0.4.
 	HasEarlierRelease func() bool
 	// BootID is 0 on the ground.
 	BootID uint64

@@ -50,11 +50,11 @@ func TestUplinkOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) 
 	}
 }
 
-func TestReceiveOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) {
-	t.Parallel()
+// runSlowPayload writes for longer than its lifetime in a receive-only pass, and returns an error unless all bytes arrive in that pass.
+func runSlowPayload(t *testing.T, hasEarlierSupervisor bool) (err error) {
 	const passStart, passEnd = 30 * time.Second, 60 * time.Second
 	s := newSimulation(Options{Seed: *firstSeed})
-	s.scenario = &scenario{segmentBytes: 1 << 20, stagingLead: linkdriver.DefaultStagingLead, faultDuration: 2 * passEnd, monitorInterval: time.Second}
+	s.scenario = &scenario{segmentBytes: 1 << 20, stagingLead: linkdriver.DefaultStagingLead, faultDuration: 2 * passEnd, monitorInterval: time.Second, hasEarlierSupervisor: hasEarlierSupervisor}
 	s.addExactPass(s.addContact(0, 0, 6*time.Second, 10*time.Second))
 	receiveOnly := s.addContact(1, 0, passStart, passEnd)
 	receiveOnly.Rates[0].UplinkBPS = 0
@@ -66,11 +66,25 @@ func TestReceiveOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T)
 	addresses := flow{netip.AddrPortFrom(records.Devices[0].Address, defaultPort), netip.AddrPortFrom(records.Payloads[0].Address, firstEphemeralPort)}
 	writer := s.startSlowWriter(&transfer{isFromSpace: true, request: shard.OpenRequest{DeviceAddress: addresses.device, PayloadAddress: addresses.payload, Lifetime: 8 * time.Second}})
 	if s.advanceTo(passEnd); !writer.hasArrived() {
-		t.Errorf("the receiver is %+v at the end of the pass, expected all bytes and a FIN", writer.acceptor)
+		err = fmt.Errorf("the receiver is %+v at the end of the pass, expected all bytes and a FIN", writer.acceptor)
 	}
 	if s.advanceTo(passEnd + 15*time.Second); s.result.Violation != nil {
 		t.Error(s.result.Violation)
 	}
+	return err
+}
+
+func TestReceiveOnlyPassCarriesAConnectionForLongerThanItsLifetime(t *testing.T) {
+	t.Parallel()
+	if err := runSlowPayload(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// The later bytes need custody.ExtendRelease, which that supervisor could not read as a fallback.
+func TestSupervisorOfRelease04KeepsBytesBehindAConditionalCut(t *testing.T) {
+	t.Parallel()
+	skiptest.ExpectFailure(t, "core2-1", func() error { return runSlowPayload(t, true) })
 }
 
 // runLateDependent sends a command in an uplink-only pass, and another that depends on it 10 s later. It returns an error unless that arrives in the pass.

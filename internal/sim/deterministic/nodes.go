@@ -238,7 +238,7 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 		Witness:     &target.witness,
 		CounterFile: s.prepareCounterFile(target), MachineBootID: strconv.Itoa(target.powerLossCount),
 		Config: config, Loop: started.loop, Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
-		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
+		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, HasEarlierSupervisor: s.hasEarlierSupervisor,
 	})
 	if err == nil {
 		started.shards, started.replication = core.Shards.Node, core.Replication

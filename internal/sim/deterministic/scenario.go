@@ -35,6 +35,8 @@ type scenario struct {
 	// demotionDelay is 0 for the default, which exceeds most outages of a run.
 	demotionDelay time.Duration
 	stagingLead   time.Duration
+	// hasEarlierSupervisor is spacecraft.CoreConfig.HasEarlierSupervisor.
+	hasEarlierSupervisor bool
 	// hasUnstagedStreams makes a third of the streams from the ground opt out of staging.
 	hasUnstagedStreams bool
 	// hasDependents lets streams from the ground wait for the delivery of earlier ones.
