@@ -68,9 +68,19 @@ At full size the main loop was 93 to 99 % busy, and its cost follows the entries
 - A lack of bulk credit flushed every log of the partition, held writes included. It now flushes those that may hold credit.
 - Progress joins the long tick, and on a busy gateway small pieces of an upload wait for the previous answer.
 
+While one fleet's streams opened on gateways of one core, these four together lowered a leader's flushes from 584 to 522 a second, and saved no CPU time. With other work starving the gateways, it was 330 to 179 (one run each).
+There a partition leads one shard, and at full size six. That was not measured. The closed-loop benchmarks of new streams and writes did not change.
+
 ## Not kept, or not built
 
 - **A tick of 160 ms** took 81 µs for each write, against 92 (one run each). The held write's ACK would then be within 30 ms of a sender's shortest retransmission timeout, on every busy gateway. It is used only while entries are 80 ms late anyway.
 - **One call for all shards of a partition and leader.** The router's own work is 1.7 % of the profile at full size, for all methods. The reply would wait for the slowest shard, so one shard's election would delay the ACKs of five others.
 - **Merging by fours** in place of twos would rewrite 29 % fewer bytes, and nearly double the reads.
 - **Encoding without reflection.** Without the file of refusals, CBOR is 3 %, and no type has more than 1.1 % (a checkpoint's streams).
+
+## What remains
+
+Together with the edge's changes, a write takes 72 and 75 µs where it took 97 and 89, in alternating runs on a busy machine. The target of 35 is missed.
+Of 69 µs in that profile, the edge has about 21, the Go scheduler and its monitor 10, Raft and the log 8, the node transport 7, applying 7, calls 7, and checkpoints and the collector 2 each.
+The scheduler, Raft and the transport follow the ticks and not the writes, so only longer ticks or fewer shards would lower them. Prefetching now waits for page walks.
+Opening a stream still takes two entries, and its own work was not reduced.
