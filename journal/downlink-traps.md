@@ -62,8 +62,13 @@ At full size, the transport was 12 % of the gateways' time and the opening of se
 
 Earlier entries rejected the reuse of messages, because one early release sends a customer another's bytes. Here a message that nobody releases goes to the collector, so only the two common paths release: the leader's join, and the client's ACK. Tests overwrite each released message.
 
+None of this shows on lightly loaded gateways, whose cost is their wakeups: 120 MB/s to clients over loopback took 7.7 s/GB before, and 7.5 after (one run each).
+
 ## What stands in the way
 
+- **The mean at full size is 0.89, not 0.94,** in 165 s with one gateway killed, and before the last change of the table of other causes. The median pass with a fast backhaul has 0.97.
+  The seven worst were on one load machine, of which the host took 5 cores; the others have 0.91. Two slow passes of another machine went through their leader, and their clients got 2 MiB every 1.5 to 6 s.
+  So a read between those gateways took that long. Whether it waited for their path, which the test network was dropping packets on, or for the read window, was not traced.
 - **Two passes of AES-GCM** are 5 % of the time at full size, and sealing 1.6 %. Go's implementation does not use the processor's 512-bit instructions.
   Leaving sealed segments unauthenticated on the backhaul would let anyone on the path make a gateway discard them at their recorder.
 - **The kernel's UDP path** is 4.5 %.
