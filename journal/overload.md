@@ -149,6 +149,24 @@ while the data loops were at 30 to 60 %. It alone caused 96 % of the saturated s
 Admitting fewer writes does not relieve it either, since it works for each entry and not for each write. The windows fell to about 1,000, and a fifth of each machine was idle.
 So the main loop counts as behind only if ten ticks in a row are 50 ms late. That is the length of its turns, which was 3 to 29 ms in the mean of that run, by the number of ticks in its logs.
 
+With ten fleets, one load machine's history then had no refusal for overload in the first 70 s, where the previous run's had begun in second 10. After a fault they returned, with [uneven devices](device-balance.md).
+
+## At twice the capacity, under a memory cap
+
+This is `generate overload --base-write-rate 17000 --writes-per-second 2`, with its times scaled by 0.7. Each gateway shared one core with a busy loop, and had a cgroup of 2,176 MiB, which is the documented 64 KiB for each stream.
+They served 34,000 of 68,000 writes a second. Both runs were drained and valid.
+
+| Figure | Two runs | Target |
+|---|---|---|
+| Longest wait for an answer, outside the 10 s after the kill and the restart | 1.81 s, 1.96 s | 2 s |
+| Longest halt at the fault, which includes zero windows | 5.9 s, 5.5 s | |
+| Goodput against the peak, with a gateway killed; while it returns | 1.0, 1.0; 0.97, 1.0 | 0.85 |
+| Peak RSS, with a memory limit of 1,088 MiB | 1,052 MiB, 1,056 MiB | The limit |
+| Time until latency is normal | 2 s, 8 s | 10 s |
+| Command p99 of the light customers in the worst phase | 2.5 s, 3.9 s | |
+
+The last row is the price of the larger window. With one core each it was 1.3 s before that change, and 1.9 and 2.6 s after it. Earlier, shorter runs had only 0.72 to 0.79 of the peak while a gateway returned, in three of six.
+
 ## The checker excused a failover's silence
 
 It left out 10 s at each end of a gateway fault, and allowed 10 s more, so a writer could be silent for 20 s. The bound is now the documented 8 s and 0.5 s for the path, and only a lost majority, a full disk or an outage of the clients' path suspends it.

@@ -6,4 +6,4 @@
 - **Fix:** A gateway is saturated only if it has not caught up for a second, and the main loop is judged by its lateness. The limit grows whenever it leaves time idle. Admission, downloads and checkpoints share that one signal. Listings hold no part of the limit. See [the options](../overload.md#a-burst-was-taken-for-a-lack-of-cpu-time).
   A gateway that refuses traffic now also [moves active devices](../device-balance.md) to one that has returned from a fault.
 - **Test:** `TestOverloadedGatewayOffersADeviceBetweenItsWrites`, `TestOnlyALoadThatLastsIsAnOverload`, `TestLoopIsSaturatedOnlyIfItDoesNotCatchUp`, `TestBusyMainLoopIsSaturatedOnlyIfItStaysLate`, `TestWindowGrowsOnceItLeavesCPUTimeIdleAlthoughCommitsAreSlow`, `TestSlowListingsDoNotShrinkTheWindow`. The first replaces two tests that expected a burst of 0.5 s beside a fast disk to be an overload.
-- **Cost:** A real overload is noticed up to 0.7 s later, and its commits take 0.1 s longer.
+- **Cost:** A real overload is noticed up to 0.7 s later, and its commits take 0.1 s longer. The slowest commands of light customers then take up to twice as long.
