@@ -2,7 +2,7 @@
 
 ## Problem
 
-With ten fleets on six gateways, `edge`, `tcp` and `tunnel` took a third of each gateway's CPU time. That profile had:
+With ten fleets on six gateways, `edge`, `tcp` and `tunnel` took 34 % of each gateway's CPU time. That profile had:
 
 | Part | Of a gateway |
 |---|---|
@@ -37,7 +37,8 @@ The machine's speed varied by a third between runs, so only figures of one run c
 | Keep a small write's held ACK and chunk list inside the connection | Two objects fewer for each stream | Within the noise |
 | Keep the cluster's WireGuard sessions without pointers | Two objects for each device, instead of about four for each session | They had been 12 % of a gateway's live objects |
 
-With all of them, the edge took 19.1 µs where the old build took 27.2, in a slower run. Of that, the kernel took 6.4 and 6.9.
+With all of them, and the old build as each gateway in turn, the edge took 19.4, 16.5 and 19.9 µs where the old build took 23.1, 31.3 and 25.9. The kernel had 5 to 7 of each.
+That build also had a cheaper `overload.Writer`. A later commit, "Keep the deadlines of WireGuard ticks in their heap", removed comparisons that took 0.1 µs.
 
 An [earlier attempt at prefetching](write-ticks.md#what-failed) used ordinary loads, for which the processor waits. A prefetch instruction does not wait, so the misses of a batch overlap.
 
@@ -59,11 +60,14 @@ The readers' waits for their loops fell to 0.8 s in a trace, and those for datag
 
 | Part | First run | Second run |
 |---|---|---|
-| All of `edge`, `tcp` and `tunnel`, of a gateway's CPU time | 33 % | 27 % |
+| All of `edge`, `tcp` and `tunnel`, of a gateway's CPU time | 34 % | 27 % |
 | `sendmsg` and `recvmmsg` | 6.3 % | 6.5 % |
 | Sealing | 2.3 % | 3.7 % |
 | Handshakes of responders | 3.3 % | 1.2 % |
-| The rest | 21 % | 16 % |
+| The rest | 22 % | 16 % |
 
-So the edge's time was not halved. The kernel and the ciphers are nearly half of what remains, and no other function but the prefetch has 1 % of a gateway.
+A third run, without faults and with all changes, carried the whole load with few refusals. The edge took 26 %, or 0.75 cores of each gateway, and 3 % of its input came through `RunAlone`.
+The first run had taken 1.4 cores for three fifths of the downlink, but part of that was its overload.
+
+The cost of a small write was not halved. The kernel and the ciphers are nearly half of what remains, and no other function but the prefetch has 1 % of a gateway.
 A small write still touches about 25 objects, on as many pages. Fewer would need one object for a stream's `tcp.Conn`, `stream`, `pump` and `Handle`, which belong to three packages and two loops.
