@@ -87,6 +87,8 @@ Ciphers were 26 % of that time, system calls 24 % and copies 12 %. No thread was
 | All four changes | 2.83, 2.83, 3.17 | 30, 70, 44 MB | 860, 946, 1,005 |
 
 These four changes are `8b64cc7d`, and are not in the product: they came too late for a run on an idle machine, and were reverted.
+They were tried again on 0.5, on 8 cores. On a busy machine the same pass recorded 0.69 and 0.47 of its capacity with them, against 0.48 and 0.40, in alternating runs.
+But one run of `imaging`, seed 2, had a radio yield of 0.941 with them and 0.963 without, and lost in its two gigabit passes. That is unexplained, so they stay out.
 The last change was not measured alone. What stands in the way is processor time: nine passes of AES-GCM at 0.4 s/GB each, and three TLS connections through the kernel. The simulated radio alone takes 2.5 s/GB.
 
 ### On fresh virtual machines

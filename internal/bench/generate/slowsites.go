@@ -38,6 +38,9 @@ func addSlowSites(b *builder) {
 	}
 	b.random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
 	b.addSiteFaults(sites)
+	for index := range sites {
+		b.addRows(normalCommand, spacecraft(b.spacecraftCount-index), 3, interval{0, roundStarts[1]})
+	}
 }
 
 // addChainFiles adds files that fill 25 to 85 % of one spacecraft's passes, and an expedited one for each pass. medianShare is their size relative to a pass.
