@@ -34,7 +34,7 @@ The mean rose from 0.806 to 0.881. On seeds 21 to 28, which were not used for tu
 
 These are the commits "Keep slow sites busy with bytes that no other site delays" and "Repeat every range that keeps a site from handing a stream over".
 
-Repeating earlier bytes costs airtime, which is why it depends on space: a pass that would fill the disk has airtime to spare. `imaging` has no such pass, and its virtual flow yield stayed at 0.976.
+Repeating earlier bytes costs airtime, which is why it depends on space: a pass that would fill the disk has airtime to spare. `imaging` has no such pass, and its virtual flow yield stayed at 0.976. On 8 real cores, seed 2 had a radio yield of 0.956 before and 0.963 after, in one run each, counted from the inbox without a drain.
 A site counts as short of space if the rest of the pass would fill it, or if it is half full. The first rule alone gave 0.861 instead of 0.873. The second alone let the first pass fill an empty disk behind a gap.
 
 These runs are on real processes, with times, sizes and disks at 0.45 of the scenario's. Seed 11 showed the repeated crossing of a gap; the others were not used for tuning. Each is one run.
