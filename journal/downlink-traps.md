@@ -62,7 +62,7 @@ At full size, the transport was 12 % of the gateways' time and the opening of se
 
 Earlier entries rejected the reuse of messages, because one early release sends a customer another's bytes. Here a message that nobody releases goes to the collector, so only the two common paths release: the leader's join, and the client's ACK. Tests overwrite each released message.
 
-None of this shows on lightly loaded gateways, whose cost is their wakeups: 120 MB/s to clients over loopback took 7.7 s/GB before, and 7.5 after (one run each).
+None of this shows on three lightly loaded gateways with ten passes over loopback. Before and after all of that day's work on speed, with one run each, a download took 7.7 and 7.5 s/GB, a stored one 16.1 and 15.5, and an upload 26.7 and 27.6. The targets of 4, 6 and 12 are missed.
 
 ## What stands in the way
 
