@@ -47,6 +47,7 @@ The old version's runs shared their 8 cores with five others, and were invalid f
 | 13 | 0.715 | 0.837 | 39 s | 7 s |
 
 The file of 37 s was recorded behind 3 Mbit/s and 600 ms, 5 s before that recorder was killed and 9 s before LOS.
+One run of the whole scenario, on the new seed 31, is valid with a flow yield of 0.890, and its worst expedited file took 9 s.
 
 ## Expedited files
 
