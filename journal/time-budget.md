@@ -141,3 +141,5 @@ It sent and received 163 MB/s, and wrote 69 MB/s. The job is within 4 % of its a
 Without those, do six gateways still collapse under ten fleets, and where does their time go? One machine cannot offer that load, so the run takes 6 + 26 machines of 8 cores.
 
 **Next question.** They do still collapse (below). With the first changes to the signal of saturation, the edge, the write path and the downlink's buffers, what binds next?
+
+**Next question.** Without faults, six now carry the load. Do they keep the promises through the five faults?
