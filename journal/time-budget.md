@@ -142,4 +142,4 @@ Without those, do six gateways still collapse under ten fleets, and where does t
 
 **Next question.** They do still collapse (below). With the first changes to the signal of saturation, the edge, the write path and the downlink's buffers, what binds next?
 
-**Next question.** Without faults, six now carry the load. Do they keep the promises through the five faults?
+**Next question.** Without faults, six now carry the load. Do they keep the promises through the five faults? After the last changes, the run is repeated to the end of its drain.
