@@ -148,6 +148,18 @@ func TestRebootBesideASilentGatewayNeedsNoOverride(t *testing.T) {
 	skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
 }
 
+func TestTwoRestartedProcessesContinueWithoutTheThird(t *testing.T) {
+	for seed := range uint64(3) {
+		c := startWitnessedCluster(t, seed)
+		c.crashNodes(c.nodes...)
+		c.startNodes(c.nodes[seed], c.nodes[(seed+1)%3])
+		skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
+		c.startNodes(c.nodes[(seed+2)%3])
+		c.requireConvergence()
+		c.commitCommands(0, 3, 1000, false)
+	}
+}
+
 func TestLossOfAVoterBeforeAPromotionNeedsNoOverride(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	c.crashNodes(c.nodes[2])

@@ -130,6 +130,9 @@ func TestUnconfirmedSessionIsErased(t *testing.T) {
 	r := startHandshakeRelay(t)
 	index := readWord(r.fetchResponse(t, r.clientSide, r.serverSide), 1)
 	r.serverSide.mutex.Lock()
+	if keyedAt, deadline := r.serverSide.keyedAt, r.serverSide.tickDeadline; keyedAt.IsZero() || deadline.IsZero() {
+		t.Errorf("keyedAt is %s and tickDeadline is %s, expected a scheduled erasure", keyedAt, deadline)
+	}
 	r.serverSide.keyedAt = r.serverSide.keyedAt.Add(-keyErasureTime)
 	r.serverSide.scheduleTick(time.Now(), 0)
 	r.serverSide.mutex.Unlock()

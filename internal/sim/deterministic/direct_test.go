@@ -344,7 +344,7 @@ func TestDownloadLeavesTheStoredPath(t *testing.T) {
 			counter := &r.readers[index].process.shards.Counters.DirectBytes
 			directBytes := counter.Load()
 			r.scheduler.RunFor(measuredSeconds * time.Second)
-			if directBytes = counter.Load() - directBytes; directBytes < measuredSeconds*bytesPerSecond*2/3 || r.result.Violation != nil {
+			if directBytes = counter.Load() - directBytes; directBytes < measuredSeconds*bytesPerSecond*8/10 || r.result.Violation != nil {
 				t.Errorf("%d bytes were direct in %d s (violation: %v), expected %d a second", directBytes, measuredSeconds, r.result.Violation, bytesPerSecond)
 			}
 		})
