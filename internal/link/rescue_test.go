@@ -1,10 +1,13 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
@@ -35,4 +38,24 @@ func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
 		p.startPass(4+3*round, "", true)
 		p.waitUntilDrained(5 * time.Second)
 	}
+}
+
+func TestRecorderKeepsItsSegmentsDuringRescueMode(t *testing.T) {
+	p, recorder := newRecordedPair(t, func(p *pair) { p.openFile(3, fileBytes) })
+	p.ground.store.OpenStream(3, 1, fleet.PriorityNormal, 0)
+	p.ground.store.EndedStreams = map[uint64]bool{3: true} // The state machine reports this for each stream that exists.
+	p.spaceLink.config.DescribeBoot = func() session.Boot { return session.Boot{ID: 2, IsRescue: true} }
+	clear(p.space.store.Streams)
+	p.restartSpacecraft()
+	p.startPass(3, "", true)
+	p.waitUntil(5*time.Second, "the handshake of rescue mode", func() bool { return p.groundLink.GetStatus().IsInRescueMode })
+	recorder.isReachable = true
+	p.scheduler.RunFor(2 * time.Second)
+	p.runGap(5 * time.Second)
+	skiptest.ExpectFailure(t, "rescue2-1", func() error {
+		if p.ground.store.ReceivedBytes != fileBytes {
+			return fmt.Errorf("the ground has %d bytes, expected %d", p.ground.store.ReceivedBytes, fileBytes)
+		}
+		return nil
+	})
 }
