@@ -139,7 +139,53 @@ It sent and received 163 MB/s, and wrote 69 MB/s. The job is within 4 % of its a
 
 **Question.** Every run above had readers of events whose cost grew with the number of shards, and appends that were proposed again while they waited.
 Without those, do six gateways still collapse under ten fleets, and where does their time go? One machine cannot offer that load, so the run takes 6 + 26 machines of 8 cores.
+All runs below have seed 20270110, and each is one run. Only a run that says so was drained. Stopping a run lowers its yields by about 0.01, and leaves its streams without outcomes.
 
-**Next question.** They do still collapse (below). With the first changes to the signal of saturation, the edge, the write path and the downlink's buffers, what binds next?
+### Before (095fb0da)
 
-**Next question.** Without faults, six now carry the load. Do they keep the promises through the five faults? After the last changes, the run is repeated to the end of its drain.
+They still collapse, with yields of **0.41 up and 0.54 down**. The run was stopped at second 1,210: one load machine had finished, and the others were waiting for [events that were 15 minutes late](bugs/0.4-scale-6.md).
+
+| | Limit | Half, or typical | 90 % | Slowest 1 % | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Connection accepted, s | 0.10 | 0.84 | 2.4 | 7.3 | 76 | Waiting for admission, or for a shard with one follower |
+| Command saved, s | 0.10 | 0.90 | 2.6 | 8.9 | 58 | The same |
+| Longest wait of a load machine outside faults, s | 0.10 | 65 | 70 | | 74 | The same, and full disks from second 390 |
+| Drain, s | About 55 | Over 650 | | | | Waiting for events |
+
+A gateway's machine computed with 4.0 cores for the product, 0.7 for the emulation and 1.0 for the rest, waited for its disk with 0.14, lost 0.8 to other guests, and had 1.2 idle. Its threads waited for a core for 3.2 s in each second.
+So **24 cores delivered 0.6 GB/s of the offered 1.1**, and refused over a million times. The machines were both busy and waiting:
+
+- **Busy.** System calls were 14 % of the profile, ciphers 7 %, and copying and clearing 8 %. First loads of cold maps, spans and mutexes were 10 %. Handshakes, refusals and stored downloads, which overload itself causes, were 8 %.
+- **Waiting.** A log of each loop's load showed the main loop at 93 to 99 %, and the data loops at 45 %. That alone made a gateway "saturated". It used only 0.33 cores: the rest was its wait for a processor, after each yield and wake-up.
+  The journal's guess of bursts at the write ticks was wrong.
+
+That chose the work: [the signal of saturation](overload.md#the-main-loop-is-always-busy), [the edge](edge-cost.md), [small writes](write-cost.md), [downloads](downlink-traps.md), [replication](replication-cpu.md), [failovers](failover-stalls.md#near-capacity) and [huge pages](gateway-cpu.md#huge-pages-again-collapsed-in-the-background).
+
+### On the way
+
+| Question | Build, and seconds run | Gateways' cores | Yield up; down | Result |
+|---|---|---|---|---|
+| What binds after the first changes? | 03e61d59 with huge pages, 620 | 19.9 | 0.91; 0.85 | The main loop's load still caused 1.6 million refusals. The disks were full from second 240 |
+| Do fewer processors end the waits? No faults | c48525c3, 195 | 17.8 | | Five gateways refused nothing. With 8, 6, 5 and 4 processors in turn, threads waited 2.2, 1.6, 1.0 and 0.7 s a second, but the main loop's load and the CPU time hardly changed. Not adopted |
+| Are the promises kept through faults? | c1762194, 400 | 20.8 | | No. Returned gateways carried a third of the others' load, those refused from the first fault on, and single streams had no ACK for minutes |
+| Do 96 shards relieve the main loop? One kill | 8179f944, 163 | 18.7 | 0.967; 0.865 | 59,501 refusals, and an ACK stall of 24 s |
+| The same with the default of 251 | 8179f944, 163 | 19.2 | 0.971; 0.885 | 8,194 refusals, and 23 s. So the default stays |
+| Why are some shards slow while a gateway is down? | b1f443d8, 180 | | | One gateway's host took 3.3 of its 8 cores. Paths to it ran at 8 to 15 MB/s with 3 to 68 MB queued, and shards that had only that follower left took up to 24 s for a commit |
+
+The machines have 24 GB of disk, and ten fleets keep 17 GB of uploads on each of six gateways, before garbage and before one is down. So from the third row on, `queue_limit_bytes` is 300 MB instead of 1 GB. That concerns only the ten overfull queues.
+
+A profile-guided build [saved 1 to 7 %](gateway-cpu.md#huge-pages-again-collapsed-in-the-background), and makes a cold build about three times as long. It was not adopted while the hot paths still change.
+
+### Light loads hardly gained
+
+The builds alternated on an otherwise idle machine, with one runner and three gateways of one core each. Bulk runs have the field's delays. All were drained.
+The host took a third of the cores during the first pair, in which 0.4 broke promises in the stored run. A late timer or radio made 10 of the 18 bulk runs invalid.
+
+| Load | 186acf29 | eed3c874 | Target |
+|---|---|---|---|
+| A write of 100 bytes, at 10,000 a second, µs | 103, 71, 75 | 70, 65, 70 | 35 |
+| 20 passes down to clients, s/GB over the whole run | 13.8, 9.9, 9.1 | 15.0, 8.4, 8.8 | 4 |
+| The same, stored | None delivered, 12.5, 12.2 | 12.9, 11.6, 12.5 | 6 |
+| Ten uplinks of 80 Mbit/s | 19.9, 19.6, 16.9 | 19.4, 16.6, 18.1 | 12 |
+
+Their working set fits the caches, and they pay for wake-ups, which were not reduced. The same comparison had one fleet too, but its timeout ended all six runs in the drain, without figures.
