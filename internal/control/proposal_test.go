@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func proposeChange(state *State, requestID string, change RegistryChange, hasEarlierRelease bool) (Result, error) {
@@ -79,6 +80,16 @@ func TestChangeLogHasEachSetOfGroupsOnce(t *testing.T) {
 
 // Each sign-in has its own 150 of a customer's 1,000 groups. The first ones also log the names.
 func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
+	if err := checkSignInCapacity(t, 1000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestChangeLogHoldsSignInsWithFewCommonGroups(t *testing.T) {
+	skiptest.ExpectFailure(t, "external-11", func() error { return checkSignInCapacity(t, 10_000) })
+}
+
+func checkSignInCapacity(t *testing.T, groupCount int) error {
 	const signInCount, warmUpCount, promisedCount = 120, 80, 5000
 	state, random := newLoggingState(t), rand.New(rand.NewPCG(1, 1))
 	addProviders(t, state)
@@ -89,7 +100,7 @@ func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
 			initialBytes = countLogBytes(state.view.Registry.ChangeLog)
 		}
 		var names []string
-		for _, number := range random.Perm(1000)[:150] {
+		for _, number := range random.Perm(groupCount)[:150] {
 			names = append(names, fmt.Sprintf("%.18x", sha256.Sum256(fmt.Append(nil, number))))
 		}
 		signIn := buildSignIn("people", fmt.Sprint("person-", index), index, testNow)
@@ -98,12 +109,13 @@ func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if capacity := maxSessionLogBytes * (signInCount - warmUpCount) / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
-		t.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
-	}
 	restored := restoreBackup(t, backup, 1)
 	reportLog(t, restored, "gs-1", state.GetView())
 	if !slices.Equal(restored.view.Registry.Engineers, state.view.Registry.Engineers) {
 		t.Error("the restored accounts differ")
 	}
+	if capacity := maxSessionLogBytes * (signInCount - warmUpCount) / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
+		return fmt.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
+	}
+	return nil
 }
