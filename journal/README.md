@@ -152,7 +152,7 @@ These decisions shape everything else.
 | [Slowest downlink passes](downlink-traps.md) | A late download reads 2 MiB at a time, and its timeouts exclude the gateways' own delay | Yield with slow commits: 0.77 to 0.95 |
 | [Placement](placement.md) | The control leader moves one shard at a time, and leaders follow passes | From 3 to 12 gateways: 56 replicas copied, the minimum |
 | [Scaling](scaling.md) | Run slices of a fleet on separate machines, and fix what binds | Eleven fleets on 30 gateways: 21 of 22 slices valid |
-| [Where the time goes](time-budget.md) | Measure each phase against its limit before choosing what to speed up | Ten fleets: within 3 % of the airtime, at 12 times the floor of CPU |
+| [Where the time goes](time-budget.md) | Measure each phase against its limit before choosing what to speed up | Ten fleets: within 3 % of the airtime, at 12 and then 4.6 times the floor of CPU |
 
 ## Plans and reports
 

@@ -139,7 +139,7 @@ It sent and received 163 MB/s, and wrote 69 MB/s. The job is within 4 % of its a
 
 **Question.** Every run above had readers of events whose cost grew with the number of shards, and appends that were proposed again while they waited.
 Without those, do six gateways still collapse under ten fleets, and where does their time go? One machine cannot offer that load, so the run takes 6 + 26 machines of 8 cores.
-All runs below have seed 20270110, and each is one run. Only a run that says so was drained. Stopping a run lowers its yields by about 0.01, and leaves its streams without outcomes.
+All runs below have seed 20270110, and each is one run. Only the last was drained. Stopping a run lowers its yields, and leaves its streams without outcomes.
 
 ### Before (095fb0da)
 
@@ -147,7 +147,7 @@ They still collapse, with yields of **0.41 up and 0.54 down**. The run was stopp
 
 | | Limit | Half, or typical | 90 % | Slowest 1 % | Last | Why the last were last |
 |---|---|---|---|---|---|---|
-| Connection accepted, s | 0.10 | 0.84 | 2.4 | 7.3 | 76 | Waiting for admission, or for a shard with one follower |
+| Connection accepted, s | 0.10 | 0.84 | 2.4 | 7.3 | 76 | Waiting for others: admission and faults were not told apart |
 | Command saved, s | 0.10 | 0.90 | 2.6 | 8.9 | 58 | The same |
 | Longest wait of a load machine outside faults, s | 0.10 | 65 | 70 | | 74 | The same, and full disks from second 390 |
 | Drain, s | About 55 | Over 650 | | | | Waiting for events |
@@ -175,6 +175,33 @@ That chose the work: [the signal of saturation](overload.md#the-main-loop-is-alw
 The machines have 24 GB of disk, and ten fleets keep 17 GB of uploads on each of six gateways, before garbage and before one is down. So from the third row on, `queue_limit_bytes` is 300 MB instead of 1 GB. That concerns only the ten overfull queues.
 
 A profile-guided build [saved 1 to 7 %](gateway-cpu.md#huge-pages-again-collapsed-in-the-background), and makes a cold build about three times as long. It was not adopted while the hot paths still change.
+
+### After (b1f443d8)
+
+The gateways ran on the six machines whose hosts had taken the least in the run before. All 26 load machines were drained and checked. Radios ran late on 11 of them.
+Yields were **0.982 up and 0.960 down, on 17.4 cores**, and no byte was lost. **The run is not valid:** it has 478 violations of P3, 109 of P5 and two wrongful refusals, all during or just after two of the five faults.
+
+| | Limit | Half, or typical | 90 % | Slowest 1 % | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| A pass's time up, as a multiple of the limit | 1 | 1.005 | 1.007 | 1.010 | 1.011 | No tail |
+| The same down | 1 | 1.008 | 1.08 | 1.15 | 1.19 | [Traced in part](downlink-traps.md) |
+| Drain, s | About 55 | 141 | 175 | | 182 | More work |
+| Connection accepted, s | 0.10 | 0.28 | 0.66 | 1.2 | 20 | Probably a shard with one follower |
+| Command saved, s | 0.10 | 0.19 | 0.37 | 0.89 | 6.3 | Not traced |
+| A load machine's longest ACK stall at the first kill; the pause; the wipe, s | 0.5 | 6.9; 4.8; 4.2 | 7.6; 5.1; 4.7 | | 8.0; 5.4; 4.9 | Not traced; in a small model, the survivors' backlog |
+| The same at the partition; the second kill | 0.5 | 23; 21 | 23; 22 | | 24; 22 | A shard with one follower |
+
+A gateway's machine computed with 2.9 cores for the product, 0.7 for the emulation and 1.3 for the rest, waited for its disk with 0.14, lost 0.3 to other guests, and had 2.5 idle.
+It sent 253 MB/s, wrote 84 MB/s, and had up to 10 GiB resident. There were 104,505 refusals for overload, nearly all within 30 s of a fault. The CPU time is 4.6 times its floor, where it was 9 times on ten gateways.
+
+**What stands in the way.**
+
+- **A slow path to a shard's only follower.** At the second kill, one gateway's path to another was estimated at 5 to 14 MB/s, with 2 to 9 MB queued, and commits took up to 10 s. Other paths showed 60 to 70 MB/s, and the hosts of both machines took under half a core.
+  A small write waits there behind its shard's bulk bytes. Why the rate is so low is not known: the candidates are the transport's estimate, and the emulation, which drops packets that the real network delays by 100 ms.
+- **Uneven load after a fault.** A returned gateway had a fifth to a half of the others' requests for minutes, so the next fault meets fewer than five full gateways.
+- **System calls** are now 20 % of the profile, and ciphers over 8 %. No other function exceeds 3.2 %.
+
+Seven to nine gateways, and four fleets on three, were not run with this build.
 
 ### Light loads hardly gained
 
