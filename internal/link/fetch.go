@@ -146,13 +146,17 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 }
 
 func (f *fetch) GetPosition(number uint64) segment.Position {
-	s, position := f.ground.inbox.FindStream(number), segment.Position{Stream: number}
+	inbox := f.ground.inbox
+	if f.ground.peer.Interrupted != nil { // The segments are the interrupted boot's, whose streams the rescue process's inbox lacks.
+		inbox = inbound.NewInbox(f.ground.wholeStore, func(*inbound.Stream) {})
+	}
+	s, position := inbox.FindStream(number), segment.Position{Stream: number}
 	switch {
 	case s != nil && s.IsReceiving:
 		if position.Next, position.IsPaused = 1+s.ContiguousEnd, s.IsPaused; !s.IsOpening {
 			position.Committed = 1 + s.Durable
 		}
-	case s != nil || f.ground.config.Store.HasStreamEnded(number):
+	case s != nil || f.ground.wholeStore.HasStreamEnded(number):
 		position.Committed, position.Next = segment.Finished, segment.Finished
 	}
 	return position

@@ -1,13 +1,11 @@
 package link
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
@@ -41,21 +39,26 @@ func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
 }
 
 func TestRecorderKeepsItsSegmentsDuringRescueMode(t *testing.T) {
-	p, recorder := newRecordedPair(t, func(p *pair) { p.openFile(3, fileBytes) })
-	p.ground.store.OpenStream(3, 1, fleet.PriorityNormal, 0)
-	p.ground.store.EndedStreams = map[uint64]bool{3: true} // The state machine reports this for each stream that exists.
-	p.spaceLink.config.DescribeBoot = func() session.Boot { return session.Boot{ID: 2, IsRescue: true} }
-	clear(p.space.store.Streams)
-	p.restartSpacecraft()
-	p.startPass(3, "", true)
-	p.waitUntil(5*time.Second, "the handshake of rescue mode", func() bool { return p.groundLink.GetStatus().IsInRescueMode })
-	recorder.isReachable = true
-	p.scheduler.RunFor(2 * time.Second)
-	p.runGap(5 * time.Second)
-	skiptest.ExpectFailure(t, "rescue2-1", func() error {
-		if p.ground.store.ReceivedBytes != fileBytes {
-			return fmt.Errorf("the ground has %d bytes, expected %d", p.ground.store.ReceivedBytes, fileBytes)
+	// The recorder has the stream from its opening, or from the end of the bytes that the ground has committed.
+	for _, committedCount := range []int{0, 3} {
+		p, recorder := newRecordedPair(t, func(p *pair) { p.openFile(3, fileBytes) })
+		later := slices.Clone(recorder.segments[committedCount:])
+		recorder.segments, recorder.isReachable = recorder.segments[:committedCount], true
+		p.scheduler.RunFor(2 * time.Second)
+		if (p.ground.store.ReceivedBytes > 0) != (committedCount > 0) {
+			t.Fatalf("the ground has %d bytes of %d segments", p.ground.store.ReceivedBytes, committedCount)
 		}
-		return nil
-	})
+		recorder.segments, recorder.isReachable = later, false
+		p.ground.store.EndedStreams = map[uint64]bool{3: committedCount > 0} // The state machine reports this for each stream that exists.
+		p.spaceLink.config.DescribeBoot = func() session.Boot { return session.Boot{ID: 2, IsRescue: true} }
+		clear(p.space.store.Streams)
+		p.restartSpacecraft()
+		p.startPass(3, "", true)
+		p.waitUntil(5*time.Second, "the handshake of rescue mode", func() bool { return p.groundLink.GetStatus().IsInRescueMode })
+		recorder.isReachable = true
+		p.scheduler.RunFor(2 * time.Second)
+		if p.runGap(5 * time.Second); p.ground.store.ReceivedBytes != fileBytes {
+			t.Errorf("with committedCount %d the ground has %d bytes, expected %d", committedCount, p.ground.store.ReceivedBytes, fileBytes)
+		}
+	}
 }
