@@ -30,9 +30,8 @@ type auditFault struct {
 	inject func(node cluster.ManifestNode, duration time.Duration) error
 }
 
-// startFaults injects one fault at a time into each role. The outages of buildAuditPaths overlap them.
+// startFaults injects one fault at a time into each role. The outages of buildAuditPathsWithOutages overlap them.
 func (f *auditFixture) startFaults(ctx context.Context, workers *sync.WaitGroup) {
-	f.record.applyUpdate(func() { f.record.Restarts = map[string][]auditRestart{} })
 	for index, role := range []fleet.Role{fleet.RoleGateway, fleet.RoleStation, fleet.RoleSpacecraft, fleet.RoleRadio} {
 		var nodes []cluster.ManifestNode
 		for _, node := range f.manifest.Nodes {

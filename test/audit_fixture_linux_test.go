@@ -85,16 +85,21 @@ func buildAuditFleet() *cluster.Fleet {
 	return result
 }
 
-// buildAuditPaths gives the stations a terrestrial, a lossy and a geostationary backhaul, and cuts off stations and gateways.
+// buildAuditPaths gives the stations a terrestrial, a lossy and a geostationary backhaul.
 func buildAuditPaths(description *cluster.Fleet) workload.Network {
-	random, end := createAuditRandom(1), description.Duration
-	paths := workload.Network{
+	end := description.Duration
+	return workload.Network{
 		{A: workload.Gateways, B: workload.Gateways, End: end, DelayMS: 5, Loss: 0.0005},
 		{A: workload.Engineers, B: workload.Gateways, End: end, DelayMS: 30, Loss: 0.005, RateBPS: 100e6},
 		{A: "gs-01", B: workload.Gateways, End: end, DelayMS: 30, Loss: 0.001, RateBPS: 100e6},
 		{A: "gs-02", B: workload.Gateways, End: end, DelayMS: 300, Loss: 0.005, RateBPS: 20e6},
 		{A: "gs-03", B: workload.Gateways, End: end, DelayMS: 75, Loss: 0.01, RateBPS: 50e6, BurstPackets: 3},
 	}
+}
+
+// buildAuditPathsWithOutages also cuts off stations and gateways.
+func buildAuditPathsWithOutages(description *cluster.Fleet) workload.Network {
+	random, paths := createAuditRandom(1), buildAuditPaths(description)
 	for start := 8.0; start < auditDuration.Seconds(); start += 5 + 20*random.Float64() {
 		outage := workload.Path{Start: start, End: min(auditDuration.Seconds(), start+2+18*random.Float64()), Loss: 1}
 		station, gateway := selectRandomElement(random, description.Stations), selectRandomElement(random, description.ListGateways())
@@ -114,7 +119,7 @@ func buildAuditPaths(description *cluster.Fleet) workload.Network {
 	return paths
 }
 
-func startAuditFixture(t *testing.T) *auditFixture {
+func startAuditFixture(t *testing.T, executable string, buildPaths func(*cluster.Fleet) workload.Network) *auditFixture {
 	f := &auditFixture{
 		fixture: &fixture{t: t, ctx: t.Context()}, directory: cmp.Or(*auditDirectory, t.TempDir()),
 		description: buildAuditFleet(), laptopByCustomer: map[string]*auditHost{},
@@ -122,7 +127,7 @@ func startAuditFixture(t *testing.T) *auditFixture {
 
 	var startTime atomic.Pointer[time.Time]
 	startTime.Store(new(time.Now().Add(time.Hour)))
-	f.record.Paths = buildAuditPaths(f.description)
+	f.record.Paths, f.record.Restarts = buildPaths(f.description), map[string][]auditRestart{}
 	network, err := ground.Start(ground.Config{
 		Gateways: f.description.ListGateways(), Stations: f.description.Stations, Paths: f.record.Paths,
 		ReadClock: func() float64 { return time.Since(*startTime.Load()).Seconds() },
@@ -133,7 +138,7 @@ func startAuditFixture(t *testing.T) *auditFixture {
 		writeFile(t, "/proc/sys/net/ipv4", name, []byte(value))
 	}
 	options := cluster.Options{
-		Directory: f.directory, Fleet: f.description, Network: network, Executable: getExecutable(t), LeadTime: 2 * time.Second,
+		Directory: f.directory, Fleet: f.description, Network: network, Executable: executable, LeadTime: 2 * time.Second,
 		TUNNames: map[string]string{}, IsRadioRecorded: true, PowerLossNodes: f.description.ListGateways(),
 	}
 	for _, spacecraft := range f.description.Spacecraft {

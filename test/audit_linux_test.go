@@ -30,9 +30,15 @@ func TestAuditOfPromises(t *testing.T) {
 		rerunInNetworkNamespace(t)
 		return
 	}
-	f := startAuditFixture(t)
+	f := startAuditFixture(t, getExecutable(t), buildAuditPathsWithOutages)
 	ctx, cancel := context.WithDeadline(t.Context(), f.GetStartTime().Add(*auditDuration))
 	defer cancel()
+	f.runAudit(ctx, f.startFaults)
+}
+
+// runAudit starts traffic until ctx ends, waits for it and for the workers of startFaults, and checks the record.
+func (f *auditFixture) runAudit(ctx context.Context, startFaults func(context.Context, *sync.WaitGroup)) {
+	t := f.t
 	operator, err := api.LoadProfile(f.manifest.OperatorProfile)
 	requireSuccess(t, err)
 	for _, gateway := range operator.Gateways {
@@ -40,7 +46,7 @@ func TestAuditOfPromises(t *testing.T) {
 	}
 	var workers sync.WaitGroup
 	f.startTraffic(ctx, &workers)
-	f.startFaults(ctx, &workers)
+	startFaults(ctx, &workers)
 	workers.Wait()
 	f.waitForDrain()
 	if err := f.CheckNodes(); err != nil {
@@ -54,7 +60,7 @@ func rerunInNetworkNamespace(t *testing.T) {
 	findTool(t, "wireguard")
 	findTool(t, "wg")
 	arguments := []string{"-test.run=^" + t.Name() + "$", "-test.v", "-executable=" + getExecutable(t)}
-	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory"} {
+	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory", "audit.previous-executable"} {
 		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
 	}
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)

@@ -55,6 +55,20 @@ func (c *Cluster) TerminateNode(name string) error {
 	})
 }
 
+// GetExitCode returns the exit code of a node that has stopped, which is -1 after a fatal signal.
+func (c *Cluster) GetExitCode(name string) (exitCode int, err error) {
+	err = c.applyToNode(name, func(p *process) error {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.exited != nil {
+			return fmt.Errorf("%s is still running", name)
+		}
+		exitCode = p.command.ProcessState.ExitCode()
+		return nil
+	})
+	return exitCode, err
+}
+
 // WipeNode kills a node and deletes its data directory. The node keeps its identity.
 func (c *Cluster) WipeNode(name string) error {
 	return c.applyToNode(name, func(p *process) error {
