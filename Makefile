@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := 2.12.2
 MODULE := github.com/kovarra-orbital/passvpn
 
-.PHONY: build dist guest-kernel test test-32bit test-guest test-known-bugs test-known-bugs-slow test-mutations test-race lint tools
+.PHONY: build dist guest-kernel test test-32bit test-arm64 test-guest test-known-bugs test-known-bugs-slow test-mutations test-race lint tools
 
 build:
 	go build -o bin/ ./cmd/...
@@ -40,6 +40,10 @@ test-32bit:
 	GOARCH=386 go test -p $(PARALLELISM) $(TEST_FLAGS) $(ONBOARD_PACKAGES:%=./internal/%/...)
 	CGO_ENABLED=0 GOARCH=arm go build -o bin/arm/ ./cmd/passvpn ./cmd/passvpn-spacecraft
 	go test -count 1 -run TestFileCrossesUDPModems $(TEST_FLAGS) ./test -arm-executable $(CURDIR)/bin/arm/passvpn
+
+# The packages with arm64 assembly run under qemu-aarch64.
+test-arm64:
+	GOARCH=arm64 go test -exec qemu-aarch64 $(TEST_FLAGS) $$(GOARCH=arm64 go list -f '{{if .SFiles}}{{.ImportPath}}{{end}}' ./...)
 
 # The tests with Linux in their names run again on Debian's kernel, under QEMU.
 GUEST_KERNEL ?= $(HOME)/.cache/passvpn/guest-kernel

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -19,6 +20,22 @@ func TestPrefetchAcceptsNilAndDoesNotAllocate(t *testing.T) {
 	})
 	if allocationCount != 0 {
 		t.Errorf("got %v allocations, expected 0", allocationCount)
+	}
+}
+
+// The loop of each architecture must end at any alignment and length, and must not fault on memory that it cannot read.
+func TestPrefetchEndsAndChangesNothing(t *testing.T) {
+	data := bytes.Repeat([]byte{7}, 300)
+	for start := range 130 {
+		for end := start; end <= len(data); end++ {
+			LoadSlice(data[start:end])
+			LoadFields(&data[start], &data[max(start, end-1)])
+		}
+	}
+	LoadPointee((*record)(nil), 1<<20)
+	LoadPointee(&data[0], 64<<20)
+	if count := bytes.Count(data, []byte{7}); count != len(data) {
+		t.Errorf("%d bytes are unchanged, expected %d", count, len(data))
 	}
 }
 
