@@ -117,6 +117,25 @@ func TestOnlyALoadThatLastsIsAnOverload(t *testing.T) {
 	}
 }
 
+// P3 needs the saturation within a second, also if a write is slow because the gateway runs nothing else during the load.
+func TestWriteThatWaitsForTheProcessorDoesNotDelaySaturation(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		r := startLoadRun(t)
+		r.disk.writeTime = 2 * time.Second
+		mainLoop := r.disk.Loop.(*loop.Virtual)
+		r.scheduler.RunFor(overload.TickInterval - (mainLoop.Now() - r.cores[0].load.sampledAt) - 10*time.Millisecond)
+		r.cores[0].Replication.ProbeDisk()
+		if r.scheduler.RunFor(0); isPaused {
+			mainLoop.Pause()
+		}
+		r.runFor(time.Second, true)
+		mainLoop.Resume()
+		if r.runFor(10*time.Millisecond, true); !r.cores[0].Limiter.GetStatus().IsSaturated {
+			t.Errorf("with isPaused = %t, the gateway is not saturated after a backlog of 1 s", isPaused)
+		}
+	}
+}
+
 func TestLoopIsSaturatedOnlyIfItDoesNotCatchUp(t *testing.T) {
 	for busyPercent, isOverload := range map[time.Duration]bool{90: false, 99: true} {
 		r := startLoadRun(t)

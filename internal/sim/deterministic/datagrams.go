@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -25,6 +27,7 @@ type datagram struct {
 	// outcome is empty while the datagram is waiting or lost.
 	outcome string
 	isSaved bool
+	sentAt  time.Duration
 }
 
 func (s *simulation) sendDatagramBurst(random randomSource) {
@@ -36,6 +39,7 @@ func (s *simulation) sendDatagramBurst(random randomSource) {
 	}
 	for range drawLogUniform[uint64](random, 1, 100) {
 		sent := template
+		sent.sentAt = s.scheduler.Now()
 		sent.packet = bytes.Clone(content[random.IntN(contentPeriod):][:drawElement(random, minPacketBytes, 100, 600, shard.MaxDatagramBytes)])
 		sent.packet.Encode(&header.IPv4Fields{
 			TotalLength: uint16(len(sent.packet)), TTL: 64, Protocol: uint8(header.UDPProtocolNumber),
@@ -76,15 +80,31 @@ func (s *simulation) observeEdgeOutput(receiver *host, packets [][]byte) {
 	}
 }
 
-// checkDatagramEvents requires that events count each saved or refused datagram that did not arrive.
-// It skips a run with faults, because a process that is killed loses its datagrams without a report.
-func (s *simulation) checkDatagramEvents(events []custody.Event) {
-	if s.faultCount > 0 {
-		return
+// mayBeLostUnreported reports whether the limits of P3 and P4 cover sent: a lost disk, or the kill of a process that
+// had its refusal or could have taken it from a queue. That needs a contact between the send and the kill.
+func (s *simulation) mayBeLostUnreported(sent *datagram) bool {
+	if s.losesCommits || slices.ContainsFunc(sent.spacecraft.damageTimes, func(at time.Duration) bool { return at >= sent.sentAt }) {
+		return true
 	}
+	for _, member := range slices.Concat(s.gateways, []*node{sent.spacecraft}) {
+		for _, down := range member.outages {
+			hadContact := slices.ContainsFunc(s.contacts, func(contact fleet.Contact) bool {
+				return contact.Spacecraft == sent.spacecraft.Name && contact.Start.Sub(startTime) <= down.start && contact.End.Sub(startTime) >= sent.sentAt
+			})
+			if down.start >= sent.sentAt && (sent.outcome == "refused" || hadContact) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkDatagramEvents requires that events count each saved or refused datagram that did not arrive.
+func (s *simulation) checkDatagramEvents(events []custody.Event) {
 	unreportedCounts := map[*node]int{}
 	for _, sent := range s.workload.datagrams {
-		if sent.outcome == "refused" || sent.isSaved && sent.outcome != "delivered" {
+		if (sent.outcome == "refused" || sent.isSaved && sent.outcome != "delivered") && !s.mayBeLostUnreported(sent) {
+			s.result.Counts["datagram that needs an event"]++
 			unreportedCounts[sent.spacecraft]++
 		}
 	}
