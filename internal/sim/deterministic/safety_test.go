@@ -112,20 +112,31 @@ func TestStationMayMissACancellationOnlyInAFault(t *testing.T) {
 	}
 }
 
-func TestLostDatagramNeedsAnEventOrAFault(t *testing.T) {
-	for _, test := range []struct {
-		faultCount  int
+func TestLostDatagramNeedsAnEventOrAKillThatCanExplainIt(t *testing.T) {
+	const sentAt, passStart = 20 * time.Second, 30 * time.Second
+	for name, test := range map[string]struct {
+		killedAt    time.Duration
 		eventCount  uint64
 		isViolation bool
-	}{{0, 1, true}, {0, 2, false}, {1, 1, false}} {
+	}{
+		"no kill":              {0, 1, true},
+		"an event for each":    {0, 2, false},
+		"kill before the send": {sentAt - time.Second, 1, true},
+		"kill before the pass": {passStart - time.Second, 1, true},
+		"kill in the pass":     {passStart + time.Second, 1, false},
+	} {
 		s, started := newRuleFixture()
-		s.faultCount, s.spacecraft = test.faultCount, []*node{started.spacecraft}
+		s.faultCount, s.spacecraft = 1, []*node{started.spacecraft}
+		started.spacecraft.Name = s.addContact(0, 0, passStart, time.Minute).Spacecraft
+		if test.killedAt > 0 {
+			started.spacecraft.outages = []outage{{start: test.killedAt}}
+		}
 		for _, outcome := range []string{"", "expired", "delivered"} {
-			s.workload.datagrams = append(s.workload.datagrams, &datagram{spacecraft: started.spacecraft, isSaved: true, outcome: outcome})
+			s.workload.datagrams = append(s.workload.datagrams, &datagram{spacecraft: started.spacecraft, isSaved: true, outcome: outcome, sentAt: sentAt})
 		}
 		s.checkDatagramEvents([]custody.Event{{Stream: fleet.StreamID{Spacecraft: 1}, Count: test.eventCount}})
 		if (s.result.Violation != nil) != test.isViolation {
-			t.Errorf("%+v gave the violation %v", test, s.result.Violation)
+			t.Errorf("%s gave the violation %v", name, s.result.Violation)
 		}
 	}
 }
