@@ -108,11 +108,11 @@ func (a Accounts) CountHeldBytes(customer fleet.CustomerID) int64 { return a.hel
 
 // CountCreditBytes returns how much more customer may hold.
 func (a Accounts) CountCreditBytes(customer fleet.CustomerID) int64 {
-	return a.computeCredit(a.heldBytes[customer])
+	return computeCredit(a.CountFreeBytes(), a.heldBytes[customer])
 }
 
-func (b *Budget) computeCredit(heldBytes int64) int64 {
-	return max(heldPerFreeByte*b.CountFreeBytes()-heldBytes, 0) / (heldPerFreeByte + 1)
+func computeCredit(freeBytes, heldBytes int64) int64 {
+	return max(heldPerFreeByte*freeBytes-heldBytes, 0) / (heldPerFreeByte + 1)
 }
 
 // IsExhausted reports whether customer holds bytes, and has no credit for more.

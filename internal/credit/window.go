@@ -70,9 +70,9 @@ func (w *Window) startTransfers() {
 		return
 	}
 	w.isFilling = true
-	hasCredit := func(queue *customerQueue) bool { return w.CountCreditBytes(queue.customer) > 0 }
-	for w.inFlightBytes < w.LimitBytes && w.waiters.isFirst(w) {
-		index := slices.IndexFunc(w.turns, hasCredit)
+	for w.HasBacklog() && w.inFlightBytes < w.LimitBytes {
+		freeBytes := w.CountFreeBytes() - w.waiters.countBytesAhead(w)
+		index := slices.IndexFunc(w.turns, func(queue *customerQueue) bool { return computeCredit(freeBytes, w.heldBytes[queue.customer]) > 0 })
 		if index < 0 {
 			break
 		}
@@ -80,11 +80,9 @@ func (w *Window) startTransfers() {
 		w.takeTransfer(index).startUnlessCancelled()
 	}
 	if w.isFilling = false; w.HasBacklog() && w.inFlightCount == 0 {
-		w.waiters.addWindow(w)
+		w.waiters.addWindow(w, w.turns[0].transfers[0].ByteCount)
 	}
-	if w.computeCredit(0) > 0 {
-		w.waiters.wakeFirst()
-	}
+	w.waiters.wakeWindows(w.CountFreeBytes())
 }
 
 func (w *Window) takeTransfer(index int) *Transfer {

@@ -109,3 +109,17 @@ func TestHighestRecentExtensionApplies(t *testing.T) {
 		}
 	}
 }
+
+func TestWaiterOnABusyLoopReservesOnlyItsNextTransfer(t *testing.T) {
+	scheduler, budget, path := loop.NewScheduler(1), NewBudget(testCapacityBytes), &testPath{}
+	budget.ChargeSharedBytes(testCapacityBytes)
+	waiting := path.addTransfers(NewWindow(scheduler.NewLoop(), budget), 1, 1)
+	budget.ChargeSharedBytes(-testCapacityBytes)
+	// The scheduler does not run, so the first window stays queued.
+	if path.addTransfers(NewWindow(scheduler.NewLoop(), budget), 2, 20); len(path.inFlight) != 20 {
+		t.Errorf("%d transfers have started with %d bytes free, expected 20", len(path.inFlight), budget.CountFreeBytes())
+	}
+	if scheduler.RunFor(0); !slices.Contains(path.inFlight, waiting[0]) {
+		t.Error("the waiting window was not woken")
+	}
+}

@@ -11,6 +11,8 @@ const (
 	// exportMemoryBytes gives one spacecraft 1.3 s of the fastest downlink.
 	exportMemoryBytes = 384 << 20
 	ReplicationBytes  = 3 << 20
+	// progressReplicationBytes gives 1,000 uploads a piece every 4 s, at commits of 0.25 s.
+	progressReplicationBytes = ReplicationBytes / 4
 )
 
 // Budgets has the memory and the network that a node's customers share. Each direction
@@ -22,6 +24,8 @@ type Budgets struct {
 	ExportMemory *credit.Budget
 	// These are for the large bodies that are in a log but not committed.
 	WriteReplication, ReceiveReplication *credit.Budget
+	// ProgressReplication is for the small pieces of the uploads that wait for WriteReplication.
+	ProgressReplication *credit.Budget
 }
 
 func NewBudgets() *Budgets {
@@ -29,5 +33,6 @@ func NewBudgets() *Budgets {
 		WriteMemory: credit.NewBudget(WriteMemoryBytes), ReceiveMemory: credit.NewBudget(ReceiveMemoryBytes),
 		ExportMemory:     credit.NewBudget(exportMemoryBytes),
 		WriteReplication: credit.NewBudget(ReplicationBytes), ReceiveReplication: credit.NewBudget(ReplicationBytes),
+		ProgressReplication: credit.NewBudget(progressReplicationBytes),
 	}
 }

@@ -72,8 +72,8 @@ func (r *replica) openLog(apply func(uint64, *custody.Command, int, commandlog.O
 	host := r.host
 	r.log = host.flusher.NewLog(r.group, apply)
 	r.log.Prefetch = r.prefetchCommands
-	r.writeWindow = bulk.NewWindow(host.config.Loop, host.budgets.WriteReplication, host.flusher, r.log)
-	r.receiveWindow = bulk.NewWindow(host.config.Loop, host.budgets.ReceiveReplication, host.flusher, r.log)
+	r.writeWindow = bulk.NewWindow(host.config.Loop, host.budgets.WriteReplication, host.budgets.ProgressReplication, host.flusher, r.log)
+	r.receiveWindow = bulk.NewWindow(host.config.Loop, host.budgets.ReceiveReplication, host.budgets.ProgressReplication, host.flusher, r.log)
 }
 
 func (r *replica) Apply(entry replication.Entry) any {

@@ -25,7 +25,7 @@ const (
 // Window admits the large bodies of one direction to a shard's log, and adapts to its commit times.
 type Window struct {
 	*credit.Window
-	// progress has the pieces of uploads that wait for Window. It has the same budget, and half the limit.
+	// progress has the pieces of uploads that wait for Window. It has half the limit, and a budget that no large body takes.
 	progress *credit.Window
 	loop     loop.Loop
 	flusher  *commandlog.Flusher
@@ -33,8 +33,8 @@ type Window struct {
 }
 
 // NewWindow takes a log of flusher.
-func NewWindow(target loop.Loop, budget *credit.Budget, flusher *commandlog.Flusher, log *commandlog.Log) *Window {
-	window := &Window{credit.NewWindow(target, budget), credit.NewWindow(target, budget), target, flusher, log}
+func NewWindow(target loop.Loop, budget, progressBudget *credit.Budget, flusher *commandlog.Flusher, log *commandlog.Log) *Window {
+	window := &Window{credit.NewWindow(target, budget), credit.NewWindow(target, progressBudget), target, flusher, log}
 	window.LimitBytes = initialLimitBytes
 	return window
 }
