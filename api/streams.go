@@ -158,7 +158,7 @@ type Event struct {
 	// Kind is delivered, truncated, expired, cancelled, failed, unconfirmed, refused, outcome_unknown,
 	// abandoned, delayed, reply_expired, reply_discarded, datagram_expired, restored, events_dropped,
 	// installed, job_completed, job_failed, stage_started, rollout_paused, rollout_resumed,
-	// rollout_halted, rollout_completed, stored, store_failed or file_expired.
+	// rollout_halted, rollout_completed, stored, store_failed, file_expired or file_lost.
 	Kind   string `json:"kind"`
 	Reason string `json:"reason,omitempty"`
 	// IsFINUnconfirmed is that of the delivered Stream.

@@ -27,8 +27,22 @@ The agent therefore deletes the oldest copies once they take more space than is 
 A model tester, who did not write this, agrees only in part:
 
 - It proves that no rule both frees the disk and survives a restore that nothing on board knows of. Never deleting is possible, and is the choice for writers below. Deleting is right here, because the gateways did save the file, while a full disk loses new data in plain use.
-- It did not cover a restore that the spacecraft [does know of](bugs/0.4-files3-2.md). That is fixed for the files that an agent has queried, which are those of the oldest 1,024 transfers.
-- It does not cover the limit of 16,384 files, or an outbox on its own file system. Those [can be fixed](bugs/0.4-outbox2-4.md).
+- It did not cover a restore that the spacecraft [does know of](bugs/0.4-files3-2.md), a limit of 16,384 files, or an outbox on its own file system. Those [are fixed](bugs/0.4-outbox2-4.md).
+
+A second model reader agrees with the rest, after trying the one way around the argument: send the file to the spacecraft again before each eviction, because the spacecraft deletes only on a live answer.
+That bounds both disks, but a payload that is short of space would send every file twice, and so halve the downlink for new imagery. The second copy then lies in the same inbox, and the next restore loses it. The window of loss only moves by one pass.
+
+### The loss is explicit
+
+The loss was silent, and need not be. Before an eviction, the agent records the files' names with their streams. The next query carries that record, and the ground publishes `file_lost` for each name before it answers "missing".
+
+| Option | Why not |
+|---|---|
+| Report the names in the outbox report, after the answer | A payload that is off in passes never sees a report confirmed, so it would repeat them at each start. It also takes a second pass |
+| An event for each eviction | Nearly all are harmless, and would hide the others |
+| Keep an empty file in place of each evicted one | Three inodes for each file, and an answer to a query from before the eviction could clear it |
+
+One answer ends the record, because it shows that the ground had the file after the deletion. A later restore is the ordinary loss of an inbox.
 
 ### Cost
 

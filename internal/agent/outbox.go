@@ -337,6 +337,8 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 				o.restoreFiles(name)
 			}
 			return fs.SkipDir
+		case entry.IsDir() && entry.Name() == mountStoreName:
+			return fs.SkipDir
 		case strings.HasPrefix(name, outboxDirectory+"/."):
 			err = errors.New("a hidden name directly in the outbox marks unfinished output")
 		case entry.IsDir() && !o.hasRuleFor(o.priority) && findDirectoryPriority(name+"/") != o.priority:

@@ -27,6 +27,9 @@ func identifyTransfer(transfer protocol.Transfer) string {
 	if transfer.Header != nil {
 		names = append(names, transfer.Header.TransferID, transfer.Header.Digest.String())
 	}
+	if len(transfer.RemovedFiles) > 0 {
+		return protocol.HashNames(append(names, fmt.Sprint(transfer.RemovedFiles))...) + removalSuffix
+	}
 	return protocol.HashNames(names...)
 }
 
@@ -51,13 +54,7 @@ func (a *agent) loadEarlierAnswers() {
 		var record queryRecord
 		_ = a.loadRecord(name, &record) // The zero key has no receipt.
 		answer, err := a.queryReceipts(receipt.Query{Keys: []receipt.Key{record.Key}})
-		if err == nil && answer.Receipts[0].State == receipt.StateWaiting {
-			continue
-		}
-		for _, transferID := range record.TransferIDs {
-			a.sent.recordEarlierAnswer(transferID, verificationLost)
-		}
-		if err != nil {
+		if err != nil || answer.Receipts[0].State == receipt.StateWaiting {
 			continue
 		}
 		_ = a.root.Remove(name)
@@ -70,7 +67,10 @@ func (a *agent) loadEarlierAnswers() {
 				a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationMissing)
 			case state.IsSaved:
 				a.queries.earlierAnswers.LoadOrStore(record.TransferIDs[index], state)
-				a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationRepeated)
+				a.queries.answerKeys.Store(record.TransferIDs[index], record.Key)
+				if a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationRepeated); state.IsTaken {
+					a.sent.recordEarlierAnswer(record.TransferIDs[index], verificationSaved)
+				}
 			}
 		}
 	}
@@ -97,4 +97,11 @@ func (a *agent) useEarlierAnswers(batch []queriedTransfer) (unanswered []queried
 func (q *transferQueries) isUnverified(transfer protocol.Transfer) bool {
 	_, isUnverified := q.unverifiedIDs.Load(identifyTransfer(transfer))
 	return isUnverified
+}
+
+// getAnswerKey returns the zero key if no earlier answer says that the ground had the transfer.
+func (q *transferQueries) getAnswerKey(transferID string) receipt.Key {
+	stored, _ := q.answerKeys.Load(transferID)
+	key, _ := stored.(receipt.Key)
+	return key
 }

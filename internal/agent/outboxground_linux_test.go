@@ -43,6 +43,8 @@ type simulatedGround struct {
 	needsKeys bool
 	// generation changes with each restore.
 	generation []byte
+	// lostPaths has the RemovedFiles of the transfers that the ground has lacked.
+	lostPaths map[string]bool
 	// completeAt has when the ground last had all of each content.
 	completeAt map[protocol.Digest]time.Time
 }
@@ -56,13 +58,15 @@ type simulatedStream struct {
 	headers                                []protocol.Receipt
 	isReport, isSaved, isConfirmed, isLost bool
 	answer                                 bytes.Buffer
+	// isDiscarded says that the spacecraft has no receipt.
+	isDiscarded bool
 	// ended is closed once Read returns answer, or else an error.
 	ended chan struct{}
 	end   func()
 }
 
 func newSimulatedGround(t *testing.T) *simulatedGround {
-	g := &simulatedGround{t: t, agent: newTestOutbox(t).agent, completeAt: map[protocol.Digest]time.Time{}}
+	g := &simulatedGround{t: t, agent: newTestOutbox(t).agent, completeAt: map[protocol.Digest]time.Time{}, lostPaths: map[string]bool{}}
 	requireSuccess(t, g.agent.root.Mkdir("outbox/expedited", 0o700))
 	g.startAgent()
 	t.Cleanup(func() { g.stopAgent() })
@@ -140,6 +144,9 @@ func (s *simulatedStream) answerQuery() {
 			}
 		}
 		state.IsSaved, state.IsTaken = state.MissingIndexes == nil, s.ground.isTaken
+		for _, file := range transfer.RemovedFiles {
+			s.ground.lostPaths[file.Path] = !state.IsSaved
+		}
 	}
 	s.answer.Write(protocol.EncodeTransferMessage(states))
 }
@@ -229,6 +236,9 @@ func (g *simulatedGround) dialUDP(netip.AddrPort) (net.Conn, error) {
 				if g.keepsAnswers && stream.isSaved {
 					final.InboxAnswer = bytes.Clone(stream.answer.Bytes())
 				}
+				if stream.isDiscarded {
+					final = receipt.Receipt{}
+				}
 				answer.Receipts = append(answer.Receipts, final)
 			}
 		})
@@ -263,6 +273,15 @@ func (g *simulatedGround) loseStreams(isLost func(*simulatedStream) bool) {
 	g.update(func() {
 		for _, stream := range g.streams {
 			stream.isLost = stream.isLost || stream.isConfirmed && isLost(stream)
+		}
+	})
+}
+
+// discardAnswers is what a spacecraft does when it hears of a restore.
+func (g *simulatedGround) discardAnswers() {
+	g.update(func() {
+		for _, stream := range g.streams {
+			stream.isDiscarded = stream.isConfirmed
 		}
 	})
 }

@@ -41,6 +41,8 @@ type transferQueries struct {
 	openCount atomic.Int64
 	// earlierAnswers has, by identifyTransfer, the states that the spacecraft has kept for an earlier agent.
 	earlierAnswers sync.Map
+	// answerKeys has the receipt.Key of the query for each of those with IsSaved.
+	answerKeys sync.Map
 	// unverifiedIDs has the identifyTransfer of each transfer whose latest answer is an earlier one that a restore may have outdated.
 	unverifiedIDs sync.Map
 }

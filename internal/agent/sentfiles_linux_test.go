@@ -2,7 +2,6 @@ package agent
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
@@ -72,12 +72,11 @@ func TestLinuxUndetectedWriterLosesNoByte(t *testing.T) {
 }
 
 // newSmallOutbox has a file system of 9 MiB.
-func newSmallOutbox(t *testing.T) *outbox {
+func newSmallOutbox(t *testing.T) *outbox { return newOutboxOnTmpfs(t, "size=9m") }
+
+func newOutboxOnTmpfs(t *testing.T, options string) *outbox {
 	directory := t.TempDir()
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=9m"); err != nil {
-		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
-	}
-	t.Cleanup(func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	mountTmpfs(t, directory, options)
 	o := newTestOutbox(t)
 	root, err := os.OpenRoot(directory)
 	requireSuccess(t, err, root.MkdirAll("outbox/day", 0o700), root.MkdirAll(partialDirectory, 0o700))
@@ -133,7 +132,12 @@ func TestLinuxSentFileIsRemovedOnceItCanHaveNoWriter(t *testing.T) {
 
 // keepUnverifiedFile has a file of 1 MiB leave the outbox on an earlier answer.
 func keepUnverifiedFile(t *testing.T, o *outbox, name string, modifiedAt int64) {
-	content, transfer := make([]byte, 1<<20), protocol.Transfer{Streams: []protocol.StreamKey{{Number: uint64(modifiedAt)}}}
+	keepUnverifiedBytes(t, o, name, modifiedAt, 1<<20)
+}
+
+func keepUnverifiedBytes(t *testing.T, o *outbox, name string, modifiedAt int64, byteCount int) {
+	o.DialUDP = serveReceipts(receipt.StateConfirmed)
+	content, transfer := make([]byte, byteCount), protocol.Transfer{Streams: []protocol.StreamKey{{Number: uint64(modifiedAt)}}}
 	requireSuccess(t, o.root.WriteFile(name, content, 0o600), o.root.Chtimes(name, time.Time{}, time.Unix(modifiedAt, 0)))
 	info, err := o.root.Lstat(name)
 	requireSuccess(t, err)
@@ -157,43 +161,107 @@ func TestLinuxSentFilesLeaveHalfOfTheSpaceFree(t *testing.T) {
 	requireSuccess(t, o.root.WriteFile("work", make([]byte, 4<<20), 0o600))
 	requireNewestFiles(2)
 	o.checkSentFiles(time.Unix(0, 0).Add(sentCheckInterval))
-	if records, _ := fs.ReadDir(o.root.FS(), sentTransferDirectory); len(records) != 2 || countSentFiles(o.agent) != 2 {
-		t.Errorf("%d records and %d directories remain, expected 2 each", len(records), countSentFiles(o.agent))
+	if records, _ := fs.ReadDir(o.root.FS(), sentTransferDirectory); len(records) != 8 || countRemovals(o.agent) != 6 || countSentFiles(o.agent) != 2 {
+		t.Errorf("%d records and %d directories remain, expected 2 each and the records of 6 removals", len(records), countSentFiles(o.agent))
 	}
 }
 
-func TestLinuxUnverifiedFileOutlastsALackOfSpace(t *testing.T) {
+func countRemovals(a *agent) int {
+	names, _ := fs.Glob(a.root.FS(), sentTransferDirectory+"/*"+removalSuffix)
+	return len(names)
+}
+
+// newGroundWithKeptFile has a small disk with a file that has left the outbox on an earlier answer. The agent is stopped.
+func newGroundWithKeptFile(t *testing.T) *simulatedGround {
+	g := newSimulatedGround(t)
+	g.stopAgent()
+	g.agent = newSmallOutbox(t).agent
+	g.startAgent()
+	g.writeFile("outbox/scene", "", 1<<20)
+	for range 2 {
+		g.runGapAndPass(isNeverLost)
+	}
+	if g.runFor(time.Minute); countSentFiles(g.agent) != 1 {
+		t.Fatal("the file is not kept while only the inbox has it")
+	}
+	g.stopAgent()
+	return g
+}
+
+func TestLinuxGroundLearnsOfAnEvictedFileThatItHasLost(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGroundWithKeptFile(t)
+			g.setContact(true)
+			g.setContact(false)
+			g.loseStreams(func(*simulatedStream) bool { return isRestored })
+			requireSuccess(t, g.agent.root.WriteFile("work", make([]byte, 13<<19), 0o600))
+			for range 2 {
+				g.startAgent()
+				g.runFor(time.Minute)
+				g.stopAgent()
+			}
+			if g.startAgent(); countSentFiles(g.agent) != 0 {
+				t.Fatal("the file has not yielded its space")
+			}
+			g.runGapAndPass(isNeverLost)
+			g.runFor(time.Minute)
+			g.update(func() {
+				if g.lostPaths["scene"] != isRestored || countRemovals(g.agent) != 0 {
+					t.Errorf("with isRestored %t, the lost paths are %v, and %d records of removals remain", isRestored, g.lostPaths, countRemovals(g.agent))
+				}
+			})
+		})
+	}
+}
+
+func TestLinuxNoFileIsEvictedAfterARestoreThatTheSpacecraftHasHeardOf(t *testing.T) {
 	o := newSmallOutbox(t)
 	keepUnverifiedFile(t, o, "outbox/day/scene", 1)
 	requireSuccess(t, o.root.WriteFile("work", make([]byte, 15<<19), 0o600))
-	o.checkSentFiles(time.Unix(0, 0))
-	skiptest.ExpectFailure(t, "outbox2-4", func() error {
-		if kept, _ := fs.Glob(o.root.FS(), sentDirectory+"/*/outbox/day/scene"); len(kept) == 0 {
-			return errors.New("the file is removed, although the ground may have lost it since its answer")
-		}
-		return nil
-	})
+	o = newOutbox(&agent{Config: o.Config, root: o.root}, o.priority) // No query has named the file.
+	o.DialUDP = serveReceipts(receipt.StateUnknown)
+	o.loadEarlierAnswers()
+	if o.checkSentFiles(time.Unix(0, 0)); countSentFiles(o.agent) != 1 {
+		t.Error("the file is evicted, although the spacecraft has discarded its answer")
+	}
+}
+
+func TestLinuxFullDiskYieldsAnUnverifiedFileAndRecordsItsName(t *testing.T) {
+	o := newSmallOutbox(t)
+	o.fillReserve()
+	keepUnverifiedBytes(t, o, "outbox/day/scene", 1, 8<<20)
+	if requirePresence(t, o, "outbox/day/scene", false); countSentFiles(o.agent) != 0 || countRemovals(o.agent) != 1 {
+		t.Errorf("%d files are kept, and %d removals recorded; expected 0 and 1", countSentFiles(o.agent), countRemovals(o.agent))
+	}
+}
+
+func TestLinuxSentFilesAreLimitedOnlyByTheirSpace(t *testing.T) {
+	const fileCount = 1<<14 + 1
+	o := newOutboxOnTmpfs(t, "size=4g,nr_inodes=0")
+	keepUnverifiedBytes(t, o, "outbox/day/first", 1, 0)
+	files, _ := o.listSentFiles()
+	for index := range fileCount - 1 {
+		file := *files[0]
+		file.version += fmt.Sprint(index)
+		name := filepath.Join(o.root.Name(), file.getKeptName())
+		requireSuccess(t, os.MkdirAll(filepath.Dir(name), 0o700), os.Link(filepath.Join(o.root.Name(), files[0].getKeptName()), name))
+	}
+	if o.checkSentFiles(time.Unix(0, 0)); countSentFiles(o.agent) != fileCount {
+		t.Errorf("%d files are kept, expected %d", countSentFiles(o.agent), fileCount)
+	}
 }
 
 func TestLinuxEvictionFollowsTheLatestAnswer(t *testing.T) {
 	for _, latestAnswer := range []string{"missing", "discarded", "discarded, then saved"} {
 		synctest.Test(t, func(t *testing.T) {
-			g := newSimulatedGround(t)
-			g.stopAgent()
-			g.agent = newSmallOutbox(t).agent
-			g.startAgent()
-			digest := g.writeFile("outbox/scene", "", 1<<20)
-			for range 2 {
-				g.runGapAndPass(isNeverLost)
-			}
-			if g.runFor(time.Minute); countSentFiles(g.agent) != 1 {
-				t.Fatal("the file is not kept while only the inbox has it")
-			}
-			g.stopAgent()
+			g, digest := newGroundWithKeptFile(t), protocol.Digest(sha256.Sum256(make([]byte, 1<<20)))
 			isSaved := latestAnswer == "discarded, then saved"
 			g.loseStreams(func(*simulatedStream) bool { return !isSaved })
-			g.update(func() { g.isInContact, g.keepsAnswers = true, latestAnswer == "missing" })
-			g.setContact(false)
+			g.setContact(true)
+			if g.setContact(false); latestAnswer != "missing" {
+				g.discardAnswers()
+			}
 			requireSuccess(t, g.agent.root.WriteFile("work", make([]byte, 13<<19), 0o600))
 			for range 2 { // The second agent has no record of the query.
 				g.startAgent()
@@ -212,19 +280,43 @@ func TestLinuxEvictionFollowsTheLatestAnswer(t *testing.T) {
 	}
 }
 
-func TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer(t *testing.T) {
-	o := newTestOutbox(t)
-	directory := filepath.Join(o.root.Name(), "outbox/day")
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=2m"); err != nil {
+func mountTmpfs(t *testing.T, directory, options string) {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, options); err != nil {
 		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
 	}
 	t.Cleanup(func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
-	keepUnverifiedFile(t, o, "outbox/day/scene", 1)
-	requirePresence(t, o, "outbox/day/scene", false)
-	skiptest.ExpectFailure(t, "outbox2-4", func() error {
-		if kept, _ := o.listSentFiles(); len(kept) == 0 {
-			return errors.New("the file is removed with half of its file system free, although the ground may have lost it since its answer")
+}
+
+func TestLinuxMountInTheOutboxKeepsItsSentFiles(t *testing.T) {
+	for _, mountPoint := range []string{"outbox", "outbox/day"} {
+		o := newTestOutbox(t)
+		mountTmpfs(t, filepath.Join(o.root.Name(), mountPoint), "size=5m")
+		requireSuccess(t, o.root.MkdirAll("outbox/day", 0o700))
+		for index := range 3 {
+			keepUnverifiedFile(t, o, fmt.Sprint("outbox/day/", index), int64(1+index))
 		}
-		return nil
-	})
+		o = newOutbox(&agent{Config: o.Config, root: o.root}, o.priority)
+		if scan := o.scanFiles(time.Unix(0, 0)); len(scan.files)+len(o.skippedNames) > 0 || len(o.sent.files) != 2 {
+			t.Fatalf("with a mount at %s, the outbox has %v, and %d files are kept; expected none, and the 2 that fit", mountPoint, scan.files, len(o.sent.files))
+		}
+		o.sent.recordEarlierAnswer(o.sent.files[0].transferID, verificationMissing)
+		o.checkSentFiles(time.Unix(0, 0).Add(sentCheckInterval))
+		requirePresence(t, o, "outbox/day/1", true)
+	}
+}
+
+func TestLinuxStoreInTheOutboxReachesNoOtherFile(t *testing.T) {
+	for _, linkName := range []string{"outbox/" + mountStoreName, "outbox/" + mountStoreName + "/link"} {
+		o, store := newTestOutbox(t), "outbox/"+mountStoreName
+		requireSuccess(t, o.recordStore(store), o.root.MkdirAll("app/outbox/outbox", 0o700), o.root.WriteFile("app/outbox/outbox/secret", nil, 0o600))
+		target := "../app"
+		if linkName != store {
+			target = "../../app"
+			requireSuccess(t, o.root.MkdirAll(store+"/label/app", 0o700), o.root.WriteFile(store+"/label/app/planted", nil, 0o600))
+		}
+		requireSuccess(t, o.root.Symlink(target, linkName))
+		o.checkSentFiles(time.Unix(0, 0))
+		requirePresence(t, o, "app/outbox/outbox/secret", true)
+		requirePresence(t, o, "app/planted", false)
+	}
 }

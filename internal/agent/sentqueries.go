@@ -9,7 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// This file asks the ground whether it still has the unverified files in sentDirectory.
+// This file asks the ground whether it still has the unverified files in the stores.
 
 // maxVerificationCount leaves most of maxOpenQueryCount to the files in the outbox.
 const maxVerificationCount = maxOpenQueryCount / 4 * protocol.MaxQueriedTransferCount
@@ -20,8 +20,6 @@ type verification uint8
 // Of two earlier answers for a transfer, the one with the higher value counts.
 const (
 	verificationRunning verification = iota + 1
-	// verificationLost says that the spacecraft has no answer to an earlier agent's query, as after a restore.
-	verificationLost
 	// verificationRepeated says that the ground had the file in the latest pass.
 	verificationRepeated
 	verificationSaved
@@ -60,17 +58,17 @@ func (o *outbox) verifySentFiles(ctx context.Context) {
 
 // verifyTransfer returns verificationRunning if ctx ends.
 func (o *outbox) verifyTransfer(ctx context.Context, transferID string) verification {
-	var transfer protocol.Transfer
-	if o.loadRecord(path.Join(sentTransferDirectory, transferID), &transfer) != nil {
+	var record sentTransfer
+	if o.loadRecord(path.Join(sentTransferDirectory, transferID), &record) != nil {
 		return verificationMissing
 	}
 	for {
-		switch _, err := o.findMissingStreams(ctx, transfer); {
+		switch _, err := o.findMissingStreams(ctx, record.Transfer); {
 		case errors.Is(err, errMissingOnGround):
 			return verificationMissing
 		case err != nil:
 			return verificationRunning
-		case !o.queries.isUnverified(transfer):
+		case !o.queries.isUnverified(record.Transfer):
 			return verificationSaved
 		}
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -30,6 +31,10 @@ type archiveRecord struct {
 	protocol.File
 	// ServedIndex identifies the index.json of the latest push from the gateways' registry. Any other could give an image a name that is not its sender's.
 	ServedIndex protocol.Digest `cbor:",omitzero"`
+}
+
+func getFreeBytes(root *os.Root) (freeBytes int64, isKnown bool) {
+	return getDirectoryFreeBytes(root, partialDirectory)
 }
 
 type cachedFile struct {

@@ -6,8 +6,8 @@ import (
 	"syscall"
 )
 
-func getFreeBytes(root *os.Root) (freeBytes int64, isKnown bool) {
-	directory, err := root.Open(partialDirectory)
+func getDirectoryFreeBytes(root *os.Root, name string) (freeBytes int64, isKnown bool) {
+	directory, err := root.Open(name)
 	if err != nil {
 		return 0, false
 	}

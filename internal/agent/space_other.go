@@ -7,6 +7,6 @@ import (
 	"os"
 )
 
-func getFreeBytes(*os.Root) (freeBytes int64, isKnown bool) { return 0, false }
+func getDirectoryFreeBytes(*os.Root, string) (freeBytes int64, isKnown bool) { return 0, false }
 
 func hasOtherLink(fs.FileInfo) bool { return false }

@@ -272,6 +272,7 @@ const (
 	EventStored          EventKind = "stored" // the customer's bucket has confirmed an outbox file
 	EventStoreFailed     EventKind = "store_failed"
 	EventFileExpired     EventKind = "file_expired"   // the lifetime of an outbox file has ended, and it stays on its payload
+	EventFileLost        EventKind = "file_lost"      // a payload has deleted an outbox file, and the gateways lack some of it
 	EventEventsDropped   EventKind = "events_dropped" // a snapshot of version 5 lacks events up to this one's time
 )
 

@@ -90,6 +90,11 @@ func (s *Service) answerQuery(ctx context.Context, query shard.TransferQuery) {
 		if errs[index] == nil {
 			states[index], errs[index] = c.checkTransfer(ctx, transfer)
 		}
+		if len(states[index].MissingIndexes) > 0 {
+			if errs[index] = c.reportLostFiles(ctx, transfer.Transfer); errs[index] != nil {
+				states[index] = protocol.TransferState{}
+			}
+		}
 	}
 	if err := cmp.Or(errs...); err != nil {
 		s.Logger.Info("an agent keeps files whose state is unknown", "customer", scope.Customer, "spacecraft", scope.Spacecraft, "error", err)

@@ -408,3 +408,23 @@ func TestThrottledCopiesCompleteTheirUpload(t *testing.T) {
 	}
 	f.requireFiles(transfer.testFile)
 }
+
+func TestRemovedFileGetsOneEventIfTheGroundLacksIt(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.setBucket(fleet.Bucket{})
+	stream := f.sendPart(transfer, 0, false)
+	query := shard.TransferQuery{
+		Info:      custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}, Spec: stream.info.Spec},
+		Transfers: []protocol.Transfer{{Streams: transfer.keys[:1], RemovedFiles: []protocol.RemovedFile{{Path: "day/scene", Bytes: 7}, {Path: "../other"}}}},
+		Finish:    func([]protocol.TransferState, []uint64) {},
+	}
+	if f.service.answerQuery(t.Context(), query); len(f.events) != 0 {
+		t.Fatalf("a file in the inbox has the events %+v, expected none", f.events)
+	}
+	stream.info.State = custody.StateExpired
+	for range 2 {
+		if f.service.answerQuery(t.Context(), query); len(f.events) != 1 || f.events[0].Kind != custody.EventFileLost || f.events[0].Path != "day/scene" || f.events[0].SavedBytes != 7 {
+			t.Fatalf("the events are %+v, expected one file_lost for day/scene", f.events)
+		}
+	}
+}

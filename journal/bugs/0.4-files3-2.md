@@ -7,7 +7,7 @@ The spacecraft had the answer that the file was missing. In a second case, it ha
 
 **Cause.** The first scan evicts, and the earlier answers were used only 5 s later. A discarded answer was not used at all.
 
-**Fix.** The earlier answers precede the first check. A missing file returns to the outbox. One whose answer is lost gets a mark in its directory's name, which outlasts the agent, and is not evicted until the next answer.
+**Fix.** The earlier answers precede the first check. A missing file returns to the outbox. One whose answer the spacecraft no longer has is not evicted until the next answer.
 Sending it again instead would repeat up to half of the disk after each restart of the spacecraft, which also loses the answers.
 
 **Cost.** After a restore or a restart of the spacecraft, such files yield no space until the next two-way pass.

@@ -8,9 +8,16 @@ The stated cost of [files2-1](0.4-files2-1.md), reproduced by a model tester.
 
 **Fix.** Such a file [moves to `.passvpn/sent`](../sent-files.md) unless the answer says that its consumer has it. It returns to the outbox if a later answer lacks it. That also covers a spacecraft of 0.4.
 
-**Open.** A lack of space still evicts it, and no fix for that [is possible](../sent-files.md#what-no-design-can-do). `TestLinuxUnverifiedFileOutlastsALackOfSpace` is expected to fail.
+That first fix still lost files in three ways, which a model tester found:
 
-An outbox that is a file system of its own keeps no file, whatever its free space, because the rename fails. A model tester lost a file so with 95 % free. `TestLinuxOutboxOnItsOwnFileSystemEmptiesOnAnEarlierAnswer` expects that failure.
-A second directory of sent files in the outbox would fix it. The outbox's writers could create that directory, so the agent must not trust its names. Leaving the files in the outbox would hash all of them at each start.
+| Case | Fix |
+|---|---|
+| The outbox is a mount point, so the rename failed, and the file was deleted with 95 % free | Each mount has a store of its own. The outbox's writers can replace it, so the agent follows no symbolic link there, and takes no name outside the outbox |
+| At most 16,384 files were kept, to bound the time of a check | The limit is gone. The agent lists the stores once, and then reads the disk only for files whose state changes |
+| A file was evictable unless a query had marked it as in doubt, and only the oldest 1,024 transfers have a query | Eviction needs evidence instead: the spacecraft must still have the receipt of the answer. The mark is gone |
 
-**Test.** `TestFileThatIsLostAfterAnEarlierAnswerIsSentAgain`, `TestNoFileOfAPayloadThatIsOftenOffIsLost`, `TestUnverifiedFileIsRemovedOnAPresentAnswerOrOnceItIsTaken`, `TestFileIsTakenOnlyOnceNoPartIsInTheInbox`.
+**Limit.** A lack of space still evicts a file, and no fix for that [is possible](../sent-files.md#what-no-design-can-do). The ground now names each such file that it lacks, in a `file_lost` event.
+
+**Cost.** About 200 bytes of memory for each kept file, and the name of each evicted file on the downlink.
+
+**Test.** `TestFileThatIsLostAfterAnEarlierAnswerIsSentAgain`, `TestNoFileOfAPayloadThatIsOftenOffIsLost`, `TestUnverifiedFileIsRemovedOnAPresentAnswerOrOnceItIsTaken`, `TestFileIsTakenOnlyOnceNoPartIsInTheInbox`, `TestLinuxMountInTheOutboxKeepsItsSentFiles`, `TestLinuxSentFilesAreLimitedOnlyByTheirSpace`, `TestLinuxNoFileIsEvictedAfterARestoreThatTheSpacecraftHasHeardOf`, `TestLinuxGroundLearnsOfAnEvictedFileThatItHasLost`, `TestRemovedFileGetsOneEventIfTheGroundLacksIt`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	// MaxQueriedTransferCount limits the transfers of one query. With maxKeptIndexCount, it keeps a receipt within one packet.
 	MaxQueriedTransferCount = 32
 	maxKeptIndexCount       = 128
+	// MaxRemovedFileCount limits Transfer.RemovedFiles, so that a query of the longest paths fits MaxTransferMessageBytes.
+	MaxRemovedFileCount = 96
 )
 
 // StreamKey identifies one of a payload's streams to the inbox. It is zero if neither the spacecraft nor the ground has named the stream, which then counts as missing.
@@ -51,6 +54,16 @@ type Transfer struct {
 	Streams []StreamKey
 	// Header has the File, modification time and TransferID of the parts. It is nil for whole files.
 	Header *Receipt `cbor:",omitempty"`
+	// RemovedFiles are those that the agent has deleted on an earlier answer. If a stream is missing, each gets an event before the answer.
+	RemovedFiles []RemovedFile `cbor:",omitempty"`
+}
+
+// RemovedFile has a Path that is relative to the outbox.
+type RemovedFile struct {
+	_         struct{} `cbor:",toarray"`
+	Path      string
+	Bytes     uint64
+	WrittenAt fleet.Time
 }
 
 // TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.
