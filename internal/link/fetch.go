@@ -51,7 +51,7 @@ func (g *Ground) selectDataKey(boot *session.Boot) (secret fleet.Key, salt uint6
 	case peer.DataSalt == 0 || peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(): // Whoever has stolen a revoked key may have the salt too.
 	case boot.Secret == peer.Secret && peer.DataSecret == fleet.Key{}:
 		return secret, peer.DataSalt
-	case boot.ID == peer.ID && boot.ResumedKeyID == g.deriveDataKey().ID:
+	case boot.ID == peer.ID && boot.ResumedKeyID == g.deriveDataKey().ID && g.config.Store.MayLogNewFormats():
 		return cmp.Or(peer.DataSecret, peer.Secret), peer.DataSalt
 	}
 	return secret, max(g.config.readRandomNumber(), 1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
@@ -38,6 +39,23 @@ func TestBroadcastWorksAfterAHandshakeThatLOSInterrupts(t *testing.T) {
 		}
 		p.startPass(4+3*round, "", true)
 		p.waitUntilDrained(5 * time.Second)
+	}
+}
+
+func TestResumedKeyIsReplacedWhileAGatewayHasAnEarlierRelease(t *testing.T) {
+	p := newPair(t, 1)
+	var saved SavedKey
+	p.spaceLink.config.SaveKey, p.ground.store.HasEarlierRelease = func(key SavedKey) { saved = key }, true
+	p.startPass(1, "", true)
+	p.scheduler.RunFor(time.Second)
+	p.runGap(time.Second)
+	p.restartSpacecraft()
+	p.spaceLink.ResumeKey(p.getTime(), saved, true)
+	p.openFile(3, fileBytes)
+	p.startPass(2, "", true)
+	p.waitUntilDrained(5 * time.Second)
+	if boot := p.ground.store.GetLastBoot(); boot.Secret != p.spaceLink.secret || boot.DataSecret != (fleet.Key{}) {
+		t.Errorf("the logged boot is %+v, expected the new process without a DataSecret", boot)
 	}
 }
 

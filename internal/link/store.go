@@ -27,6 +27,8 @@ type Store interface {
 	StartSession(peer custody.PeerBoot)
 	// ShareDataKey gives the gateways of clients, on the ground, the key of the data segments.
 	ShareDataKey(key session.DataKey)
+	// MayLogNewFormats is false while a replica would exit at what release 0.5 has added to the log, such as KnownBoot.DataSecret.
+	MayLogNewFormats() bool
 	// SaveBoot commits, on the ground, what a later leader needs to stage without a session. GetLastBoot returns that.
 	SaveBoot(boot custody.KnownBoot)
 	GetLastBoot() custody.KnownBoot

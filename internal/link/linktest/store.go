@@ -64,6 +64,9 @@ type Stream struct {
 
 // Store implements link.Store.
 type Store struct {
+	// HasEarlierRelease makes MayLogNewFormats false.
+	HasEarlierRelease bool
+
 	// DataKey is the argument of the last ShareDataKey.
 	DataKey session.DataKey
 	// Tallies has every tally that was saved.
@@ -191,6 +194,9 @@ func (s *Store) Subscribe(onStream func(uint64), onDatagrams func()) {
 
 // StartSession implements link.Store.
 func (s *Store) StartSession(peer custody.PeerBoot) { s.Peer = peer }
+
+// MayLogNewFormats implements link.Store.
+func (s *Store) MayLogNewFormats() bool { return !s.HasEarlierRelease }
 
 // SaveBoot implements link.Store.
 func (s *Store) SaveBoot(boot custody.KnownBoot) {

@@ -72,6 +72,8 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 	s.peer, s.unknown = s.side.identifyBoot(peer), leader.RecentSet{Capacity: maxUnknownCount}
 }
 
+func (s *linkStore) MayLogNewFormats() bool { return s.host.mayLogNewFormats() }
+
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
 	if !s.host.mayLogNewFormats() {
 		boot.Interrupted = nil
