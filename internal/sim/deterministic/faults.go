@@ -19,6 +19,8 @@ type faultState struct {
 	hasLatentDamage bool
 	// activeUntil is when the faults injected so far have all ended.
 	activeUntil time.Duration
+	// saturationEnd, unless 0, is when the traffic had settled. Saturation postpones the checkpoints that free disk space.
+	saturationEnd time.Duration
 	// lostAt, unless 0, is when the disks with the latest commits were lost.
 	lostAt time.Duration
 	// endedAt is when the cancellation or the shortening of a contact in progress was confirmed.

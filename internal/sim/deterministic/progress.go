@@ -27,15 +27,14 @@ func (s *simulation) checkRecovery() {
 	for _, spacecraft := range s.spacecraft {
 		spacecraft.disk.ClearUnreadable()
 	}
-	timeout := s.settleTimeout
-	if slices.ContainsFunc(s.spacecraft, func(member *node) bool { return len(member.damageTimes) > 0 }) {
-		timeout += s.gapTimeout
+	intact := slices.DeleteFunc(slices.Clone(s.spacecraft), func(member *node) bool { return len(member.damageTimes) > 0 })
+	settleDeadline := s.scheduler.Now() + s.settleTimeout
+	s.requireSettledTraffic(intact, settleDeadline)
+	if len(intact) < len(s.spacecraft) {
+		s.requireSettledTraffic(s.spacecraft, settleDeadline+s.gapTimeout)
 	}
-	s.requireProgress(PropertyOutcomes, timeout, func() string {
-		s.collectAbandonedStreams()
-		return s.findUnsettledTraffic()
-	})
 	s.requireProgress(PropertyConvergence, convergenceTimeout, s.findUnhealthyReplica)
+	s.faults.saturationEnd = s.scheduler.Now()
 	openSegments := map[*node]string{}
 	for _, gateway := range s.gateways {
 		openSegments[gateway] = slices.Max(append(gateway.listSegments(), ""))
@@ -47,6 +46,13 @@ func (s *simulation) checkRecovery() {
 	if s.result.Violation == nil {
 		s.checkHistory()
 	}
+}
+
+func (s *simulation) requireSettledTraffic(spacecraft []*node, deadline time.Duration) {
+	s.requireProgress(PropertyOutcomes, deadline-s.scheduler.Now(), func() string {
+		s.collectAbandonedStreams()
+		return s.findUnsettledTraffic(spacecraft)
+	})
 }
 
 // requireProgress runs until findProblem returns "", and reports the problem that remains after timeout.
@@ -105,9 +111,10 @@ func isUnsettled(stream *custody.Stream) bool {
 	return !stream.IsLinkDone || !stream.State.IsOutcome() || stream.Connection != nil || stream.In.CountHeldBytes()+stream.Out.CountHeldBytes() > 0
 }
 
-func (s *simulation) findUnsettledTraffic() string {
-	for index, record := range s.seed.Records.Spacecraft {
-		ground, onboard := s.findLeadingMachine(record.Shard), s.spacecraft[index].process.shards.GetLeadingMachine(onboardShard)
+func (s *simulation) findUnsettledTraffic(spacecraft []*node) string {
+	for _, member := range spacecraft {
+		record := s.seed.Records.Spacecraft[member.index]
+		ground, onboard := s.findLeadingMachine(record.Shard), member.process.shards.GetLeadingMachine(onboardShard)
 		if ground == nil || onboard == nil {
 			return fmt.Sprintf("%s has no leader on the ground or on board; %s", record.Name, s.findUnhealthyReplica())
 		}
@@ -124,7 +131,7 @@ func (s *simulation) findUnsettledTraffic() string {
 		}
 	}
 	for _, k := range s.workload.sockets {
-		if k.isActive {
+		if k.isActive && slices.Contains(spacecraft, k.transfer.spacecraft) {
 			return fmt.Sprintf("a connection of %s is open: %+v", k.transfer, *k)
 		}
 	}

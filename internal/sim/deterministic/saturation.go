@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,15 +11,15 @@ var saturationFaultKinds = slices.Concat(slices.Repeat([]faultKind{{"saturation"
 	{"pause", fault.pauseNode}, {"slow disk", fault.throttleDisk},
 })
 
-// saturateGateways has most gateways measure full use of their processors. That postpones checkpoints, so it ends with the fault phase.
+// saturateGateways has most gateways measure full use of their processors. It can outlast the fault phase, but ends at saturationEnd.
 func (f fault) saturateGateways() {
 	for _, gateway := range f.gateways {
 		if f.random.drawBool(0.3) {
 			continue
 		}
-		readEarlierTime, start, duration := gateway.readProcessorTime, f.scheduler.Now(), min(drawLogUniform(f.random, time.Second, 2*time.Minute), f.faultDuration-f.scheduler.Now())
+		readEarlierTime, start, duration := gateway.readProcessorTime, f.scheduler.Now(), drawLogUniform(f.random, time.Second, 10*time.Minute)
 		gateway.readProcessorTime = func() time.Duration {
-			busyTime := min(f.scheduler.Now()-start, duration)
+			busyTime := min(cmp.Or(f.faults.saturationEnd, f.scheduler.Now())-start, duration)
 			if readEarlierTime != nil {
 				busyTime += readEarlierTime()
 			}

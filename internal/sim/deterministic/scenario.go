@@ -80,7 +80,7 @@ type scenario struct {
 	recorderLimitBytes uint64
 	// usesAllFaultKinds is false if a run draws a subset, which makes rare combinations likelier.
 	usesAllFaultKinds bool
-	// gapTimeout extends settleTimeout if a spacecraft's disk has lost bytes, for which its edge waits.
+	// gapTimeout extends settleTimeout for a spacecraft whose disk has lost bytes, for which its edge waits.
 	gapTimeout time.Duration
 	// All traffic must have settled settleTimeout after faultDuration.
 	faultDuration, settleTimeout, monitorInterval time.Duration
