@@ -16,7 +16,7 @@ test:
 	go test -p $(PARALLELISM) $(TEST_FLAGS) $(PACKAGES)
 	go test -count 1 -parallel $(PARALLELISM) -timeout 30m $(TEST_FLAGS) ./test
 
-# The race detector takes minutes on these packages, whose tests share no memory between goroutines.
+# The race detector takes minutes on these packages, whose tests share no memory between goroutines, except for one that test-race names.
 SEQUENTIAL_PACKAGES := bench/command bench/generate control custody custody/statemachine link node/linkdriver orbit replication sim/deterministic
 RACE_PACKAGES = $(filter-out $(SEQUENTIAL_PACKAGES:%=$(MODULE)/internal/%),$(PACKAGES))
 # These acceptance tests run again with the race detector in every node process.
@@ -31,6 +31,7 @@ test-race:
 	$(RUN_RACE) -skip '$(FIRST_FILE_TESTS)' ./internal/cli/filecmd & second=$$!; \
 	$(RUN_RACE) -p $(PARALLELISM) $(filter-out $(MODULE)/internal/cli/filecmd,$(RACE_PACKAGES)); status=$$?; \
 	wait $$first || status=1; wait $$second || status=1; exit $$status
+	$(RUN_RACE) -run TestViewIgnoresLaterCommands ./internal/custody/statemachine
 	go test -race -vet off -count 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # Flight computers are often 32-bit. The packages that count bytes run natively as 386, and the ARM executable runs under qemu-arm.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // paperTLE is the worked example of AIAA 2006-6753.
@@ -24,9 +26,9 @@ func requireNoError(t testing.TB, err error) {
 
 func readSample(t *testing.T, name string) string {
 	t.Helper()
-	directory := os.Getenv("PASSVPN_SAMPLES")
+	directory := os.Getenv("SGP4_VECTORS")
 	if directory == "" {
-		t.Skip("PASSVPN_SAMPLES does not name a directory of third-party samples")
+		skiptest.SkipOutsideCI(t, "SGP4_VECTORS does not name the directory of the Python package sgp4, which has %s", name)
 	}
 	data, err := os.ReadFile(directory + "/" + name)
 	requireNoError(t, err)
@@ -49,7 +51,7 @@ func TestPaperExample(t *testing.T) {
 
 func TestVerificationVectors(t *testing.T) {
 	tles := map[string]string{}
-	for line := range strings.Lines(readSample(t, "sgp4/SGP4-VER.TLE")) {
+	for line := range strings.Lines(readSample(t, "SGP4-VER.TLE")) {
 		if line[0] == '1' || line[0] == '2' {
 			// Some hand-edited cases have stale checksums.
 			tles[strings.TrimLeft(line[2:7], "0")] += fmt.Sprintf("%s%c\n", line[:68], computeChecksum(line))
@@ -57,7 +59,7 @@ func TestVerificationVectors(t *testing.T) {
 	}
 	var propagator *Propagator
 	vectorCount, maxErrorKM := 0, 0.0
-	for line := range strings.Lines(readSample(t, "sgp4/tcppver.out")) {
+	for line := range strings.Lines(readSample(t, "tcppver.out")) {
 		if number, _, isHeader := strings.Cut(line, " xx"); isHeader {
 			var err error
 			if propagator, err = ParseTLE(tles[number]); err != nil && (!errors.Is(err, ErrDeepSpace) || !strings.Contains(err.Error(), number)) {
