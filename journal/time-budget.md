@@ -216,3 +216,9 @@ The host took a third of the cores during the first pair, in which 0.4 broke pro
 | Ten uplinks of 80 Mbit/s | 19.9, 19.6, 16.9 | 19.4, 16.6, 18.1 | 12 |
 
 Their working set fits the caches, and they pay for wake-ups, which were not reduced. The same comparison had one fleet too, but its timeout ended all six runs in the drain, without figures.
+
+## The stalls at a fault
+
+**Question.** Why does a path between two gateways fall to a tenth of its rate: the transport's estimate, or the emulated network? No model on one machine has shown it, because its gateways share no real network.
+Four fleets on three gateways put the same load on each survivor of a fault as ten on six, and need 3 + 11 machines of 8 cores. They run first, with a log of each path's state. Are they valid, also within the documented memory?
+Then: are ten fleets valid on six gateways, and if not, on eight?
