@@ -228,3 +228,34 @@ func TestSlowOnlyFollowerThrottlesBulkProposals(t *testing.T) {
 	c.proposeCommand(1, 0, false)
 	c.waitUntil("the commit of a small command", 2*time.Second, func() bool { return slices.Contains(c.histories[1], c.lastID) })
 }
+
+// Groups 1 to 4 have a fast follower, and write small bodies faster than the path to node 2 carries them. Node 2 is the only follower of group 5.
+func TestSmallAppendsLeaveTheWindowToAGroupWithOneFollower(t *testing.T) {
+	c := newCluster(t, 1, 4, 3, 6)
+	names, busyGroups := []string{c.nodes[0].name, c.nodes[1].name, c.nodes[2].name, c.nodes[3].name}, []fleet.GroupID{1, 2, 3, 4}
+	for _, group := range busyGroups {
+		c.placements[group].Replicas = names[:3]
+	}
+	c.placements[5].Replicas, c.segmentBytes = []string{names[0], names[2], names[3]}, defaultSegmentBytes
+	c.startNodes(c.nodes...)
+	c.waitUntil("the preferred leaders", convergenceTimeout, func() bool {
+		return c.nodes[0].isLeading(5) && !slices.ContainsFunc(busyGroups, func(id fleet.GroupID) bool { return !c.nodes[0].isLeading(id) })
+	})
+	c.limitInboundRate(c.nodes[2], 1e6)
+	c.crashNodes(c.nodes[3])
+	for _, group := range busyGroups {
+		c.proposeCommand(group, lagBodyBytes, false) // Later appends follow this one as bulk.
+	}
+	var writeSmallBodies func()
+	writeSmallBodies = func() {
+		for _, group := range busyGroups {
+			c.proposeCommand(group, maxUrgentBytes/2, false)
+		}
+		c.Schedule(16*time.Millisecond, writeSmallBodies)
+	}
+	writeSmallBodies()
+	c.RunFor(5 * time.Second)
+	c.proposeCommand(5, lagBodyBytes, false)
+	proposedID := c.lastID
+	c.waitUntil("the commit of group 5", 2*time.Second, func() bool { return slices.Contains(c.histories[5], proposedID) })
+}

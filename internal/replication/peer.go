@@ -235,6 +235,7 @@ func (g *group) isDeferrable(to uint64, sent *peerprotocol.RaftMessage) bool {
 }
 
 // advanceQueue moves a queue's first append to an envelope, if its bodies are in memory and the window allows.
+// A small append that must follow a bulk one needs the window too. Otherwise busy groups would keep it full, and no large append would leave.
 func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 	if len(queue.messages) == 0 || queue.isLoading {
 		return false
@@ -245,12 +246,12 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 		if next.Raft != nil {
 			g.omitBodies(remote, next)
 		}
-		switch isSmall := next.CountBytes() <= maxUrgentBytes; {
+		switch isUrgent := next.CountBytes() <= maxUrgentBytes && queue.bulkMark <= remote.ackedBytes; {
 		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
-			!isSmall && remote.sentBytes-remote.ackedBytes >= remote.getWindowBytes(),
+			!isUrgent && remote.sentBytes-remote.ackedBytes >= remote.getWindowBytes(),
 			next.Bodies == nil && !g.attachBodies(remote, queue):
 			return false
-		case isSmall && queue.bulkMark <= remote.ackedBytes:
+		case isUrgent:
 			remote.urgent = append(remote.urgent, next)
 		default:
 			remote.addBulk(next)
