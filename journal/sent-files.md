@@ -4,7 +4,7 @@
 
 Two bugs deleted a file on missing information. In [outbox2-4](bugs/0.4-outbox2-4.md), the ground's answer was from a past pass, and a restore had followed it. In [limit-10](bugs/0.4-limit-10.md), the agent could not tell whether a writer had the file open.
 
-**Invariant.** A file is unlinked only when it has no writer, and the ground has it now or its consumer has taken it. Until both are known, it waits in `.passvpn/sent`, so the outbox still empties.
+**Invariant.** A file is unlinked only when it has no writer, and the ground has it now or its consumer has taken it. Until both are known, it waits in `.passvpn/sent`, so the outbox still empties. Only a lack of space ends that wait early, and a loss by it is reported.
 
 ## An answer from a past pass
 
@@ -26,7 +26,7 @@ The agent therefore deletes the oldest copies once they take more space than is 
 
 A model tester, who did not write this, agrees only in part:
 
-- It proves that no rule both frees the disk and survives a restore that nothing on board knows of. Never deleting is possible, and is the choice for writers below. Deleting is right here, because the gateways did save the file, while a full disk loses new data in plain use.
+- It proves that no rule both frees the disk and survives a restore that nothing on board knows of. Never deleting is possible. Deleting is right here, because the gateways did save the file, while a full disk loses new data in plain use.
 - It did not cover a restore that the spacecraft [does know of](bugs/0.4-files3-2.md), a limit of 16,384 files, or an outbox on its own file system. Those [are fixed](bugs/0.4-outbox2-4.md).
 
 A second model reader agrees with the rest, after trying the one way around the argument: send the file to the spacecraft again before each eviction, because the spacecraft deletes only on a live answer.
@@ -52,15 +52,25 @@ Up to half of the payload's free space, and up to 32 more queries in each gap. A
 
 Without a lease, Linux tells an unprivileged process nothing about another user's descriptors.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
 | Evict the oldest above 4 GiB | Release 0.4. It silently loses the later writes |
-| Count inotify's opens and closes | It merges equal events, and misses the files of a new directory and those opened before the agent started |
-| Unlink, and wait for `IN_DELETE_SELF` | A descriptor that could rescue the content also prevents that event |
+| Wait for a reboot | Tried. No process opens a file in `.passvpn/sent`, so one from an earlier boot has no writer. As the only rule, it filled the disk in plain use, which loses new imagery |
+| Unlink, and wait for `IN_DELETE_SELF` | A descriptor that could rescue the content also prevents that event. A watch without one does show a later write |
 | Punch out the bytes that were sent | It needs write permission, and the next version would have zeros |
-| Wait for a reboot | Chosen. No process opens a file in `.passvpn/sent`, so one that was there in an earlier boot has no writer |
+| Test a second hard link | `protected_hardlinks` refuses the link without write permission |
+| Provoke `ETXTBSY` | It needs execute permission |
+| Count inotify's opens and closes | It misses files that were opened elsewhere, before the agent started, or in a directory of the last millisecond, and it merges equal events. So it cannot permit every removal, but it can forbid one |
 
-The price is a disk that can fill, which the writer sees as an error and the agent logs. The likeliest agent without `CAP_LEASE` is root in a container. That has `CAP_SETUID`, so it takes the lease with the owner's file system user ID, and pays nothing.
+Take a read-only file of another user that was moved into the outbox. In one run its writer has closed it, and in another that writer is idle. Nothing that the agent may call differs between the two before the unlink.
+So no rule both bounds the disk and keeps every later write. The choice combines what is known:
+
+1. A file that inotify has shown open stays in the outbox, also across a restart of the agent.
+2. Files that it has shown closed are evicted first, so in a mixed load the others stay until the reboot.
+3. The others are evicted only once they alone take more space than is free. Each gets a watch first, which keeps none of its space, and a later write becomes a `file_lost` event.
+
+Step 3 prefers a rare and reported loss to a certain one: a camera that moves its finished images into the outbox would otherwise fill the disk.
+The likeliest agent without `CAP_LEASE` is root in a container. That has `CAP_SETUID`, so it takes the lease with the owner's file system user ID, and needs none of this.
 
 ## Found on the way
 

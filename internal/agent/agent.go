@@ -80,6 +80,7 @@ type agent struct {
 	removingNames sync.Map
 	queries       transferQueries
 	sent          sentFiles
+	writers       *writerWatch
 	// bootID is the result of readBootID.
 	bootID       string
 	keys         keyRequests
@@ -161,6 +162,7 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 	defer cancel()
 	listener := netutil.LimitListener(a.Listener, int(min(max(getOpenFileLimit()/4, maxConnectionCount), maxAcceptedCount)))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	group.Go(a.startWriterWatch(ctx))
 	group.Go(func() { a.watchOutbox(ctx) })
 	group.Go(func() { a.queryUntilCreationIsRecorded(ctx) })
 	for {

@@ -103,10 +103,15 @@ type keptFile struct {
 	Transfer protocol.Transfer `cbor:",omitzero"`
 	// EndedLifetime, unless 0, is the lifetime with which the file has expired. It then has no Digest.
 	EndedLifetime time.Duration `cbor:",omitempty"`
+	// OpenBootID, unless empty, is that of the boot in which the file had evidenceOpen.
+	OpenBootID string `cbor:",omitempty"`
 }
 
 // restoreState marks a file that the gateways confirmed to an earlier agent.
 func (o *outbox) restoreState(file *outboxFile, record keptFile) {
+	if record.OpenBootID != "" && record.OpenBootID == o.bootID {
+		o.writers.markOpen(file.name)
+	}
 	switch {
 	case file.info.ModTime().UnixNano() != record.ModifiedAt:
 	case record.EndedLifetime != 0:
@@ -133,6 +138,9 @@ func (o *outbox) saveKeptFiles(scan *outboxScan) {
 		kept := keptFile{Digest: file.digest, Transfer: file.transfer, ModifiedAt: file.info.ModTime().UnixNano(), Age: scan.time.Sub(file.firstSeenAt)}
 		if file.getState() == fileReported {
 			kept = keptFile{ModifiedAt: kept.ModifiedAt, EndedLifetime: file.rule.lifetime}
+		}
+		if o.writers.getEvidence(file.name) == evidenceOpen {
+			kept.OpenBootID = o.bootID
 		}
 		record[protocol.EncodePath(file.name)] = kept
 	}

@@ -70,8 +70,13 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest prot
 	directory := path.Join(path.Dir(name), removalDirectory)
 	movedName := path.Join(directory, path.Base(name))
 	defer a.restoreFiles(directory)
-	err := checkFile(name)
-	if err == nil {
+	err, evidence := checkFile(name), evidenceNone
+	if detectionErr != nil {
+		evidence = a.writers.getEvidence(name)
+	}
+	if err == nil && evidence == evidenceOpen {
+		err = errOpenForWriting
+	} else if err == nil {
 		err = a.moveForRemoval(name, movedName)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +90,7 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest prot
 	} else if err := checkFile(movedName); err != nil {
 		return err
 	}
-	return a.disposeOfSentFile(movedName, name, sent, detectionErr != nil, unverified)
+	return a.disposeOfSentFile(movedName, name, sent, detectionErr != nil, evidence, unverified)
 }
 
 // moveForRemoval adds movedName to removingNames, unless it fails.

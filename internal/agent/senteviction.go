@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -30,15 +31,31 @@ func (a *agent) isStoreOverLimit() bool {
 	return false
 }
 
+func (f *sentFile) isEvictable() bool {
+	return (f.state == sentFileUnverified || f.state == sentFileWritable) && !f.isAnswerLost
+}
+
+// rankRisk gives the order of evictions. A file whose writers are unknown goes only once such files alone exceed the limit.
+func (f *sentFile) rankRisk() int {
+	switch {
+	case f.state == sentFileWritable && f.closure == "":
+		return 2
+	case f.transferID != "":
+		return 1
+	}
+	return 0
+}
+
 func (a *agent) limitSentFiles(answers answerCache) {
 	filesByStore := map[string][]*sentFile{}
 	for _, file := range a.sent.files {
-		if file.state == sentFileUnverified && !file.isAnswerLost {
+		if file.isEvictable() {
 			filesByStore[file.store] = append(filesByStore[file.store], file)
 		}
 	}
 	a.sent.evictableBytes = map[string]int64{}
 	for store, files := range filesByStore {
+		slices.SortStableFunc(files, func(a, b *sentFile) int { return cmp.Compare(a.rankRisk(), b.rankRisk()) })
 		a.sent.evictableBytes[store] = a.limitStore(store, files, answers)
 	}
 }
@@ -75,46 +92,63 @@ func countSentBytes(files []*sentFile) (fileBytes, countedBytes int64) {
 	return fileBytes, countedBytes
 }
 
-// groupByTransfer keeps the order of each transfer's first file. Evicting them together keeps the records of removals few.
+// groupByTransfer joins the unverified files that have one transfer and rank, in the order of the first. Evicting them together keeps the records of removals few.
 func groupByTransfer(files []*sentFile) (groups [][]*sentFile) {
-	indexes := map[string]int{}
+	type groupKey struct {
+		transferID string
+		rank       int
+	}
+	indexes := map[groupKey]int{}
 	for _, file := range files {
-		index, isPresent := indexes[file.transferID]
-		if !isPresent {
+		key := groupKey{file.transferID, file.rankRisk()}
+		index, isPresent := indexes[key]
+		if !isPresent || file.transferID == "" {
 			index, groups = len(groups), append(groups, nil)
-			indexes[file.transferID] = index
+			indexes[key] = index
 		}
 		groups[index] = append(groups[index], file)
 	}
 	return groups
 }
 
-// evictSentFiles takes files of one transfer. It needs the spacecraft to still have the answer that the ground has them.
-// Their names are recorded first, so that the next query reports them if a restore that the spacecraft has not heard of has lost them.
+// evictSentFiles takes a group of groupByTransfer. For unverified files, the spacecraft must still have the answer that the ground has them.
 func (a *agent) evictSentFiles(files []*sentFile, answers answerCache) error {
 	var record sentTransfer
-	if a.loadRecord(path.Join(sentTransferDirectory, files[0].transferID), &record) != nil {
-		return errAnswerLost
-	} else if err := a.checkAnswer(record.AnswerKey, answers); err != nil {
-		return err
+	if transferID := files[0].transferID; transferID != "" {
+		if a.loadRecord(path.Join(sentTransferDirectory, transferID), &record) != nil {
+			return errAnswerLost
+		} else if err := a.checkAnswer(record.AnswerKey, answers); err != nil {
+			return err
+		}
 	}
 	for batch := range slices.Chunk(files, protocol.MaxRemovedFileCount) {
-		batch = slices.DeleteFunc(slices.Clone(batch), func(file *sentFile) bool {
-			file.state = a.settleSentFile(file)
-			return file.state != sentFileUnverified
-		})
 		if err := a.recordRemoval(record.Transfer, batch); err != nil {
 			return err
 		}
 		for _, file := range batch {
-			if err := a.root.RemoveAll(file.getDirectory()); err != nil {
+			if err := a.evictSentFile(file); err != nil {
 				return err
 			}
-			file.state = sentFileGone
-			a.Logger.Info("a sent file is removed for its space, on the gateways' answer in an earlier pass", "path", file.name)
 		}
 	}
 	return nil
+}
+
+// evictSentFile returns a file that has changed to the outbox instead. The watch precedes that comparison, so it sees every later write.
+func (a *agent) evictSentFile(file *sentFile) (err error) {
+	cancelWatch := func() {}
+	if file.state == sentFileWritable {
+		cancelWatch = a.writers.watchRemoval(file.getKeptName(), a.describeRemoval(file))
+	}
+	if file.state = a.settleSentFile(file); file.isEvictable() {
+		if err = a.root.RemoveAll(file.getDirectory()); err == nil {
+			file.state = sentFileGone
+			a.Logger.Info("a sent file is removed for its space", "path", file.name)
+			return nil
+		}
+	}
+	cancelWatch()
+	return err
 }
 
 // evictUnstoredFile is evictSentFiles for a file that a full disk keeps out of its store.
@@ -127,14 +161,25 @@ func (a *agent) evictUnstoredFile(currentName string, file *sentFile, transfer p
 	return a.root.Remove(currentName)
 }
 
+func (a *agent) describeRemoval(file *sentFile) protocol.RemovedFile {
+	return protocol.RemovedFile{
+		Path: protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/")), Bytes: uint64(file.size), WrittenAt: fleet.FromTime(file.modifiedAt).Add(a.getClockOffset()),
+	}
+}
+
+// recordRemoval has the next query report files if a restore that the spacecraft has not heard of has lost transfer. Verified files have the zero transfer, and need no record.
 func (a *agent) recordRemoval(transfer protocol.Transfer, files []*sentFile) error {
-	if len(files) == 0 {
+	if len(transfer.Streams) == 0 {
 		return nil
 	}
 	for _, file := range files {
-		transfer.RemovedFiles = append(transfer.RemovedFiles, protocol.RemovedFile{
-			Path: protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/")), Bytes: uint64(file.size), WrittenAt: fleet.FromTime(file.modifiedAt).Add(a.getClockOffset()),
-		})
+		transfer.RemovedFiles = append(transfer.RemovedFiles, a.describeRemoval(file))
 	}
 	return a.createSentTransfer(transfer, 0)
+}
+
+// recordWrittenFile has the next query report a file that had a writer after its eviction. The zero key counts as missing.
+func (a *agent) recordWrittenFile(file protocol.RemovedFile) error {
+	file.WasOpen, a.sent.isCheckDue = true, true
+	return a.createSentTransfer(protocol.Transfer{Streams: []protocol.StreamKey{{}}, RemovedFiles: []protocol.RemovedFile{file}}, 0)
 }

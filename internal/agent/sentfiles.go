@@ -29,15 +29,20 @@ type sentLabel struct {
 	bootID string
 	// transferID, unless empty, is the identifyTransfer of a file that the ground may have lost since its answer.
 	transferID string
+	// closure is closedSuffix if the agent had evidenceClosed, and otherwise empty.
+	closure string
 }
 
+const closedSuffix = "closed"
+
 func (l sentLabel) formatName() string {
-	return strings.TrimRight(l.version+"."+l.bootID+"."+l.transferID, ".")
+	return strings.TrimRight(l.version+"."+l.bootID+"."+l.transferID+"."+l.closure, ".")
 }
 
 func parseSentLabel(name string) (label sentLabel) {
 	label.version, name, _ = strings.Cut(name, ".")
-	label.bootID, label.transferID, _ = strings.Cut(name, ".")
+	label.bootID, name, _ = strings.Cut(name, ".")
+	label.transferID, label.closure, _ = strings.Cut(name, ".")
 	return label
 }
 
@@ -50,6 +55,7 @@ type sentFileState uint8
 
 const (
 	sentFileUnknown    sentFileState = iota // it is new, or an operation has failed
+	sentFileOpen                            // it has a writer
 	sentFileWritable                        // it may have a writer
 	sentFileUnverified                      // it has no writer, and awaits its verification
 	sentFileGone
@@ -81,12 +87,14 @@ type sentFiles struct {
 	dueTransferIDs []string
 	// evictableBytes counts, by store, the files that a lack of space removes.
 	evictableBytes map[string]int64
-	// checkedAt is zero if the next scan must check.
-	checkedAt time.Time
+	// isCheckDue has the next scan check, also before sentCheckInterval has passed.
+	isCheckDue bool
+	// examinedAt is the time of the last check that has looked for changes in the files that may have a writer.
+	examinedAt time.Time
 }
 
 // disposeOfSentFile takes currentName, which is the version sent of the outbox file name. unverified is nil if the ground has it now.
-func (a *agent) disposeOfSentFile(currentName, name string, sent fs.FileInfo, mayHaveWriter bool, unverified *protocol.Transfer) error {
+func (a *agent) disposeOfSentFile(currentName, name string, sent fs.FileInfo, mayHaveWriter bool, evidence writerEvidence, unverified *protocol.Transfer) error {
 	if unverified == nil && !mayHaveWriter {
 		return a.root.Remove(currentName)
 	}
@@ -97,9 +105,12 @@ func (a *agent) disposeOfSentFile(currentName, name string, sent fs.FileInfo, ma
 	if mayHaveWriter {
 		keptReserveBytes = 0
 	}
+	if evidence == evidenceClosed {
+		file.closure = closedSuffix
+	}
 	var err error
-	if unverified != nil {
-		file.transferID, a.sent.checkedAt = identifyTransfer(*unverified), time.Time{}
+	if a.sent.isCheckDue = true; unverified != nil {
+		file.transferID = identifyTransfer(*unverified)
 		err = a.createSentTransfer(*unverified, keptReserveBytes)
 	}
 	if err == nil {
@@ -118,15 +129,21 @@ func (a *agent) checkSentFiles(now time.Time) {
 	sent := &a.sent
 	sent.mutex.Lock()
 	defer sent.mutex.Unlock()
-	if now.Sub(sent.checkedAt) < sentCheckInterval && !a.isStoreOverLimit() {
+	a.writers.reportWrittenFiles(a.recordWrittenFile)
+	if !sent.isCheckDue && now.Sub(sent.examinedAt) < sentCheckInterval && !a.isStoreOverLimit() {
 		return
 	}
-	if sent.checkedAt = now; !sent.isListed {
+	if sent.isCheckDue = false; !sent.isListed {
 		sent.files, sent.isListed = a.listSentFiles()
 	}
 	slices.SortStableFunc(sent.files, func(a, b *sentFile) int { return a.modifiedAt.Compare(b.modifiedAt) })
+	isExaminationDue := now.Sub(sent.examinedAt) >= sentCheckInterval
+	if isExaminationDue {
+		sent.examinedAt = now
+	}
 	for _, file := range sent.files {
-		if state := sent.verifications[file.transferID]; file.state != sentFileUnverified || state == verificationSaved || state == verificationMissing {
+		state := sent.verifications[file.transferID]
+		if file.state == sentFileUnknown || isExaminationDue && file.state != sentFileUnverified || state == verificationSaved || state == verificationMissing {
 			file.state = a.settleSentFile(file)
 		}
 	}
@@ -144,10 +161,10 @@ func (a *agent) settleSentFile(file *sentFile) sentFileState {
 		label.transferID = ""
 	}
 	if label != file.sentLabel && a.root.Rename(file.getDirectory(), path.Join(file.store, label.formatName())) == nil {
-		file.sentLabel = label
+		file.sentLabel, file.isAnswerLost = label, file.isAnswerLost && label.transferID != ""
 	}
 	isOpen, err := a.isOpenForWriting(file.getKeptName())
-	mayHaveWriter := isOpen || err != nil && (a.bootID == "" || label.bootID == a.bootID)
+	mayHaveWriter := err != nil && (a.bootID == "" || label.bootID == a.bootID)
 	latest, err := a.root.Lstat(file.getKeptName()) // This follows the detection, because a writer may have closed the file since the listing.
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -155,6 +172,8 @@ func (a *agent) settleSentFile(file *sentFile) sentFileState {
 	case err != nil:
 	case state == verificationMissing || !strings.HasPrefix(file.version, formatVersion(latest)):
 		err = a.restoreFile(file.getKeptName(), file.name)
+	case isOpen:
+		return sentFileOpen
 	case mayHaveWriter:
 		return sentFileWritable
 	case label.transferID != "":

@@ -86,7 +86,7 @@ func newOutboxOnTmpfs(t *testing.T, options string) *outbox {
 }
 
 func TestLinuxEvictionSparesAFileWithAnUndetectedWriter(t *testing.T) {
-	o := newSmallOutbox(t)
+	o := newWatchingOutbox(t)
 	file := createForeignFile(t, o, "outbox/day/.log", 6<<20)
 	for _, elapsed := range []time.Duration{0, time.Minute, delayedRemovalAge, delayedRemovalAge, 2 * delayedRemovalAge} {
 		sendAt(t, o, elapsed, 9)
@@ -111,7 +111,7 @@ func TestLinuxSentFileIsRemovedOnceItCanHaveNoWriter(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			o := newSmallOutbox(t)
 			for _, name := range []string{"outbox/day/.new", "outbox/day/.old"} {
-				requireSuccess(t, createForeignFile(t, o, name, 3<<20).Close())
+				requireSuccess(t, createForeignFile(t, o, name, 2<<20).Close())
 			}
 			info, err := o.root.Lstat("outbox/day/.old")
 			requireSuccess(t, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
@@ -51,7 +50,7 @@ func (o *outbox) verifySentFiles(ctx context.Context) {
 			state := o.verifyTransfer(ctx, transferID)
 			sent.mutex.Lock()
 			defer sent.mutex.Unlock()
-			sent.verifications[transferID], sent.checkedAt = state, time.Time{}
+			sent.verifications[transferID], sent.isCheckDue = state, true
 		})
 	}
 }

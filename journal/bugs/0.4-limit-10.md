@@ -6,8 +6,10 @@ Found by a model reviewer of the documented limits.
 
 **Cause.** Linux tells an unprivileged process nothing about the descriptors of another user, and the manual gave no service unit.
 
-**Fix.** The agent [never unlinks a file that may have a writer](../sent-files.md#writers). It deletes one after a reboot, or once it can take a lease. Root without `CAP_LEASE`, as in a container, takes the lease as the file's owner.
+**Fix.** Root without `CAP_LEASE`, as in a container, takes the lease as the file's owner, and the manual has a unit. Any other agent [follows the outbox with inotify](../sent-files.md#writers), and never unlinks a file that it has seen open.
 
-**Cost.** With any other agent that lacks `CAP_LEASE`, another user's files stay on the disk until a reboot, and can fill it.
+**A first fix went too far.** It evicted none of another user's files before a reboot. A model tester saw that fill the disk of a set-up that 0.4 documents, with no event on the ground. Such files are evicted for their space again, those with the least risk first.
 
-**Test.** `TestLinuxEvictionSparesAFileWithAnUndetectedWriter`, `TestLinuxSentFileIsRemovedOnceItCanHaveNoWriter`, `TestLinuxRootWithoutCapLeaseDetectsAnotherUsersWriter`.
+**Open.** A writer that opened its file before the watch saw it, and then pauses for an hour, is invisible. [No way to detect it exists](../sent-files.md#writers). Its file is evicted last, and a later write gives a `file_lost` event, unless the agent has restarted since. `TestLinuxWriteToAnEvictedFileIsReported` expects that loss.
+
+**Test.** `TestLinuxOtherUsersFilesDoNotFillTheDisk`, `TestLinuxFileThatWasSeenOpenOutlastsALackOfSpaceAndARestart`, `TestLinuxFilesThatWereSeenClosedAreEvictedFirst`, `TestLinuxEvictionSparesAFileWithAnUndetectedWriter`, `TestLinuxRootWithoutCapLeaseDetectsAnotherUsersWriter`.

@@ -61,6 +61,8 @@ func FormatEvent(event api.Event) string {
 		if event.Reason == "unconfirmed" {
 			line += ", and may also have come down"
 		}
+	case event.Kind == "file_lost" && event.Reason == "open_at_removal":
+		line += fmt.Sprintf(", %s; %s came down, and any later writes to it are lost", event.Path, humanize.IBytes(event.SavedBytes))
 	case event.Kind == "file_lost":
 		line += fmt.Sprintf(", %s, %s, age %.1f s; neither the payload nor the gateways have it", event.Path, humanize.IBytes(event.SavedBytes), event.AgeSeconds)
 	case event.Path != "":

@@ -64,6 +64,8 @@ type RemovedFile struct {
 	Path      string
 	Bytes     uint64
 	WrittenAt fleet.Time
+	// WasOpen says that a process had the file open for writing, which the agent learnt only afterwards.
+	WasOpen bool
 }
 
 // TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.
