@@ -8,3 +8,5 @@ import (
 )
 
 func exchangeNames(*os.Root, string, string) error { return errors.ErrUnsupported }
+
+func renameWithoutReplacing(*os.Root, string, string) error { return errors.ErrUnsupported }

@@ -60,3 +60,27 @@ func TestLinuxCheckReplacesAndRestoresAnotherUsersFile(t *testing.T) {
 	}
 	requireContents(t, a, map[string]string{"app/current": "2"})
 }
+
+func TestLinuxAnotherUsersFileReturnsToItsName(t *testing.T) {
+	const agentUserID = 65534
+	if os.Geteuid() != 0 {
+		skiptest.SkipOutsideCI(t, "another user's file needs root")
+	}
+	const directory = outboxDirectory + "/" + removalDirectory
+	a := newMemoryAgent(t)
+	requireSuccess(t, a.root.MkdirAll(directory, 0o755))
+	requireSuccess(t, filepath.WalkDir(a.Directory, func(name string, _ fs.DirEntry, _ error) error { return os.Lchown(name, agentUserID, agentUserID) }))
+	for name, content := range map[string]string{directory + "/scene": "scene", directory + "/status": "earlier", outboxDirectory + "/status": "later"} {
+		requireSuccess(t, a.root.WriteFile(name, []byte(content), 0o644))
+	}
+	runtime.LockOSThread() // The file system's user is the thread's.
+	defer runtime.UnlockOSThread()
+	requireSuccess(t, syscall.Setfsuid(agentUserID))
+	defer func() { requireSuccess(t, syscall.Setfsuid(0)) }()
+	a.restoreFiles(directory)
+	renamed, err := fs.Glob(a.root.FS(), outboxDirectory+"/*.*")
+	if err != nil || len(renamed) != 1 {
+		t.Fatalf("the names with a suffix are %v, %v, expected only that of the earlier status", renamed, err)
+	}
+	requireContents(t, a, map[string]string{outboxDirectory + "/scene": "scene", outboxDirectory + "/status": "later", renamed[0]: "earlier"})
+}

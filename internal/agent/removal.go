@@ -123,12 +123,14 @@ func (a *agent) restoreFiles(directory string) {
 	_ = a.root.Remove(directory)
 }
 
-// restoreFile returns a file to its name. It adds a suffix if a newer file has taken that, or if the agent may not link the file.
+// restoreFile returns a file to its name. It adds a suffix if a newer file has taken that, or if no atomic step can rule that out.
 func (a *agent) restoreFile(movedName, name string) error {
 	if err := a.root.MkdirAll(path.Dir(name), 0o755); err != nil {
 		return err
 	}
-	if a.root.Link(movedName, name) == nil {
+	if renameWithoutReplacing(a.root, movedName, name) == nil {
+		return nil
+	} else if a.root.Link(movedName, name) == nil { // NFS and other operating systems have only this.
 		return a.root.Remove(movedName)
 	}
 	return a.root.Rename(movedName, name+"."+rand.Text()[:8])

@@ -20,8 +20,8 @@ import (
 // stateCreationName has a cluster time since which the state directory has existed.
 const stateCreationName = protocol.StateDirectory + "/created"
 
-// undatedStateID stands for the creation of a state directory that no time query has dated. It differs for each process, and is negative, unlike a time.
-var undatedStateID = -(rand.Int64() | 1)
+// undatedStateIDName has the ID of a state directory that no time query has dated. That is random, and negative, unlike a time.
+const undatedStateIDName = protocol.StateDirectory + "/undated-id"
 
 var errStateIsNewer = errors.New("it may have run already: an earlier receipt was lost, and the agent's " + protocol.StateDirectory + " directory is newer than the job")
 
@@ -93,10 +93,23 @@ func (a *agent) findUnverifiedState(request protocol.Request) int64 {
 	isDated := err == nil && wire.DecodeFile(encoded, &createdAt) == nil
 	stateID := int64(createdAt)
 	if !isDated {
-		stateID = undatedStateID
+		stateID = a.loadUndatedStateID()
 	}
 	if isDated && createdAt.ToTime().UnixMicro() <= request.Version || request.VerifiedStateID == stateID {
 		return 0
+	}
+	return stateID
+}
+
+// loadUndatedStateID creates the ID if it is absent. It outlasts the process, because the gateways' answer can come a pass later.
+func (a *agent) loadUndatedStateID() (stateID int64) {
+	a.creation.mutex.Lock()
+	defer a.creation.mutex.Unlock()
+	if a.loadRecord(undatedStateIDName, &stateID) != nil {
+		stateID = -(rand.Int64() | 1)
+		if err := a.writeRecord(undatedStateIDName, wire.EncodeFile(stateID)); err != nil {
+			a.Logger.Warn("pushes and deletions wait until the agent can record the ID of its state", "error", err)
+		}
 	}
 	return stateID
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -83,5 +84,32 @@ func TestLinuxNewStateChangesAPathOnlyOnTheWordOfTheGateways(t *testing.T) {
 			}
 			request.VerifiedStateID, request.Offset, body = receipt.StateID, receipt.Offset, nil
 		}
+	}
+}
+
+// A payload that is off during passes gets each attempt in another process.
+func TestLinuxUndatedStateKeepsItsIDUntilItIsLost(t *testing.T) {
+	t.Parallel()
+	const resultPrefix = "state ID "
+	request := protocol.Request{Operation: protocol.OperationPush}.StampVersion()
+	if directory := os.Getenv("PASSVPN_TEST_AGENT_DIRECTORY"); directory != "" {
+		t.Log(resultPrefix, newCheckingAgent(t, directory).findUnverifiedState(request))
+		return
+	}
+	readStateID := func(directory string) string {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), "PASSVPN_TEST_AGENT_DIRECTORY="+directory)
+		output, err := command.CombinedOutput()
+		_, result, _ := strings.Cut(string(output), resultPrefix+" -")
+		if result, _, _ = strings.Cut(result, "\n"); err != nil || result == "" {
+			t.Fatalf("the agent gave %v and %q, expected a negative state ID", err, output)
+		}
+		return result
+	}
+	directory := t.TempDir()
+	first, second := readStateID(directory), readStateID(directory)
+	requireSuccess(t, os.RemoveAll(filepath.Join(directory, protocol.StateDirectory)))
+	if third := readStateID(directory); first != second || first == third {
+		t.Errorf("the state IDs are %s, %s after a restart, and %s after the loss of the state, expected only the last to differ", first, second, third)
 	}
 }
