@@ -41,7 +41,7 @@ That [still lost commits](bugs/0.4-witness-1.md), because a peer may not know of
 - A gateway that discards its witness also discards the IDs of its peers, which are as old.
 - The peer's log has no change of members that the gateway's lacks. While it was a learner, or no member, a recovery did not need its answer.
 - The group has three voters, so each recovery without a witness has reached both others. With five, the argument would also depend on which of the peers' own witnesses are stale.
-- The peer has finished its own recovery. Otherwise two gateways that return to their former machines at once would confirm each other.
+- The peer has finished its own recovery, or one of the two witnesses has its [lease](#the-lease). Otherwise two gateways that return to their former machines at once would confirm each other.
 
 One case remains, by reading. If an override has replaced two machines that later both return without a restart, they continue the former log, as two paused processes do.
 
@@ -49,10 +49,36 @@ One case remains, by reading. If an override has replaced two machines that late
 |---|---|
 | Name the file by the node instead of the directory | It misses another machine, another user and release 0.4 |
 | Let the witness expire after a minute | A threshold, which also blocks a slow restart |
-| Let two witnesses of the last T seconds confirm each other, and delay by T a recovery of two new ones | Safe, but each restart after a power loss would wait for T, and a T that is short enough helps few restarts |
 | Erase it at an orderly stop | It misses a move after a crash, and blocks a restart for an upgrade |
 | Rely on it only if no answer has a later commit | The peer may have lagged ever since it answered |
 | Never learn an ID that a process has inherited | Safe, but after a reboot a peer would confirm no witness until each other gateway had restarted |
+
+## The lease
+
+Requiring a recovered peer made two processes that restart at once wait for a silent third gateway A. Compare two histories. In the first, B and C restart while A is cut off.
+In the second, they run on other machines, commit with A, and return. Their disks, witnesses and messages are the same, so only the time without a process differs. Any rule that continues in the first must make the second take longer.
+
+So a witness has a lease, which its process renews four times a second, and which expires after 10 s without one. It uses the boot clock, which all processes of a machine share. An expired lease begins again only when all replicas have recovered.
+Two restarted processes confirm each other if each witness names the other, and one has its lease. In return, a replica counts the answer of a recovering peer only when both processes have run for 11 s.
+
+**Why that is safe.** Each gateway has one process at a time. Take the first process that finishes a recovery with another witness than the pair's, say B'. It had an answer from C.
+If that came from the pair's witness, that witness names B', and the pair is broken. Otherwise it came from a C' that was still recovering, since B' is the first. Then both had run for 11 s, and both leases have expired.
+The third voter knows both new witnesses, so it lets neither lease begin again. A replica skips the wait if its own witness is the latest, since it has then not moved, or if the group has no commit yet.
+
+The proof first failed at "the third voter knows both", and showed a loss that needed no lease and only one old disk. C' answers B', but never reaches A. C returns to its former witness, which A confirms, and then confirms B's stale one.
+So an answer now lists the witnesses that its sender knows, and B' waits while A knows another one of C. A peer without a replica of the group is exempt, because it never contacts A, and the wait would have no end.
+
+| Option | Why not |
+|---|---|
+| A lease of 50 s, to cover every stop before a demotion | Each power loss of two machines would cost 55 s. The service unit restarts a process after 1 s |
+| Skip the wait if the machine's ID is the same | A cloned machine has the same ID |
+| A lease only while the third is silent | It misses three processes that die at once |
+| Count only the asker's own 11 s | Both witnesses would need their lease. The wait after a staggered power-on would be a few seconds shorter |
+
+It costs 11 s after two or three gateways of a group reboot at once. A process of release 0.4 and an override do not wait, so a return to two former machines within 10 s of either is not detected.
+
+`TestRandomMovesLoseNoAcknowledgedProposal` moves gateways between machines, and back to their old disks, under partitions. It passed 1,000 seeds. Without the wait it fails 7 of 100, and without the expiry 3.
+It missed the removal of either half of the wait, and of the third voter's list, so those have tests of their own. No test fails without the check that each witness names the other: the denied peer discards its witness a moment later anyway.
 
 ## Removal
 
@@ -66,7 +92,7 @@ It did not notice a slot that was written before the log had caught up, so `Test
 
 ## What no rule can fix
 
-The promise is that one old or empty disk loses nothing. With three voters A, B and C, and nothing but their disks, memories and messages, two waits follow from it. Each is a pair of histories that the running gateways cannot tell apart.
+The promise is that one old or empty disk loses nothing. With three voters A, B and C, and nothing but their disks, memories and messages, two waits follow from it, besides that after an expired [lease](#the-lease). Each is a pair of histories that the running gateways cannot tell apart.
 
 **A reboot of B while A is silent (`limit-1`).** In the first history B's disk is current. In the second, a copy of B's disk is taken, C is cut off while A and B commit, A fails, and B boots from the copy.
 B has the same disk in both, and no memory. C has heard nothing from B during the reboot, which looks like the cut. So continuing in the first history loses a commit in the second.

@@ -249,11 +249,8 @@ func TestRestartedProcessesNeedNoOverride(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 3)
 	stream := d.sendStream("sat-001:7", generateContent(100))
-	waitUntil(d.ctx, t, "all replicas have recovered", func() bool {
-		return d.buildCLICommand(d.getProfilePath("operator"), "cluster", "safe-to-stop", "gateway-1").Run() == nil
-	})
-	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
-	d.startNodes("gateway", "gateway-2")
+	d.stopNodes(syscall.SIGKILL, deployedGateways...)
+	d.startNodes("gateway", "gateway-2", "gateway-3")
 	waitUntil(d.ctx, t, "the saved stream is still queued", func() bool {
 		var served api.Stream
 		return d.fetchReport(&served, "stream", "show", stream.ID) && served.State == stream.State

@@ -58,9 +58,10 @@ type CoreConfig struct {
 	Membership             control.Membership
 	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
 	GenerationFile controlplane.Store
-	// OnlyCopyMarker and Witness are as in replication.Config.
+	// OnlyCopyMarker, Witness and ReadBootTime are as in replication.Config.
 	OnlyCopyMarker replication.MarkerFile
 	Witness        replication.Witness
+	ReadBootTime   func() time.Duration
 	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
 	OnHungLoop func(error)
 	// ResumedTime, StoredTime and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
@@ -131,7 +132,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled, GetSilenceAllowance: core.getSilenceAllowance,
 		IsSaturated: core.wasRecentlySaturated, MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
-		OnlyCopyMarker: config.OnlyCopyMarker, Witness: config.Witness, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
+		OnlyCopyMarker: config.OnlyCopyMarker, Witness: config.Witness, ReadBootTime: config.ReadBootTime, Sleep: config.Sleep, GetWitnessedCommit: core.getWitnessedCommit,
 		IsUpload: commandlog.IsUpload, IsFirstStart: !config.IsSeedUsed && config.Seed.Records.Recovery.Suspension != fleet.SuspensionUnconfirmed,
 	})
 	if err != nil {

@@ -107,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 		StagingLead: config.getStagingLead(), StreamLimit: cmp.Or(int(config.StreamLimit), computeStreamLimit(memoryLimitBytes)), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, IsUpgraded: !startup.seedCreatedAt.IsZero(), restoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
-		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime, Witness: witness,
+		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers, ReadProcessorTime: readProcessorTime, Witness: witness, ReadBootTime: loop.ReadBootTime,
 	})
 	if err != nil {
 		return err

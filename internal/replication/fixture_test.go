@@ -148,6 +148,8 @@ type testCluster struct {
 	isJoinBlocked bool
 	// witnessedCommits, if not nil, stands for the control group's record of the sole voters' commits.
 	witnessedCommits map[fleet.GroupID]raftlog.Position
+	// cutPair are two nodes that cannot reach each other.
+	cutPair [2]*testNode
 	// divergedNode may apply commands that an override has lost.
 	divergedNode *testNode
 }
@@ -175,7 +177,8 @@ func newCluster(t testing.TB, seed uint64, nodeCount, replicaCount, groupCount i
 		c.packetCount++
 		receiver := nodesByName[to.Name]
 		isDelivered := !nodesByName[from.Name].isIsolated && !nodesByName[from.Name].isOutboundBlocked && !receiver.isIsolated && !receiver.isInboundBlocked && c.Random.Float64() >= c.lossRate
-		return c.delay + c.drawDuration(c.jitter), isDelivered
+		isCut := slices.Contains(c.cutPair[:], receiver) && slices.Contains(c.cutPair[:], nodesByName[from.Name])
+		return c.delay + c.drawDuration(c.jitter), isDelivered && !isCut
 	}
 	return c
 }
@@ -237,7 +240,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			config.GetWitnessedCommit = func(id fleet.GroupID) (raftlog.Position, bool) { return c.witnessedCommits[id], true }
 		}
 		if c.hasWitnesses {
-			config.Witness = &node.witness
+			config.Witness, config.ReadBootTime = &node.witness, c.Now
 		}
 		if c.hasMachineLoops {
 			machineLoop := node.loop.NewChild()

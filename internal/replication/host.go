@@ -81,6 +81,8 @@ type Config struct {
 	OnlyCopyMarker MarkerFile
 	// Witness, if not nil, lets a restarted process confirm its disk, or its Counter.
 	Witness Witness
+	// ReadBootTime is a clock that all processes of the machine share. A gateway needs it even without a Witness, if any gateway may ever have had one.
+	ReadBootTime func() time.Duration
 	// Sleep, if not nil, blocks the background work of a checkpoint between its groups, so that it takes a small share of a core.
 	Sleep func(time.Duration)
 	// WaitForDisk is as in wal.Config.
@@ -106,6 +108,9 @@ type Host struct {
 	sortedPeers  []*peer
 	// incarnation identifies this process to its peers. witnessID is that of the process that began Config.Witness.
 	incarnation, witnessID        uint64
+	ownSlot                       witnessSlot
+	hasWitnessLease               bool
+	openedAt                      time.Duration
 	witnessBuffer                 [witnessSlotBytes]byte
 	tickCount                     int
 	isLeaving, isPlacementCurrent bool
@@ -144,7 +149,7 @@ func Open(config Config) (*Host, error) {
 		config.GetMachineLoop = func(fleet.GroupID) loop.Loop { return config.Loop }
 	}
 	host := &Host{
-		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(),
+		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(), openedAt: config.Loop.Now(),
 		cache:  bodystore.NewCache(int(config.SegmentBytes)),
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
@@ -212,6 +217,7 @@ func listSortedIDs[Value any](values map[uint64]Value) []uint64 {
 
 func (h *Host) runTick() {
 	h.tickCount++
+	h.storeOwnSlot()
 	h.tickScrub()
 	h.tickTrimming()
 	h.tickJoins()

@@ -189,7 +189,7 @@ func (h *Host) answerQuery(from *peer, request *peerprotocol.Message) {
 	}
 	reply.Nonce, reply.PlacementEpoch, reply.PlacedIDs = request.Query.Nonce, h.placements[request.Group].Epoch, h.listPlacedIDs(request.Group)
 	h.recordPeerWitness(from, request.Query.InheritedWitnessID, false)
-	reply.AskerWitnessID, reply.InheritedWitnessID, reply.IsWitnessConfirmed = h.findPeerWitnessID(from), h.getInheritedWitnessID(), h.isWitnessConfirmed()
+	h.describeWitness(reply, g, from)
 	reply.Names = h.listNames(slices.Concat(reply.Members.ListAll(), reply.LastVoters, reply.PlacedIDs))
 	sendReply := func() {
 		from.urgent = append(from.urgent, &peerprotocol.Message{Group: request.Group, Answer: reply})
@@ -326,7 +326,7 @@ func (g *group) tryFinishRecovery() {
 		}
 		return
 	}
-	if mayStart, _ := g.checkSoleCopy(); !mayStart && !state.isOverridden {
+	if mayStart, _ := g.checkSoleCopy(); !state.isOverridden && (!mayStart || g.mayHaveValidFormerWitness()) {
 		return
 	}
 	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.

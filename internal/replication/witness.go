@@ -114,14 +114,7 @@ func findLastChange(s *raftlog.Storage) raftlog.Position {
 	return s.Base
 }
 
-// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent. A peer without a log could not vote.
-// A peer knows of each other witness only if no recovery could finish without it: if it has been one of three voters ever since the end of this log.
-// It must have recovered itself, or its own witness may be as stale.
+// mayRelyOnWitness first lets every running gateway answer, so that the witness matters only if one is silent.
 func (g *group) mayRelyOnWitness(voters []uint64) bool {
-	for _, id := range voters {
-		if other := g.recovery.answers[id]; other != nil && (other.Last.Index == 0 || !other.IsWitnessConfirmed || !hasEntry(g.storage, other.LastChange)) {
-			return false
-		}
-	}
-	return g.recovery.isWitnessed && len(voters) == witnessedVoterCount && g.host.tickCount >= creationDelayTicks
+	return g.host.tickCount >= creationDelayTicks && g.isWitnessLatest(voters)
 }

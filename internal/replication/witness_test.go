@@ -37,31 +37,6 @@ func TestProcessesThatRestartInTurnContinueWithoutTheThird(t *testing.T) {
 	}
 }
 
-// The silent gateway has the only other copy of the last commits.
-func TestTwoFormerMachinesDoNotConfirmEachOther(t *testing.T) {
-	c := startWitnessedCluster(t, 1)
-	silent, moved := c.nodes[0], c.nodes[1:]
-	c.crashNodes(moved...)
-	var formerDisks []*vfs.Memory
-	var formerWitnesses []vfs.MemoryFile
-	for _, node := range moved {
-		formerDisks, formerWitnesses = append(formerDisks, node.disk.CloneAfterCrash(c.Random)), append(formerWitnesses, node.witness)
-		node.witness = vfs.MemoryFile{}
-	}
-	c.startNodes(moved...)
-	c.requireConvergence()
-	c.commitCommands(0, 3, 1000, false)
-	c.requireConvergence()
-	c.crashNodes(c.nodes...)
-	for index, node := range moved {
-		node.disk, node.witness = formerDisks[index], formerWitnesses[index]
-	}
-	c.startNodes(moved...)
-	c.requireNoLeader()
-	c.startNodes(silent)
-	c.requireConvergence()
-}
-
 // The restarted node and the lost leader are the only holders of the last commits.
 func TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk(t *testing.T) {
 	for _, fault := range []string{"none", "reboot", "old disk", "old disk and a second restart", "another gateway's disk"} {
@@ -81,9 +56,11 @@ func TestRestartedProcessWaitsUnlessItsWitnessConfirmsItsDisk(t *testing.T) {
 				restarted.disk = oldDisk
 			}
 			if fault == "old disk and a second restart" { // The first process recovers from the leader's answer, and crashes before it has the entries.
+				c.cutPair = [2]*testNode{leader, lagging}
 				c.startNodes(leader, restarted)
-				c.waitUntil("the recovery", time.Second, func() bool { return restarted.host.groups[0].node != nil })
+				c.waitUntil("the recovery", 2*witnessExpiryWait, func() bool { return restarted.host.groups[0].node != nil })
 				c.crashNodes(leader)
+				c.cutPair = [2]*testNode{}
 				c.RunFor(time.Second)
 				c.crashNodes(restarted)
 			}
@@ -148,16 +125,12 @@ func TestRebootBesideASilentGatewayNeedsNoOverride(t *testing.T) {
 	skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
 }
 
-func TestTwoRestartedProcessesContinueWithoutTheThird(t *testing.T) {
-	for seed := range uint64(3) {
-		c := startWitnessedCluster(t, seed)
-		c.crashNodes(c.nodes...)
-		c.startNodes(c.nodes[seed], c.nodes[(seed+1)%3])
-		skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
-		c.startNodes(c.nodes[(seed+2)%3])
-		c.requireConvergence()
-		c.commitCommands(0, 3, 1000, false)
-	}
+func TestLongStopOfTwoProcessesBesideASilentGatewayNeedsNoOverride(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	c.crashNodes(c.nodes...)
+	c.RunFor(witnessLeaseTime)
+	c.startNodes(c.nodes[1:]...)
+	skiptest.ExpectFailure(t, "limit-1", c.checkLeader)
 }
 
 func TestLossOfAVoterBeforeAPromotionNeedsNoOverride(t *testing.T) {

@@ -1,6 +1,9 @@
 package replication
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A witness is stale if its gateway has since run without it: on another machine or data directory, or as release 0.4. Such a process needed
 // the answers of enough voters to meet every majority. So each witness has an ID, and a peer remembers the latest of each gateway.
@@ -8,15 +11,15 @@ import "slices"
 
 // loadWitnessID precedes the loading of the groups.
 func (h *Host) loadWitnessID() {
-	if h.witnessID = h.readWitnessSlot(ownIDSlotIndex).Identity; h.witnessID == 0 {
-		h.renewWitness()
-	}
+	h.ownSlot = h.readWitnessSlot(ownIDSlotIndex)
+	h.witnessID, h.hasWitnessLease = cmp.Or(h.ownSlot.Identity, h.incarnation), h.isLeaseValid(h.ownSlot)
+	h.storeOwnSlot()
 }
 
 // renewWitness discards what earlier processes have witnessed, including the IDs of the peers. The new ID is this process's incarnation.
 func (h *Host) renewWitness() {
-	h.writeWitnessSlot(ownIDSlotIndex, &witnessSlot{Identity: h.witnessID}, witnessSlot{Identity: h.incarnation})
 	h.witnessID = h.incarnation
+	h.storeOwnSlot()
 	for _, g := range h.groups {
 		g.recovery.isWitnessed = false
 	}

@@ -12,7 +12,12 @@ Found by a model tester, in the fix of [disks-1](0.4-disks-1.md). Release 0.4 ha
 ## Two former machines
 
 - **Symptom.** Suspected by a model, and reproduced on simulated nodes. Two gateways moved at once, and later both returned to their former disks and witnesses while the third was silent. They confirmed each other, and lost commits that the third had.
-- **Fix.** Only a peer that has finished its own recovery confirms a witness.
-- **Test.** `TestTwoFormerMachinesDoNotConfirmEachOther`.
-- **Cost.** Two processes that restart at once beside a silent gateway wait for it, as in 0.4. They have the same disks, witnesses and messages as the two former machines.
-  So `TestTwoRestartedProcessesContinueWithoutTheThird` demanded the loss, and became `TestProcessesThatRestartInTurnContinueWithoutTheThird`. `TestRestartedProcessesNeedNoOverride` now restarts one.
+- **Fix.** At first, only a peer that had finished its own recovery confirmed a witness. That made two restarted processes wait beside a silent gateway, so a witness now has a [lease](../local-witness.md#the-lease).
+- **Test.** `TestTwoFormerMachinesDoNotConfirmEachOther`, `TestRandomMovesLoseNoAcknowledgedProposal`.
+
+## A peer that answered from another machine
+
+- **Symptom.** Found by a model in the proof of the lease, and reproduced on simulated nodes. A peer answered a moved gateway from another machine, unheard by the third. Back on its former machine, it confirmed that gateway's stale witness, and commits were lost.
+- **Fix.** The answer of a recovering peer does not count while the third voter knows another witness of it.
+- **Test.** `TestPeerThatAnswersFromAnotherMachineConfirmsNoStaleWitness`.
+- **Cost.** If two gateways reboot at once, and one of them cannot reach the third, the other waits too.

@@ -46,6 +46,19 @@ type Answer struct {
 	IsWitnessConfirmed bool `cbor:",omitempty"`
 	// LastChange is the log's last change of members, or else its base.
 	LastChange raftlog.Position `cbor:",omitzero"`
+	// IsRecovering says that the replica has yet to finish its recovery, and IsWitnessed that its log matches its witness.
+	IsRecovering, IsWitnessed bool `cbor:",omitempty"`
+	// HasWitnessLease describes the sender's witness. HasOutlastedLeases says that the leases of its other witnesses have expired.
+	HasWitnessLease, HasOutlastedLeases bool `cbor:",omitempty"`
+	// WitnessID identifies the sender's witness. It is 0 without a replica, since the sender then has no reason to contact the other voters.
+	WitnessID uint64 `cbor:",omitempty"`
+	// PeerWitnesses is as AskerWitnessID, for the other LastVoters.
+	PeerWitnesses []PeerWitness `cbor:",omitempty"`
+}
+
+// PeerWitness names the latest witness of a gateway. WitnessID is 0 if that is unknown.
+type PeerWitness struct {
+	PeerID, WitnessID uint64
 }
 
 // Manifest announces the image of a snapshot.

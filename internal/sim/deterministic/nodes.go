@@ -201,7 +201,7 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		started.dataLoops, dataLoops = append(started.dataLoops, added), append(dataLoops, added)
 	}
 	started.gateway, err = gateway.NewCore(gateway.CoreConfig{
-		Name: target.Name, Loop: started.loop, DataLoops: dataLoops, Network: endpoint, FS: target.disk, Witness: &target.witness, Logger: target.logger,
+		Name: target.Name, Loop: started.loop, DataLoops: dataLoops, Network: endpoint, FS: target.disk, Witness: &target.witness, ReadBootTime: s.scheduler.Now, Logger: target.logger,
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		BusyWriterCount: min(target.index, 1), // All gateways but the first hold small writes under the lightest load.
