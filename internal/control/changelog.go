@@ -32,6 +32,8 @@ type loggedChange struct {
 	// SignIn or RetiredDevices replaces Change in the ciphertext of a session's start or end, to omit its empty tables.
 	SignIn         *SignIn          `cbor:",omitempty"`
 	RetiredDevices []fleet.DeviceID `cbor:",omitempty"`
+	// OmittedMembers is the result of listOmittedMembers for Change.
+	OmittedMembers []groupMembers `cbor:",omitempty"`
 	// LastIDs holds the counters after the change.
 	LastIDs IDCounters
 }
@@ -114,10 +116,11 @@ func openChange(key fleet.Key, sealed fleet.SealedChange) (entry loggedChange, i
 }
 
 // logChange and appendToLog modify the current registry, which the same command must have created.
-func (s *State) logChange(change *RegistryChange, now fleet.Time) {
+func (s *State) logChange(change *RegistryChange, now fleet.Time, omittedMembers ...groupMembers) {
 	if registry := s.view.Registry; registry.Recovery.LogKey != (fleet.Key{}) {
 		s.appendToLog(sealChange(registry.Recovery.LogKey, loggedChange{
 			Version: registry.Version, PreviousDigest: sha256.Sum256(registry.GetLastChange().Ciphertext), Time: now, Change: change, LastIDs: s.lastIDs,
+			OmittedMembers: omittedMembers,
 		}))
 	}
 }

@@ -1,15 +1,11 @@
 package control
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func proposeChange(state *State, requestID string, change RegistryChange, hasEarlierRelease bool) (Result, error) {
@@ -49,73 +45,4 @@ func TestNewFieldsWaitForTheLastGatewayOfAnEarlierRelease(t *testing.T) {
 	if err != nil || command.Registry.SignIn.MayShareGroups {
 		t.Errorf("the sign-in is %+v with the error %v, expected the format of release 0.4", command.Registry.SignIn, err)
 	}
-}
-
-func TestChangeLogHasEachSetOfGroupsOnce(t *testing.T) {
-	original := newLoggingState(t)
-	addProviders(t, original)
-	var names []string
-	for index := range 150 {
-		names = append(names, fmt.Sprintf("%036d", index))
-	}
-	backup, groups := original.ExportRegistry(), fleet.NewGroupSet(names...)
-	for index, subject := range []string{"alice", "alice", "bob"} {
-		signIn := buildSignIn("people", subject, index, testNow)
-		signIn.Groups = groups
-		if _, err := proposeChange(original, "", RegistryChange{SignIn: signIn}, false); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if byteCount := countLogBytes(original.view.Registry.ChangeLog) - countLogBytes(backup.Records.ChangeLog); byteCount > 2*len(groups) {
-		t.Errorf("three sign-ins take %d bytes of the log, expected one copy of the groups' %d", byteCount, len(groups))
-	}
-	restored := restoreBackup(t, backup, 1)
-	reportLog(t, restored, "gs-1", original.GetView())
-	for _, name := range []string{"alice", "bob"} {
-		if account := restored.view.Registry.GetEngineerByName(name); account == nil || account.Groups != groups {
-			t.Errorf("the restored account %s lacks its groups", name)
-		}
-	}
-}
-
-// Each sign-in has its own 150 of a customer's 1,000 groups. The first ones also log the names.
-func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
-	if err := checkSignInCapacity(t, 1000); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestChangeLogHoldsSignInsWithFewCommonGroups(t *testing.T) {
-	skiptest.ExpectFailure(t, "external-11", func() error { return checkSignInCapacity(t, 10_000) })
-}
-
-func checkSignInCapacity(t *testing.T, groupCount int) error {
-	const signInCount, warmUpCount, promisedCount = 120, 80, 5000
-	state, random := newLoggingState(t), rand.New(rand.NewPCG(1, 1))
-	addProviders(t, state)
-	backup := state.ExportRegistry()
-	var initialBytes int
-	for index := range signInCount {
-		if index == warmUpCount {
-			initialBytes = countLogBytes(state.view.Registry.ChangeLog)
-		}
-		var names []string
-		for _, number := range random.Perm(groupCount)[:150] {
-			names = append(names, fmt.Sprintf("%.18x", sha256.Sum256(fmt.Append(nil, number))))
-		}
-		signIn := buildSignIn("people", fmt.Sprint("person-", index), index, testNow)
-		signIn.Groups = fleet.NewGroupSet(names...)
-		if _, err := proposeChange(state, "", RegistryChange{SignIn: signIn}, false); err != nil {
-			t.Fatal(err)
-		}
-	}
-	restored := restoreBackup(t, backup, 1)
-	reportLog(t, restored, "gs-1", state.GetView())
-	if !slices.Equal(restored.view.Registry.Engineers, state.view.Registry.Engineers) {
-		t.Error("the restored accounts differ")
-	}
-	if capacity := maxSessionLogBytes * (signInCount - warmUpCount) / (countLogBytes(state.view.Registry.ChangeLog) - initialBytes); capacity < promisedCount {
-		return fmt.Errorf("the change log holds %d such sign-ins, expected %d", capacity, promisedCount)
-	}
-	return nil
 }

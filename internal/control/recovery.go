@@ -139,7 +139,7 @@ func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 	}
 	*recovery = fleet.Recovery{
 		LogKey: recovery.LogKey, ReviewedVersions: recovery.ReviewedVersions, ReviewedChanges: recovery.ReviewedChanges,
-		RestoredAt: recovery.RestoredAt, OverriddenAt: recovery.OverriddenAt, RestoredKeyCounts: recovery.RestoredKeyCounts,
+		RestoredAt: recovery.RestoredAt, OverriddenAt: recovery.OverriddenAt, RestoredKeyCounts: recovery.RestoredKeyCounts, HasOmittedGroups: recovery.HasOmittedGroups,
 	}
 	s.logChange(nil, now)
 	s.addAuditEntry(AuditEntry{Time: now, Author: author, Action: "finish restore", Subject: subject})
@@ -233,8 +233,13 @@ func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time)
 		s.deriveRecovery()
 	} else if err := s.removeContacts(&entry.Change.Remove, revision, now); err != nil {
 		return err
-	} else if _, err := s.applyRegistryChange(*entry.Change, entry.Time); err != nil {
-		return err
+	} else {
+		previous := s.view.Registry
+		s.view.Registry = addOmittedMembers(previous, entry.OmittedMembers)
+		if _, err := s.applyRegistryChange(*entry.Change, entry.Time); err != nil {
+			s.view.Registry = previous
+			return err
+		}
 	}
 	s.lastIDs = entry.LastIDs
 	return nil

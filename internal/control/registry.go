@@ -54,15 +54,16 @@ func (s *State) executeRegistryChange(change RegistryChange, now fleet.Time) (ad
 	if change.Recovery != nil {
 		return added, s.applyRecoveryStep(*change.Recovery, change.Author, now)
 	}
-	logged := selectLoggedPart(change)
+	logged, previous := selectLoggedPart(change), s.view.Registry
 	if change.SignIn != nil && change.SignIn.MayShareGroups {
-		logged.SignIn = shareGroups(s.view.Registry, *change.SignIn)
+		logged.SignIn, change.SignIn = shareGroups(previous, *change.SignIn), new(*change.SignIn)
+		change.SignIn.OmitsGroups = logged.SignIn.OmitsGroups
 	}
 	if logged != nil && s.view.Registry.Recovery.Suspension == fleet.SuspensionReplaying {
 		return added, fmt.Errorf("%w: a restore is replaying earlier changes", ErrConflict)
 	}
 	if added, err = s.applyRegistryChange(change, now); err == nil && logged != nil {
-		s.logChange(logged, now)
+		s.logChange(logged, now, listOmittedMembers(previous, added.Grants)...)
 	}
 	return added, err
 }
@@ -94,6 +95,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
+	records.Recovery.HasOmittedGroups = records.Recovery.HasOmittedGroups || change.SignIn != nil && change.SignIn.OmitsGroups
 	if change.RecordsUTCOffset {
 		records.RecordUTCOffset(now)
 	}

@@ -35,7 +35,8 @@ type SignIn struct {
 	// MayShareGroups lets the change log replace Groups by GroupsOf, an account that has the same groups before the sign-in.
 	MayShareGroups bool             `cbor:",omitempty"`
 	GroupsOf       fleet.EngineerID `cbor:",omitempty"`
-	// KnownGroups otherwise replaces the names that listKnownGroups has. For each, a varint counts the names of that list since the previous one.
+	// With OmitsGroups, KnownGroups replaces Groups, and has only those in listGrantedGroups. For each, a varint counts the names of that list since the previous one.
+	OmitsGroups bool   `cbor:",omitempty"`
 	KnownGroups []byte `cbor:",omitempty"`
 	// TokenDigest, IssuedAt and TokenExpiry describe the provider's token, in cluster time.
 	TokenDigest           fleet.Key

@@ -114,6 +114,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) (err err
 	records.Version, records.Groups = fleet.GetBaseVersion(generation), control.BuildZonedPlacement(records.Gateways, len(records.Groups)-1)
 	records.Recovery = fleet.Recovery{
 		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: fleet.FromTime(time.Now()),
+		HasOmittedGroups: records.Recovery.HasOmittedGroups,
 	}
 	for _, gateway := range records.Gateways {
 		records.Recovery.AwaitedGateways = append(records.Recovery.AwaitedGateways, gateway.Name)

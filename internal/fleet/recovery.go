@@ -79,6 +79,8 @@ type Recovery struct {
 	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
 	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override.
 	AwaitedGateways []string `json:"awaited_gateways,omitempty"`
+	// HasOmittedGroups says that the change log has omitted groups of a sign-in, and so must have the members of a group that gets its first grant.
+	HasOmittedGroups bool `json:"has_omitted_groups,omitempty"`
 }
 
 // IsSuspended reports whether credentials must be refused.

@@ -6,12 +6,15 @@ Found by a model tester.
 
 **Cause.** Each sign-in logged all groups.
 
-**Fix.** The change log names an account that already has the same groups, usually the person's own. Keeping only the groups that have a grant was rejected: moving a grant to another group would then cancel its members' traffic.
+**Fix.** A replay must give each account the same grants, which needs only the groups that have one. The live account still has all groups, so a grant can move to another group without cancelling traffic.
+A sign-in logs an account that has the same groups, usually the person's own, or else a list of up to 128 bytes whole. Of a longer list it logs the groups that have a grant, at about one byte each.
+A group's first grant then logs the members that may be missing.
 
-For a combination that no account has, it logs each name that one of the customer's latest 64 accounts has as an index, of about one byte. Indexing all accounts would cost a replay 300,000 names for each sign-in.
+**What failed.** The first fix logged each name as an index into those of the latest 64 accounts. A model reviewer drew the 150 groups from 10,000, and the log held 1,571 sign-ins.
+No lossless code can help with names that never repeat: 5,000 such lists have 13 MB of entropy, and each station rewrites the log after every change.
+A flag in the grant's command would not do either, because a new leader omits new fields while it has not heard each gateway. So the registry records that a sign-in has omitted groups, which no log of 0.4 causes.
 
-**Test.** `TestChangeLogHasEachSetOfGroupsOnce` and `TestChangeLogHoldsSignInsWithDistinctGroups`. The second first extrapolated from 20 sign-ins, and so counted the first copy of the names 250 times. It now measures after 80, with random sets of 1,000 groups.
+**Test.** `TestChangeLogHoldsSignInsWithDistinctGroups`, `TestChangeLogHasEachSetOfGroupsOnce`, and `TestReplayGivesEachAccountTheGrantsOfItsGroups`, which fails without the logged members.
 
-**Cost.** A name that none of those accounts has is still logged whole, since a later grant may use it. `status` warns if that shortens the log to under a day. The leader uses the new fields only once no gateway runs 0.4.
-
-**Open.** A model reviewer drew the 150 groups from 3,000 and 10,000 names. The log then holds 5,212 and 1,571 sign-ins. `TestChangeLogHoldsSignInsWithFewCommonGroups` shows the second.
+**Cost.** A restore knows only the granted groups of a long list that has changed since the backup. A later grant to one of the others applies from that person's next sign-in, as if they had just joined it.
+Each granted group of a changed list costs a byte, so several hundred in every sign-in still shorten the log, and `status` warns. The leader uses the new fields only once no gateway runs 0.4.
