@@ -182,6 +182,39 @@ func TestEachLossOfAccessAgainstEachKindOfTraffic(t *testing.T) {
 	}
 }
 
+// A client without access cannot abort its upload, so the leader must, unless the account can still resume it.
+func TestEndOfAccessResetsAnUploadThatNobodyCanResume(t *testing.T) {
+	for _, step := range []string{"retire", "expire", "retire account"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			f := startAccessFixture(t, false)
+			otherDevice := f.commitChange(control.RegistryChange{Add: fleet.Records{Devices: []fleet.Device{{Name: "other", Engineer: f.device.Engineer, PublicKey: fleet.Key{12}}}}}).Added.Devices[0]
+			openUpload := func(key string, writer fleet.DeviceID) fleet.StreamID {
+				request := f.request
+				request.DeviceAddress, request.Key = netip.AddrPortFrom(f.device.Address, 0), key
+				attachment := requireValue(f.cluster.Ground.OpenStream(t.Context(), request))
+				defer attachment.Close()
+				attachment.SetWriter(t.Context(), writer)
+				f.saveByte(attachment)
+				return attachment.GetInfo().ID
+			}
+			keyed, resumed, unkeyed := openUpload("api:key", f.device.ID), openUpload("", otherDevice.ID), openUpload("", f.device.ID)
+			f.takeStep(step)
+			f.cluster.SetContact(true)
+			f.waitForInfo(unkeyed, "the upload ends after its saved byte", func(info custody.StreamInfo) bool {
+				return info.State == custody.StateTruncated && info.DeliveredBytes == 1
+			})
+			for _, id := range []fleet.StreamID{keyed, resumed} {
+				if step == "retire account" {
+					f.waitForInfo(id, "the removed account's upload ends", func(info custody.StreamInfo) bool { return info.State == custody.StateTruncated })
+				} else if info := requireValue(f.cluster.Ground.GetStream(t.Context(), id)); info.End != custody.EndNone {
+					t.Errorf("stream %s has the end %v, expected an upload that can be resumed", id, info.End)
+				}
+			}
+		})
+	}
+}
+
 func TestAnotherCustomerCannotRevokeAReplacedSession(t *testing.T) {
 	f := startAccessFixture(t, false)
 	f.takeStep("expire")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -102,7 +103,7 @@ func (g *groundSide) FindIsolationCut(stream *custody.Stream) *custody.Command {
 	}
 	// No edge adopts a device without access, so the leader ends what would wait for one.
 	switch isLive := registry.AllowsTraffic(fleet.TrafficLive, stream.Device, stream.Spec.DeviceAddress.Addr()); {
-	case hasConnection && !isLive:
+	case !isLive && (hasConnection || isUploadOrphaned(registry, stream)):
 		// No owner fences the leader.
 		detach := &custody.Detach{Stop: custody.StopReset, StopDetail: custody.StopDetail{IsFINUnacked: true}, IsInContact: !g.isOutOfContact()}
 		return g.deferDuringReplay(registry, stream, &custody.Command{Operation: detach, OwnerEpoch: math.MaxUint64})
@@ -110,6 +111,19 @@ func (g *groundSide) FindIsolationCut(stream *custody.Stream) *custody.Command {
 		return g.deferDuringReplay(registry, stream, forbidDeviceCommand)
 	}
 	return nil
+}
+
+// isUploadOrphaned reports whether stream, whose device has no access, is an open API upload that no client will end.
+// Another device that has written to it can end it, and so can any device of its account that repeats its durable key.
+func isUploadOrphaned(registry *fleet.Registry, stream *custody.Stream) bool {
+	address, out := stream.Spec.DeviceAddress, &stream.Out
+	isOpen := out.End == custody.EndNone && out.MaySend() && !stream.IsDetached && (!stream.IsTentative || out.Saved > 0)
+	if !isOpen || address.Port() != 0 || stream.ID.IsFromSpace() || stream.BelongsToJob() {
+		return false
+	} else if custody.IsDurableKey(stream.Key) && registry.GetEngineer(stream.Engineer) != nil {
+		return false
+	}
+	return !slices.ContainsFunc(stream.OtherDevices, func(id fleet.DeviceID) bool { return registry.AllowsTraffic(fleet.TrafficLive, id, address.Addr()) })
 }
 
 // findTransferCut returns the command that stops the saved bytes of stream, or nil.
