@@ -17,6 +17,8 @@ A disk that customers have filled still commits from the log's reserve, and keep
 
 The slot restarts only when no operation of the abandoned run is in progress, because `execve` waits for every thread, and the spacecraft would have no link meanwhile.
 
+A process that is stalled in its start keeps the lock of `data_dir`. So [a trial takes no lock](bugs/0.4-guards3-2.md) and [writes nothing](bugs/0.4-guards3-3.md), and a slot that finds the lock taken enters rescue mode.
+
 ## What it cannot cover
 
 - The slots need a disk that works. On the data disk's device, they fail with it.

@@ -228,8 +228,8 @@ func (c *Core) listLinkProblems(links []linkdriver.LinkStatus) []api.Problem {
 			addProblem(status, api.SeverityError, "link_version_refused", "install this gateway's release on the spacecraft",
 				"%s has link protocol versions up to %d, and this gateway %d to %d", spacecraft.Name, link.RefusingVersion, session.SupportedVersions.Min, session.SupportedVersions.Max)
 		} else if spacecraft != nil && link.IsInRescueMode {
-			addProblem(status, api.SeverityError, "rescue_mode", "if the cause persists, send a version that works and reads its saved data, with `passvpn fleet spacecraft update`",
-				"%s takes only updates, because none of its versions keeps running on its saved data; its traffic waits (%s)", spacecraft.Name, strings.ToValidUTF8(link.SoftwareVersion, "?"))
+			addProblem(status, api.SeverityError, "rescue_mode", "if the cause persists and is no disk fault, send a version that works and reads its saved data, with `passvpn fleet spacecraft update`",
+				"%s takes only updates, because it cannot run on its saved data; its traffic waits (%s)", spacecraft.Name, strings.ToValidUTF8(link.SoftwareVersion, "?"))
 		}
 		if numbers := link.UnreadableStreams; len(numbers) > 0 {
 			first := fleet.StreamID{Spacecraft: link.Spacecraft, Number: numbers[0]}

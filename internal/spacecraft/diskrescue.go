@@ -99,7 +99,9 @@ func (d *diskRescue) runSlot(ctx context.Context) (needsRestart bool, err error)
 	var trafficErr error
 	finished := node.StartTask(func() { trafficErr = d.serve(ctx, run, nil) })
 	cause := d.waitForDiskFailure(run, finished)
-	if cause == nil {
+	if cause == nil && errors.Is(trafficErr, node.ErrDirectoryInUse) { // An earlier process keeps its lock until the disk answers.
+		cause = trafficErr
+	} else if cause == nil {
 		return false, trafficErr
 	}
 	abandon()

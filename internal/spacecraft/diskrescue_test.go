@@ -3,12 +3,15 @@ package spacecraft
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
 // rescueFixture runs a diskRescue whose slot is serveSlot. It must be used in a synctest bubble.
@@ -77,6 +80,25 @@ func TestStalledDiskCausesRescueModeUntilItAnswers(t *testing.T) {
 		f.requireStateAfter(time.Minute, errDiskStalled, false)
 		f.rescueRun.Load().state.Store(&coreState{})
 		f.requireStateAfter(diskRetryInterval, errDiskStalled, true)
+	})
+}
+
+// The lock is that of an earlier process, which cannot exit while the disk is stalled.
+func TestLockedDataDirectoryCausesRescueModeInsteadOfAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rescueCause error
+		rescue := diskRescue{logger: slog.New(slog.DiscardHandler), sendHeartbeat: func() {}, probeDisks: func() error { return nil }}
+		rescue.serve = func(ctx context.Context, _ *slotRun, cause error) error {
+			if cause == nil {
+				return fmt.Errorf("data_dir: %w", node.ErrDirectoryInUse)
+			}
+			rescueCause = cause
+			<-ctx.Done()
+			return nil
+		}
+		if needsRestart, err := rescue.runSlot(t.Context()); !needsRestart || !errors.Is(rescueCause, node.ErrDirectoryInUse) {
+			t.Errorf("runSlot returned %t and %v after rescue mode for %v, expected a restart after rescue mode for the lock", needsRestart, err, rescueCause)
+		}
 	})
 }
 

@@ -25,7 +25,9 @@ var errStepFinished = errors.New("the step has finished")
 
 // runTrial returns nil once it has opened the saved data and the payloads' devices and, with needsConfirmation, the ground has confirmed it.
 func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation bool) error {
-	runtime, err := node.NewRuntime(selectIdentity(config.Config, c.storePath, c.logger), fleet.RoleSpacecraft)
+	common := selectIdentity(config.Config, c.storePath, c.logger)
+	common.DataDirectory = "" // Reading needs no lock, which an earlier process keeps while the disk is stalled.
+	runtime, err := node.NewRuntime(common, fleet.RoleSpacecraft)
 	if err != nil {
 		return err
 	}
@@ -37,11 +39,8 @@ func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation
 	defer directory.Close()
 	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
 	defer closeCounterFile()
-	if counterFile.FS != nil && !isCounterUsable(counterFile) { // The slot will run without it, so it says nothing about the log.
-		counterFile.FS = nil
-	}
 	environment := CoreConfig{Config: &config, FS: directory, CounterFile: counterFile, Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger}
-	if err := readSavedData(ctx, environment); err != nil {
+	if err := checkSavedData(ctx, environment); err != nil {
 		return fmt.Errorf("read the saved data: %w", err)
 	}
 	devices, err := config.openDevices()
@@ -75,6 +74,17 @@ type linkStarter func()
 
 func (start linkStarter) Start(*fleet.Spacecraft, fleet.Fence, link.Store) { start() }
 func (linkStarter) Stop(fleet.SpacecraftID)                                {}
+
+// checkSavedData ignores a counter that is not usable: the slot will run without it, so it says nothing about the log.
+// It tests that only after a failure, because the test writes, and a process that writes to a stalled disk cannot exit.
+func checkSavedData(ctx context.Context, environment CoreConfig) error {
+	err := readSavedData(ctx, environment)
+	if err != nil && environment.CounterFile.FS != nil && !isCounterUsable(environment.CounterFile) {
+		environment.CounterFile.FS = nil
+		err = readSavedData(ctx, environment)
+	}
+	return err
+}
 
 // readSavedData starts custody on overlays, up to the point at which it has applied the whole log.
 func readSavedData(ctx context.Context, environment CoreConfig) (err error) {

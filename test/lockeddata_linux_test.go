@@ -1,0 +1,27 @@
+package test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/node"
+)
+
+// The test's lock stands for that of a process which cannot exit while the disk is stalled.
+func TestSpacecraftKeepsAnUpdateWhileItsDataIsLocked(t *testing.T) {
+	s := startSupervisedSpacecraft(t)
+	var lock io.Closer
+	s.restartAfter(func() {
+		var err error
+		lock, err = node.LockDirectory(s.config.DataDirectory)
+		requireSuccess(t, err)
+	})
+	waitUntil(s.ctx, t, "status reports rescue mode", s.isInRescueMode)
+	job := s.startScriptUpdate("sat-001", s.writeWrapper(""))
+	s.requireUpdateState(job, api.JobFailed, "the new version was kept")
+	requireSuccess(t, lock.Close())
+	s.requireEcho()
+	waitUntil(s.ctx, t, "status has the new build", func() bool { return strings.HasSuffix(s.getSpacecraftVersion(), job.SHA256[:12]+")") })
+}
