@@ -12,10 +12,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-const gatewayCheckInterval = 300 * time.Millisecond
+const gatewayCheckInterval, successorCheckTimeout = 300 * time.Millisecond, 300 * time.Millisecond
 
 func (s *Session) openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	if profile.DevicePrivateKey == "" || !profile.DeviceAddress.Is4() || len(profile.Prefixes) == 0 {
@@ -26,7 +27,7 @@ func (s *Session) openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 		if unresponsive.IsValid() {
 			notices.Do(func() { s.reportNotice("UDP %s does not answer a WireGuard handshake", unresponsive) })
 		}
-		return selectNextEndpoint(s.client.GetGateways(), unresponsive)
+		return selectNextEndpoint(profile.DeviceAddress, s.client.GetGateways(), unresponsive)
 	}}
 	if err := config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)); err != nil {
 		return nil, fmt.Errorf("device_private_key: %w", err)
@@ -59,14 +60,25 @@ func resolveEndpoints(gateway api.ProfileGateway) (endpoints []netip.AddrPort) {
 }
 
 // selectNextEndpoint rotates through the distinct endpoints. A gateway's UDP port can be unreachable although its API is healthy.
-func selectNextEndpoint(gateways []api.ProfileGateway, unresponsive netip.AddrPort) netip.AddrPort {
-	endpoints := []netip.AddrPort{unresponsive}
-	for _, gateway := range gateways {
-		endpoints = append(endpoints, resolveEndpoints(gateway)...)
+func selectNextEndpoint(device netip.Addr, gateways []api.ProfileGateway, unresponsive netip.AddrPort) netip.AddrPort {
+	var endpoints []netip.AddrPort
+	names := listGatewayNames(gateways)
+	for _, name := range handover.SortGateways(device, names) {
+		resolved := resolveEndpoints(gateways[slices.Index(names, name)])
+		slices.SortFunc(resolved, netip.AddrPort.Compare) // DNS may rotate them.
+		endpoints = append(endpoints, slices.DeleteFunc(resolved, func(endpoint netip.AddrPort) bool { return slices.Contains(endpoints, endpoint) })...)
 	}
-	slices.SortFunc(endpoints, netip.AddrPort.Compare)
-	endpoints = slices.Compact(endpoints)
+	if len(endpoints) == 0 {
+		return unresponsive
+	}
 	return endpoints[(slices.Index(endpoints, unresponsive)+1)%len(endpoints)]
+}
+
+func listGatewayNames(gateways []api.ProfileGateway) (names []string) {
+	for _, gateway := range gateways {
+		names = append(names, gateway.Name)
+	}
+	return names
 }
 
 // gatewayFollower keeps the tunnel on the gateway that the API client's health probes select.
@@ -112,13 +124,31 @@ func (f *gatewayFollower) checkGateway() {
 		// A restarted gateway cannot take the device before it has quorum.
 	case f.index >= 0 && f.isOnlySlow():
 	default:
-		if endpoints := resolveEndpoints(gateways[selected]); len(endpoints) > 0 {
+		selected = f.preferSuccessor(gateways, selected)
+		// A takeover during the probes is noticed by the next check.
+		if endpoints := resolveEndpoints(gateways[selected]); len(endpoints) > 0 && f.wireGuard.GetEndpoint() == f.endpoint {
 			endpoint := endpoints[0]
 			f.index, f.endpoint, f.isUnreachable = selected, endpoint, false
 			f.wireGuard.SetEndpoint(endpoint)
 			f.reportNotice("using %s at %s", gateways[selected].Name, endpoint)
 		}
 	}
+}
+
+// preferSuccessor returns the gateway that will adopt the device from the tunnel's gateway, if that is healthy, and otherwise selected.
+func (f *gatewayFollower) preferSuccessor(gateways []api.ProfileGateway, selected int) int {
+	if f.index < 0 {
+		return selected
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, successorCheckTimeout)
+	defer cancel()
+	names := listGatewayNames(gateways)
+	successor := slices.Index(names, handover.SelectSuccessor(f.config.Profile.DeviceAddress, names[f.index], names))
+	if successor == selected || f.client.CheckGateway(ctx, successor) != nil {
+		return selected
+	}
+	f.client.PreferGateway(successor)
+	return successor
 }
 
 // reconnectAfterRestore replaces a session that a restore has ended. Restored gateways know neither the session nor

@@ -2,12 +2,13 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// This file moves idle devices to gateways that have fewer. The receiving gateway
+// This file moves devices to gateways that have fewer. The receiving gateway
 // starts a handshake, so a client that it cannot reach stays where it is. A device on the floating address moves only with that.
 
 func (g *Gateway) balanceDevices() {
@@ -30,8 +31,11 @@ func (g *Gateway) balanceDevices() {
 	if g.gate.IsOpen() {
 		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
 		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
-		// Each worker makes its share of the moves, rounded up.
-		g.moveDevices(online, receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)], isHealthy && g.limiter.IsRefusing())
+		g.random.Shuffle(len(online), func(i, j int) { online[i], online[j] = online[j], online[i] })
+		// Each worker makes its share of the moves, rounded up. At a fixed time in each round, a periodic writer would always await an ACK.
+		for _, receiver := range receivers[:(len(receivers)*len(online)+max(totalCount, 1)-1)/max(totalCount, 1)] {
+			g.RunAfter(time.Duration(g.random.Int64N(int64(g.timing.BalanceInterval))), func() { online = g.moveNextDevice(online, receiver) })
+		}
 	}
 }
 
@@ -40,35 +44,34 @@ func (g *Gateway) countsAsLoad(device *ownedDevice) bool {
 	return age != 0 && (age < g.timing.OnlineTimeout || len(device.streams) > 0)
 }
 
-// moveDevices also moves devices between two of their writes if isOverloaded, because those that stay silent carry no load.
-func (g *Gateway) moveDevices(devices []*ownedDevice, receivers []string, isOverloaded bool) {
+// moveNextDevice offers the first of devices that may move now, and returns those after it.
+func (g *Gateway) moveNextDevice(devices []*ownedDevice, receiver string) []*ownedDevice {
 	now := g.getTime()
-	for _, device := range devices {
-		if len(receivers) == 0 {
-			return
-		}
-		endpoint, age := g.tunnel.GetEndpoint(device.address), g.getTrafficAge(device)
-		isIdle := age >= g.timing.MinIdleDuration
-		if isOverloaded {
-			isIdle = age >= g.timing.OverloadIdleDuration && !device.awaitsAnswer()
-		}
-		if !isIdle || now.Sub(device.moveStartedAt) < g.timing.MoveRetryInterval || !endpoint.IsValid() || device.claim.isFloating {
+	for index, device := range devices {
+		endpoint := g.tunnel.GetEndpoint(device.address)
+		if device.IsEnded || now.Sub(device.moveStartedAt) < g.timing.MoveRetryInterval || !endpoint.IsValid() || device.claim.isFloating || !g.isBetweenWrites(device) {
 			continue
 		}
-		g.service.NotifyGateway(receivers[0], shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint})
-		device.moveStartedAt, receivers = now, receivers[1:]
+		g.service.NotifyGateway(receiver, shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint})
+		device.moveStartedAt = now
 		g.counters[startedMoves]++
 		// A client roams at the initiation, even if its response is lost.
 		device.RunAfter(g.timing.MoveTimeout, func() { g.repeatConnect(device, endpoint, 0, g.timing.FirstConnectDelay) })
+		return devices[index+1:]
 	}
+	return nil
 }
 
-// awaitsAnswer reports whether the device only seems idle. An ACK or a reopened window would make it roam back during its move.
-func (d *ownedDevice) awaitsAnswer() bool {
-	for _, s := range d.streams {
-		if s.pump != nil && (s.pump.isPaused || s.pump.committed.saved < s.conn.CountReceivedBytes()) {
-			return true
+// isBetweenWrites is false if a packet for the device is due: an ACK, a reopened window, or more of a download. That would make it roam back during its move.
+func (g *Gateway) isBetweenWrites(device *ownedDevice) bool {
+	now := g.getTime()
+	for _, s := range device.streams {
+		if p := s.pump; p != nil {
+			isReceiving := p.delivery.offset > 0 && now.Sub(p.delivery.lastWrite) < g.timing.MinIdleDuration
+			if isReceiving || p.isPaused || p.committed.saved < s.conn.CountReceivedBytes() {
+				return false
+			}
 		}
 	}
-	return len(d.openings) > 0
+	return device.isListed && len(device.openings) == 0
 }

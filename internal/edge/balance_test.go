@@ -1,1 +1,44 @@
 package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+)
+
+func TestDeviceIsOfferedBetweenItsWritesButNotDuringADownload(t *testing.T) {
+	t.Parallel()
+	records := shardtest.NewRecords()
+	f := startSpaceSegment(t, records)
+	f.limiter = overload.NewLimiter(func() time.Duration { return 0 })
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.newGroundService())
+	f.startEngineer()
+	client, server := f.connectPair()
+	tryMove := func() (isOffered bool) {
+		f.gateway.run(func() {
+			g := f.gateway.getGateway()
+			g.timing.MinIdleDuration, g.counters[startedMoves], g.listDevices()[0].moveStartedAt = time.Hour, 0, time.Time{}
+			g.moveNextDevice(g.listDevices(), shardtest.GatewayName)
+			isOffered = g.counters[startedMoves] > 0
+		})
+		return isOffered
+	}
+
+	backlog := &overload.Request{Customer: records.Customers[0].ID}
+	f.limiter.Submit(backlog, f.limiter.GetStatus().WindowCost)
+	requireValue(client.Write([]byte("write")))
+	f.waitUntil("the write waits", func() bool { return f.limiter.GetStatus().DelayedRequests == 1 })
+	if tryMove() {
+		t.Fatal("a device was offered while its write awaited an ACK")
+	}
+	f.limiter.Finish(backlog)
+	f.expectBytes(server, []byte("write"))
+	f.waitUntil("the device is offered", tryMove)
+	requireValue(server.Write([]byte("reply")))
+	if f.expectBytes(client, []byte("reply")); tryMove() {
+		t.Error("a device was offered just after it had been sent stream bytes")
+	}
+}

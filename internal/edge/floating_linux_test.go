@@ -18,7 +18,7 @@ func TestDeviceStaysOnTheFloatingAddress(t *testing.T) {
 			f.waitUntil("the floating address is committed", func() bool { return group.getOwner(1).IsFloating })
 			f.floatingHolder.Store(gatewayNames[1])
 			group.isFirstAbsent.Store(isOwnerAbsent)
-			group.isSecondLeading.Store(true)
+			group.hasStableLeader.Store(true)
 			f.waitUntil("the device has moved", func() bool {
 				return group.getOwner(1).Gateway != gatewayNames[0] && f.client.GetEndpoint().Port() != group.endpoints[0].Port()
 			})

@@ -134,9 +134,15 @@ func (g *Gateway) takeOverDevices(run *lifetime.Scope, absent string, live []str
 	selectShare := func(owners []custody.DeviceOwner) {
 		share = append(share, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool { return live[int(owner.Device)%len(live)] != g.config.Name })...)
 	}
-	// A shard's leader needs the fewest round trips. The complete list, which waits for the slowest shard, covers what it misses.
-	// That list waits for the claims of the other leaders, or most devices would be claimed twice.
-	g.service.VisitDevices(absent, false, func(owners []custody.DeviceOwner) { g.adoptDevices(run, owners, func() {}) }, func(error) {
+	adoptAsSuccessor := func(owners []custody.DeviceOwner) {
+		g.adoptDevices(run, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
+			address := g.findDeviceAddress(owner.Device)
+			return !address.IsValid() || g.group.getWorker(address) != g || handover.SelectSuccessor(address, absent, live) != g.config.Name
+		}), func() {})
+	}
+	// A device's successor is where its client goes by itself. The complete list, which waits for the slowest shard, covers what the
+	// successors miss. That list waits for their claims, or most devices would be claimed twice.
+	g.service.VisitDevices(absent, false, adoptAsSuccessor, func(error) {
 		g.adoptDevices(run, nil, func() {
 			run.RunAfter(g.timing.SettleDuration, func() {
 				g.service.VisitDevices(absent, true, selectShare, func(err error) { g.adoptDevices(run, share, func() { done(err) }) })

@@ -30,8 +30,8 @@ type gatewayGroup struct {
 	endpoints [3]netip.AddrPort
 	// isFirstAbsent hides gateway-1 from the others.
 	isFirstAbsent atomic.Bool
-	// Without isSecondLeading, VisitDevices finds nothing, as when the leadership moves during it.
-	isSecondLeading atomic.Bool
+	// Without hasStableLeader, only a linearizable VisitDevices finds a device, as when the leadership moves during it.
+	hasStableLeader atomic.Bool
 	// isClaimReplyLost makes each claim time out after its commit.
 	isClaimReplyLost atomic.Bool
 }
@@ -136,7 +136,7 @@ func (m groupMember) listDevices(gateway string) ([]custody.DeviceOwner, error) 
 func (m groupMember) VisitDevices(gateway string, isLinearizable bool, visit func([]custody.DeviceOwner), done func(error)) {
 	m.post(func() {
 		owners, err := m.listDevices(gateway)
-		if isLinearizable || m.name == gatewayNames[1] && m.group.isSecondLeading.Load() {
+		if isLinearizable || m.group.hasStableLeader.Load() {
 			visit(owners)
 		}
 		done(err)

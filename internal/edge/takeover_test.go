@@ -10,6 +10,7 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -64,15 +65,19 @@ func TestGatewayThatJustGainedQuorumAdoptsNoDevice(t *testing.T) {
 	}
 }
 
-func TestShardLeaderAdoptsDevicesOfEveryGatewaysShare(t *testing.T) {
+func TestOnlyTheSuccessorThatItsClientWouldChooseAdoptsADevice(t *testing.T) {
 	t.Parallel()
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client, server := f.connectPair()
-	_, _ = f.gateway.Close(), group.edges[2].Close()
-	group.isSecondLeading.Store(true)
+	_ = f.gateway.Close()
+	group.hasStableLeader.Store(true)
 	group.isFirstAbsent.Store(true)
 	sendAndClose(server, []byte("reply"))
 	f.expectBytes(client, []byte("reply"))
+	successor := handover.SelectSuccessor(deviceAddress, gatewayNames[0], gatewayNames)
+	if owner := group.getOwner(1); owner.Gateway != successor || owner.Epoch != 2 {
+		t.Errorf("owner is %+v, expected %s at epoch 2", owner, successor)
+	}
 }
 
 // delayedClaims signals started at each claim, and then waits until released is closed.

@@ -298,14 +298,3 @@ func (l *Limiter) GetStatus() Status {
 	slices.Sort(status.RefusedCustomers)
 	return status
 }
-
-// IsRefusing reports whether a customer's windows may be closed.
-func (l *Limiter) IsRefusing() bool {
-	if l == nil {
-		return false
-	}
-	now := l.readTime()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.customers, func(c *customer) bool { return now < c.throttledUntil || c.queues[deferredQueue].Len() > 0 })
-}

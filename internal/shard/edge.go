@@ -36,8 +36,7 @@ type EdgeService interface {
 
 	// ClaimDevice makes this gateway the device's owner, or updates its endpoint. It fails with ErrFenced if the claim is out of date.
 	ClaimDevice(claim DeviceClaim, done func(custody.DeviceOwner, error))
-	// VisitDevices is VisitConnections for the devices that a gateway owns. Unless isLinearizable is set, it may miss the
-	// latest claims, and covers only the shards that this gateway leads, or wins the current election of.
+	// VisitDevices is VisitConnections for the devices that a gateway owns. Unless isLinearizable is set, it may miss the latest claims.
 	VisitDevices(gateway string, isLinearizable bool, visit func([]custody.DeviceOwner), done func(error))
 	// ListLiveGateways returns this gateway and those that it has exchanged messages with, both ways, within the last half second, sorted.
 	ListLiveGateways() []string

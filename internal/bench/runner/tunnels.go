@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 	"github.com/kovarra-orbital/passvpn/internal/sim/ground"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -115,6 +116,9 @@ func (p *tunnelPool) acquireHost(engineer string) (host *tunnel.Host, free func(
 
 func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 	profile := p.cluster.BuildProfile(engineer)
+	if !t.address.IsValid() {
+		t.address = profile.DeviceAddress
+	}
 	// A gateway under load limits handshakes by source address, so each engineer has its own where it can.
 	source, newClient := netip.IPv4Unspecified(), tunnel.NewLightClient
 	if len(p.sockets) > 0 {
@@ -123,7 +127,9 @@ func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 		source = netip.AddrFrom4([4]byte{base[0], base[1] + byte(1+t.index>>16), byte(t.index >> 8), byte(t.index)})
 	}
 	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(source, 0), Endpoint: p.selectEndpoint(t, p.gateways[t.index%len(p.gateways)])}
-	config.SelectNextEndpoint = p.selectNextEndpoint
+	config.SelectNextEndpoint = func(unresponsive netip.AddrPort) netip.AddrPort {
+		return selectSuccessor(t, p.gateways[max(p.findGatewayIndex(unresponsive), 0)], p.gateways).endpoint
+	}
 	err := errors.Join(config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)), config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
 	if err != nil {
 		return err
@@ -131,9 +137,6 @@ func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 	device, err := newClient(config)
 	if err != nil {
 		return err
-	}
-	if !t.address.IsValid() {
-		t.address = profile.DeviceAddress
 	}
 	t.device.Store(device)
 	if t.host, err = p.startHost(device, profile.DeviceAddress); err != nil {
@@ -174,20 +177,23 @@ func (p *tunnelPool) closeTunnels() {
 
 // selectEndpoint spreads the clients of an unhealthy gateway over the healthy ones, if there are any.
 func (p *tunnelPool) selectEndpoint(t *engineerTunnel, preferred *gatewayMonitor) netip.AddrPort {
-	var healthy []netip.AddrPort
-	for _, gateway := range p.gateways {
-		if !gateway.isUnhealthy.Load() {
-			healthy = append(healthy, gateway.endpoint)
-		}
-	}
-	if !preferred.isUnhealthy.Load() || len(healthy) == 0 {
+	if !preferred.isUnhealthy.Load() {
 		return preferred.endpoint
 	}
-	return healthy[t.index/len(p.gateways)%len(healthy)]
+	healthy := slices.DeleteFunc(slices.Clone(p.gateways), func(gateway *gatewayMonitor) bool { return gateway.isUnhealthy.Load() })
+	return selectSuccessor(t, preferred, healthy).endpoint
 }
 
-func (p *tunnelPool) selectNextEndpoint(unresponsive netip.AddrPort) netip.AddrPort {
-	return p.gateways[(p.findGatewayIndex(unresponsive)+1)%len(p.gateways)].endpoint
+// selectSuccessor chooses as `passvpn connect` does. It returns failed if there is no other candidate.
+func selectSuccessor(t *engineerTunnel, failed *gatewayMonitor, candidates []*gatewayMonitor) *gatewayMonitor {
+	var names []string
+	for _, gateway := range candidates {
+		names = append(names, gateway.name)
+	}
+	if index := slices.Index(names, handover.SelectSuccessor(t.address, failed.name, names)); index >= 0 {
+		return candidates[index]
+	}
+	return failed
 }
 
 func (p *tunnelPool) findGatewayIndex(endpoint netip.AddrPort) int {

@@ -112,9 +112,8 @@ type Timing struct {
 	HolderNoticeInterval, HolderTimeout time.Duration
 	// A gateway receives devices once it has been healthy for BalanceDelay, so one that keeps failing gets none.
 	BalanceInterval, BalanceDelay time.Duration
-	// A device counts as load while it has a stream, or was heard within OnlineTimeout. It may move after MinIdleDuration of silence,
-	// or after OverloadIdleDuration while its gateway refuses traffic.
-	OnlineTimeout, MinIdleDuration, OverloadIdleDuration time.Duration
+	// A device counts as load while it has a stream, or was heard within OnlineTimeout. It may move once it has been sent no stream byte for MinIdleDuration.
+	OnlineTimeout, MinIdleDuration time.Duration
 	// A device that has not moved MoveTimeout after an attempt is tried again after MoveRetryInterval.
 	MoveTimeout, MoveRetryInterval time.Duration
 }
@@ -140,7 +139,7 @@ func NewTiming() *Timing {
 		FirstConnectDelay: 250 * ms, LastConnectDelay: 8 * s, LastUnansweredDelay: 64 * s, EndpointCheckInterval: 250 * ms,
 		SearchDelay: s, SearchInterval: 700 * ms, SearchDuration: 15 * s, TrialTimeout: 4 * s,
 		RecoveryInterval: 50 * ms, InFlightDuration: 400 * ms, MaxRecoveryDelay: 1600 * ms, HolderNoticeInterval: 500 * ms, HolderTimeout: 7 * s,
-		BalanceInterval: s, BalanceDelay: 10 * s, OnlineTimeout: minute, MinIdleDuration: 2 * s, OverloadIdleDuration: 200 * ms, MoveTimeout: 2 * s, MoveRetryInterval: 10 * minute,
+		BalanceInterval: s, BalanceDelay: 10 * s, OnlineTimeout: minute, MinIdleDuration: 2 * s, MoveTimeout: 2 * s, MoveRetryInterval: 10 * minute,
 	}
 }
 

@@ -103,10 +103,7 @@ func (s *edgeService) VisitConnections(device fleet.DeviceID, isLinearizable boo
 }
 
 func (s *edgeService) VisitDevices(gateway string, isLinearizable bool, visit func([]custody.DeviceOwner), done func(error)) {
-	query := protocol.DeviceQuery{Gateway: gateway}
-	if !isLinearizable {
-		query.RequiredLeader = s.config.Name
-	}
+	query := protocol.DeviceQuery{Gateway: gateway, SkipsBarrier: !isLinearizable}
 	visitShardItems(s, s.ListShards(0, 0), protocol.MethodListDevices, query, nil, visit, done)
 }
 

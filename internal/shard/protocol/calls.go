@@ -28,8 +28,8 @@ const ShutdownNotification rpc.Notification[string] = "shutdown"
 
 type DeviceQuery struct {
 	Gateway string
-	// RequiredLeader, if set, skips the barrier. Any other leader replies with no device.
-	RequiredLeader string
+	// SkipsBarrier allows a reply that misses the latest claims.
+	SkipsBarrier bool `cbor:",omitempty"`
 }
 
 // This file takes idempotency keys into a backup and out of it.

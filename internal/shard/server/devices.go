@@ -24,13 +24,10 @@ func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, prot
 
 func (r *replica) handleListDevices(call *rpc.Incoming[protocol.DeviceQuery, []custody.DeviceOwner]) {
 	sendReply := func() { call.Reply(r.machine.ListDevices(call.Request.Gateway), nil) }
-	switch call.Request.RequiredLeader {
-	case "":
-		r.runAfterBarrier(sendReply)
-	case r.host.config.Name:
+	if call.Request.SkipsBarrier {
 		sendReply()
-	default:
-		call.Reply(nil, nil)
+	} else {
+		r.runAfterBarrier(sendReply)
 	}
 }
 
