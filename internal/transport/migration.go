@@ -28,7 +28,9 @@ func (u *udpSession) handleNewSource(source rawio.Address) {
 	switch count := len(u.pathProbes); {
 	case isValidated || u.peerAddress == (rawio.Address{}): // The handshake validates the first address: without a reply, the dialer selects TCP.
 		if u.socket.Connect(source) == nil {
-			u.peerAddress, u.pathProbes = source, nil
+			if u.peerAddress, u.pathProbes = source, nil; isValidated {
+				u.session.ResendFlight()
+			}
 		}
 	case count == 0 || now-u.pathProbes[count-1].sentAt >= pathProbeInterval:
 		packet, number := u.session.AppendPathProbe(nil)

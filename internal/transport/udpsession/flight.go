@@ -13,7 +13,8 @@ const (
 	stateAcked packetState = iota
 	stateInFlight
 	stateLost
-	stateSizeProbe // Its loss says nothing about congestion.
+	stateSizeProbe    // Its loss says nothing about congestion.
+	stateMisaddressed // Nor does that of a packet to the peer's former address.
 )
 
 const (

@@ -12,3 +12,16 @@ func (s *Session) IsInLastAck(number uint64) bool {
 	gap := s.flight.frame.received.findGap(span{number, number + 1})
 	return gap.start == gap.end
 }
+
+// ResendFlight follows a change of the peer's address. It sends the unacknowledged bytes again at once,
+// because the old address has lost them, which acknowledgements would show only a round trip later.
+func (s *Session) ResendFlight() {
+	for index := s.flight.decidedCount; index < len(s.flight.packets); index++ {
+		if packet := &s.flight.packets[index]; packet.state == stateInFlight {
+			packet.state, s.flight.byteCount = stateMisaddressed, s.flight.byteCount-packet.byteCount
+			for _, content := range packet.contents {
+				s.outbound[content.stream].lost.addSpan(content.span)
+			}
+		}
+	}
+}
