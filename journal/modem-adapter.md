@@ -37,6 +37,27 @@ noiseless audio in real time; in half duplex, one that transmits hears nothing. 
 | Dire Wolf, 1,200 baud, full duplex | 1,150 | 2 KiB | 24-25 s | 21 s |
 | Dire Wolf, 1,200 baud, half duplex | 550 | 2 KiB | 66-118 s | 42 and 94 s; the test's 3-minute timeout ended the third |
 
+## Repairing fragments
+
+[modem-2](bugs/0.4-modem-2.md) was the price of fragments: a collision of 0.3 s cost 32 s. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Turn-taking | It ends collisions, but halves a full-duplex channel, so it needs a setting that no existing adapter has. It does nothing for noise |
+| Parity for each link frame | A sixth of the airtime on every slow link, also without loss |
+| Smaller link frames | More headers on every slow link, and the gateways seal the uplink's frames without knowing the modem |
+| The receiver requests the missing bytes once | Chosen. It needs no timer and no setting, because the link still repairs whatever it misses |
+
+Six runs of each version pulled 2 KiB at 1,200 baud, side by side on a loaded machine. The audio relay counted the collisions.
+
+| Collisions | Before | With repairs |
+|---|---|---|
+| 0 | 57 s | 57 s |
+| 1 | 89, 89, 89, 89, 92 s | 62, 62, 62 s |
+| 2 | No such run | 67, 68 s |
+
+Requests are not authenticated, so each link frame is repeated at most once in total, and only while the adapter has lock.
+
 ## 32-bit ARM
 
 Everything compiled, and the tests of link, custody, shard, wal, replication and tcpsplice passed as `GOARCH=386` unchanged. Reading their

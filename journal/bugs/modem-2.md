@@ -1,6 +1,6 @@
 # modem-2: a pull can miss its pass on a half-duplex modem at 1,200 baud
 
-Status: open.
+Status: [fixed](0.4-modem-2.md).
 
 **Found by** the author of the [adapter](../modem-adapter.md#results), in a measurement.
 
@@ -8,7 +8,3 @@ Status: open.
 
 **Cause.** Collisions. A trace of the audio showed one in a pull of 2 KiB: at 21 s, both modems started within 20 ms. The lost modem frame cost its whole link frame, whose repair took from 67 to 92 s.
 The station sends a short frame about every 1.4 s, and each can collide with the start of a downlink frame.
-
-Turn-taking needs a setting that says that the channel is half duplex. Parity for fragments, or smaller link frames, would cost airtime on every slow link. None was attempted.
-
-**Test.** The expected failure `modem-2`.

@@ -235,6 +235,11 @@ func (a *adapter) receiveFrame(frame []byte) {
 		a.counters.ignoredFrames++
 		return
 	}
+	if a.transmitter.rate > 0 {
+		a.transmitter.queueRequests(a.reassembler.losses)
+		a.transmitter.queueRepairs(a.reassembler.requests)
+		a.transmitter.writeDueFrames()
+	}
 	if a.counters.receivedFrames++; len(batch) > 0 {
 		radio.SendMessage(a.network, a.config.Client, radio.Frames{Contact: a.lock.contact}.EncodeHeader(), batch)
 	}

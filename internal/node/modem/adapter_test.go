@@ -26,6 +26,8 @@ type fakeDevice struct {
 	rate             airtime.Rate
 	latency          time.Duration
 	transmittedBytes int
+	// lostIndex, unless 0, is the frameCount of a frame that does not arrive.
+	frameCount, lostIndex int
 }
 
 func (d *fakeDevice) discardUnsent() { d.discardCount++ }
@@ -33,7 +35,9 @@ func (d *fakeDevice) discardUnsent() { d.discardCount++ }
 func (d *fakeDevice) writeFrame(frame []byte) error {
 	frame = bytes.Clone(frame)
 	d.idleAt = max(d.idleAt, d.scheduler.Now()) + cmp.Or(d.rate, testRate).ComputeTime(len(frame)+testOverheadBytes)
-	d.peer.loop.NewTimer(func() { d.peer.receiveFrame(frame) }).Reset(d.idleAt + d.latency - d.scheduler.Now())
+	if d.frameCount++; d.frameCount != d.lostIndex {
+		d.peer.loop.NewTimer(func() { d.peer.receiveFrame(frame) }).Reset(d.idleAt + d.latency - d.scheduler.Now())
+	}
 	d.transmittedBytes += len(frame) + testOverheadBytes
 	return nil
 }

@@ -3,6 +3,7 @@ package modem
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -52,6 +53,7 @@ func appendRateHeader(modemFrame []byte, number uint8, rate airtime.Rate) []byte
 
 // fragmenter queues link frames, and packs them into modem frames.
 type fragmenter struct {
+	repairer
 	queue radio.Batch
 	// offset is the part of the first frame that has been packed, and queuedBytes all that has not.
 	offset, queuedBytes int
@@ -68,49 +70,81 @@ func (f *fragmenter) discardQueue() { *f = fragmenter{number: f.number + 1} }
 func (f *fragmenter) appendFragments(modemFrame []byte, limitBytes int, isUplink bool) []byte {
 	for len(f.queue) > 0 && len(modemFrame)+fragmentHeaderBytes < limitBytes {
 		frame, rest := f.queue.CutFrame()
-		data := frame[f.offset:min(len(frame), f.offset+limitBytes-len(modemFrame)-fragmentHeaderBytes)]
-		header := uint32(f.number)<<24 | uint32(f.offset<<lengthBits|len(data))
-		if isUplink {
-			header |= flagUplink
+		part := byteRange{f.number, f.offset, min(len(frame), f.offset+limitBytes-len(modemFrame)-fragmentHeaderBytes)}
+		if f.offset == 0 {
+			f.recentFrames[f.number%repairWindow] = recentFrame{number: f.number, data: frame}
 		}
-		if f.offset, f.queuedBytes = f.offset+len(data), f.queuedBytes-len(data); f.offset == len(frame) {
-			header, f.queue, f.offset, f.number = header|flagLast, rest, 0, f.number+1
+		if f.offset, f.queuedBytes = part.end, f.queuedBytes-(part.end-part.start); f.offset == len(frame) {
+			f.queue, f.offset, f.number = rest, 0, f.number+1
 		}
-		modemFrame = append(binary.BigEndian.AppendUint32(modemFrame, header), data...)
+		modemFrame = appendFragment(modemFrame, part, frame, isUplink)
 	}
 	return modemFrame
 }
 
-// reassembler joins fragments that arrive in order. After the loss of a multiple of 256
+func appendFragment(modemFrame []byte, part byteRange, linkFrame []byte, isUplink bool) []byte {
+	header := part.encodeHeader(isUplink)
+	if part.end == len(linkFrame) {
+		header |= flagLast
+	}
+	return append(binary.BigEndian.AppendUint32(modemFrame, header), linkFrame[part.start:part.end]...)
+}
+
+// reassembler joins fragments. After the loss of a multiple of 256
 // link frames it can join two different ones, which the link's authentication then rejects.
 type reassembler struct {
-	partial []byte
-	number  uint8
-	// trailer is that of the latest modem frame, or nil.
-	trailer *trailer
+	// partials has the incomplete link frames within repairWindow.
+	partials []*partialFrame
+	// next is where the next fragment starts unless one is lost.
+	next byteRange
+	// These describe the latest modem frame: its trailer or nil, the losses that it has shown, and the peer's requests.
+	trailer          *trailer
+	losses, requests []byteRange
 }
 
 // addFragments returns the link frames that data completes, and whether it has any fragment of the given direction.
 func (r *reassembler) addFragments(data []byte, isUplink bool) (batch radio.Batch, hasFragment bool) {
-	r.trailer = nil
-	for len(data) >= fragmentHeaderBytes {
+	r.trailer, r.losses, r.requests = nil, nil, nil
+	var repaired radio.Batch
+	for isExtension := false; len(data) >= fragmentHeaderBytes; {
 		header := binary.BigEndian.Uint32(data)
 		number, offset, length := data[0], int(header>>lengthBits&lengthMask), int(header&lengthMask)
-		if length == 0 && hasFragment && (isUplink && header&flagUplink != 0 || !isUplink && header&flagLast != 0) {
+		hasDirection, isLast := (header&flagUplink != 0) == isUplink, header&flagLast != 0
+		switch data = data[fragmentHeaderBytes:]; {
+		case header == getMarker(isUplink):
+			isExtension, hasFragment = true, true
+		case length == 0 && hasFragment && (isUplink && hasDirection || !isUplink && isLast):
 			r.trailer = &trailer{number, offset}
+		case length > 0 && isExtension && !hasDirection:
+			r.requests = append(r.requests, byteRange{number, offset, offset + length})
+		case length == 0 || length > len(data) || offset+length > fleet.MaxFrameBytes || !hasDirection:
+			data = nil
+		case isExtension:
+			repaired, data = r.fillGap(repaired, number, offset, data[:length], isLast), data[length:]
+		default:
+			batch, data, hasFragment = r.addFragment(batch, number, offset, data[:length], isLast), data[length:], true
 		}
-		if data = data[fragmentHeaderBytes:]; length == 0 || length > len(data) || offset+length > fleet.MaxFrameBytes || (header&flagUplink != 0) != isUplink {
-			break
-		}
-		if offset != len(r.partial) || number != r.number {
-			r.partial, r.number = r.partial[:0], number
-		}
-		if offset == len(r.partial) {
-			if r.partial = append(r.partial, data[:length]...); header&flagLast != 0 {
-				batch, r.partial = batch.AppendFrame(r.partial), r.partial[:0]
-			}
-		}
-		data, hasFragment = data[length:], true
+	}
+	if len(repaired) > 0 { // They are the older ones.
+		batch = append(repaired, batch...)
 	}
 	return batch, hasFragment
+}
+
+// addFragment appends to batch the link frame that a fragment completes.
+func (r *reassembler) addFragment(batch radio.Batch, number uint8, offset int, data []byte, isLast bool) radio.Batch {
+	if number != r.next.number || offset < r.next.start || r.next.start == 0 {
+		if r.next.start > 0 && number-r.next.number-1 < repairWindow {
+			r.losses = append(r.losses, byteRange{r.next.number, r.next.start, fleet.MaxFrameBytes})
+		}
+		r.partials = slices.DeleteFunc(r.partials, func(partial *partialFrame) bool { return number-partial.number-1 >= repairWindow })
+		r.partials, r.next = append(r.partials, newPartialFrame(number)), byteRange{number: number}
+	}
+	if offset > r.next.start {
+		r.losses = append(r.losses, byteRange{number, r.next.start, offset})
+	}
+	if r.next.start = offset + len(data); isLast {
+		r.next = byteRange{number: number + 1}
+	}
+	return r.fillGap(batch, number, offset, data, isLast)
 }

@@ -60,7 +60,7 @@ func (t *transmitter) acceptFrames(frames radio.Frames) bool {
 
 func (t *transmitter) writeDueFrames() {
 	buffer := make([]byte, 0, t.config.FrameBytes)
-	for t.queuedBytes > 0 {
+	for t.queuedBytes > 0 || len(t.repairs) > 0 {
 		now := t.loop.Now()
 		if t.idleAt > now+writeLead {
 			t.timer.Reset(t.idleAt - now - writeLead*3/4)
@@ -89,15 +89,26 @@ func (t *transmitter) buildFrame(now time.Duration, buffer []byte) (frame []byte
 	hasRoom := len(buffer)+2*fragmentHeaderBytes < t.config.FrameBytes
 	hasRateHeader = hasRoom && t.isUplink && (t.rate != t.announcedRate || now >= t.announcedAt+rateHeaderInterval)
 	hasEcho := hasRoom && t.isEchoQueued && now-t.announcedAt <= maxHoldTime
-	if !hasRateHeader && !hasEcho {
-		return t.appendFragments(buffer, t.config.FrameBytes, t.isUplink), false
+	limitBytes := t.config.FrameBytes
+	if hasRateHeader || hasEcho {
+		limitBytes -= fragmentHeaderBytes
 	}
-	buffer = t.appendFragments(buffer, t.config.FrameBytes-fragmentHeaderBytes, t.isUplink)
-	if t.isEchoQueued = false; !hasRateHeader {
-		return appendEcho(buffer, t.announcedNumber, now-t.announcedAt), false
+	var extension []byte
+	if limitBytes-len(buffer) > 2*fragmentHeaderBytes {
+		extension = t.buildExtension(limitBytes-len(buffer), t.isUplink)
+	} else {
+		t.repairs = nil
 	}
-	t.announcedNumber, t.announcedRate, t.announcedAt = t.announcedNumber+1, t.rate, now
-	return appendRateHeader(buffer, t.announcedNumber, t.rate), true
+	switch buffer = t.appendFragments(buffer, limitBytes-len(extension), t.isUplink); {
+	case len(buffer) == len(t.header): // A trailer needs a fragment.
+		hasRateHeader = false
+	case hasRateHeader:
+		t.announcedNumber, t.announcedRate, t.announcedAt, t.isEchoQueued = t.announcedNumber+1, t.rate, now, false
+		buffer = appendRateHeader(buffer, t.announcedNumber, t.rate)
+	case hasEcho:
+		buffer, t.isEchoQueued = appendEcho(buffer, t.announcedNumber, now-t.announcedAt), false
+	}
+	return append(buffer, extension...), hasRateHeader
 }
 
 // queueEcho has the next downlink frame echo the rate header that has just arrived.
@@ -112,5 +123,5 @@ func (t *transmitter) handleEcho(number uint8, holdTime time.Duration) {
 
 func (t *transmitter) buildBacklogReport(now time.Duration) radio.BacklogReport {
 	modemBytes := airtime.Rate(t.computePayloadRate(uint64(t.rate))).CountBytes(max(t.idleAt-now, 0))
-	return radio.BacklogReport{SentAt: t.lastSentAt, Elapsed: now - t.lastArrival, Bytes: t.queuedBytes + modemBytes}
+	return radio.BacklogReport{SentAt: t.lastSentAt, Elapsed: now - t.lastArrival, Bytes: t.queuedBytes + t.countRepairBytes() + modemBytes}
 }
