@@ -71,3 +71,17 @@ A ceiling now also ends after 20 rounds without a queue. Two seconds after a pat
 - After a start at 80 Mbit/s had lost most of a flight, the samples stayed app-limited until that many bytes had been delivered, so startup began again. Lost bytes now count, and startup does not return within 20 s of a full path.
 - A station's idle sessions take the rate of its saturated one. After a gateway kill, a download at 20/600/100 stalled for 3.24, 3.30 and 2.58 s at `5e3f4a6`, and for 2.30, 2.85 and 2.26 s afterwards, with that day's changes to the link.
 - Three sessions of one station that share 20/600/100 get 0.81 to 0.86 together, where one gets 0.92. Giving each the sum of their rates made it worse (0.80 to 0.84 against 0.84 to 0.88, with shifting demand).
+
+## One lost packet at a failover
+
+On separate machines, a log of each path's state showed the window falling from 4 MB to 0.4 MB in the second after a gateway's fault, and the rate from 29 to 5 MB/s, for 5 to 15 s. One packet had been lost, on a path that loses one in 10,000.
+The busy hosts had raised the round trip from 35 to 140 ms, so it looked like a full queue. Three standard deviations above an expectation of 0.05 packets are less than one packet.
+
+| One lost packet is no congestion | Worst of 12 seeds: utilization after such a delay | Own share beside Cubic, 20/80/25 |
+|---|---|---|
+| Never (before) | 0.17 | 0.689 |
+| Always | Over 0.6 | 0.725, over the test's limit |
+| If the path has shown random loss | 0.96 | 0.708 |
+| **The same, unless its buffer is shallow** | 0.96 | 0.689 |
+
+Four fifths of all reductions in that run had another cause: a burst of loss about every 10 s on each path. The emulated network's TCP connections used the machines' BBR, so they now select Cubic.

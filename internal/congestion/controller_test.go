@@ -3,6 +3,7 @@ package congestion
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -170,5 +171,28 @@ func TestStallingReceiverDoesNotRatchetTheRateDown(t *testing.T) {
 		loop.StartTicker(path.scheduler.NewLoop(), interval, func() { path.busyUntil = path.scheduler.Now() + 70*ms })
 		path.scheduler.RunFor(8 * time.Second)
 		requireRange(t, "utilization", path.measureShares(4*time.Second, flow)[0], 0.8, 1)
+	}
+}
+
+// A flow uses a quarter of its path. At a failover, its hosts add over 100 ms for two seconds, and its demand rises.
+func TestRareLossDuringAHostDelayDoesNotSlowThePath(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			path := startPath(testPath{rate: 400 * megabit, roundTrip: 32 * ms, queueDelay: 100 * ms, loss: 0.0001, jitter: 30 * ms, jitterPeriod: 50 * ms})
+			path.random = rand.New(rand.NewPCG(seed, 2))
+			flow := path.startFlow(80*megabit, unlimitedBytes)
+			path.scheduler.RunFor(time.Second)
+			flow.backlogBytes = 0
+			loop.StartTicker(path.scheduler.NewLoop(), 10*ms, func() {
+				flow.backlogBytes += 80 * testPacketBytes
+				flow.sendPackets()
+			})
+			path.scheduler.RunFor(2 * time.Second)
+			path.roundTrip += 90 * ms
+			path.scheduler.RunFor(2 * time.Second)
+			path.roundTrip, flow.backlogBytes = 32*ms, unlimitedBytes
+			requireRange(t, "utilization", path.measureShares(2*time.Second, flow)[0], 0.6, 1.05)
+		})
 	}
 }

@@ -155,7 +155,9 @@ func (m *model) isLossCongestion(inFlightBytes, packetBytes int, isStartup bool)
 		if m.latestRoundTrip-m.minRoundTrip < (m.peakRoundTrip-m.minRoundTrip)*3/4 { // The buffer is not full.
 			expectedLoss += overflowLoss
 		}
-		return m.round.isLossAbove(expectedLoss, inFlightBytes, packetBytes)
+		// Rare random loss is often measured as almost none, so one packet proves nothing. Behind a shallow buffer, that measurement includes overflow.
+		mayBeChance := m.round.lostBytes <= packetBytes && m.randomLostBytes > 0 && m.round.startedAt >= m.shallowUntil
+		return !mayBeChance && m.round.isLossAbove(expectedLoss, inFlightBytes, packetBytes)
 	}
 	// One heavy round on an empty path is a burst of random loss.
 	return m.round.isLossAbove(heavyLoss, inFlightBytes, packetBytes) && (m.isRoundTripRaised() || m.previous.isLossAbove(heavyLoss, 0, packetBytes))
