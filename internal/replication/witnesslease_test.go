@@ -204,9 +204,10 @@ func TestRandomMovesLoseNoAcknowledgedProposal(t *testing.T) {
 				run.injectFault(order)
 			}
 			c.cutPair, order[1].isIsolated, order[2].isIsolated = [2]*testNode{}, false, false
+			c.waitUntil("a leader and all voters", convergenceTimeout, c.isSettled)
+			acknowledgedCount := len(c.acknowledgedIDs[0])
+			c.waitUntil("a commit", 5*time.Second, func() bool { return len(c.acknowledgedIDs[0]) > acknowledgedCount })
 			stopLoad()
-			c.requireConvergence()
-			c.commitCommands(0, 1, 1000, false)
 			c.requireConvergence()
 		}
 		return c
