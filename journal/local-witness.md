@@ -110,3 +110,23 @@ If A and C could continue without B, then B could not tell that reboot from this
 A tie-breaking vote by A does not help, because B cannot ask A. Letting only C continue with A fixes the loss of B, and brings back the wait for a reboot of C, without the limit of 50 s.
 
 So with a silent A, "A and C are a quorum" and "B can confirm C's disk" exclude each other. The demotion only chooses the moment at which the first gives way to the second.
+
+### With clocks and stations
+
+The [lease](#the-lease) shows that time is information too, so the argument must cover it, and the stations. In the second history above, C is cut off at time 0, A and B commit at time t, and B boots from the copy.
+A rule separates it from a true reboot in only two ways: someone else learns of that commit before it is acknowledged, or t is longer than the reboot. Both put a condition on each commit that C lacks, which is each commit during the most common fault.
+
+| Option | What it costs when only C fails |
+|---|---|
+| A and B record at the stations that C is behind, and until then each commit waits for all three | Every commit takes as long as the slowest gateway. If the stations are unreachable, the failure of one gateway stops the cluster |
+| The same, but they go on after T without the stations | The cluster then stops for T, which must exceed a reboot, so minutes |
+| B commits without C only T after it last heard C, unless C has agreed | The same stop, at each loss of a gateway |
+| The stations record commits without delaying them, as for a [single gateway](sole-voters.md) | Nothing, but the copy can be from the last record, so it loses the commits since |
+
+The first three break the promise that one failed gateway costs only seconds, and the last that one old disk loses nothing. A promise of B that begins only once A is silent avoids the stop for a single fault.
+But it is a demotion that expires after T: it misses a reboot at the moment of A's failure, and stops the cluster for T whenever A returns and C is cut off, which today costs an election.
+
+An expiring demotion would also bound `old-6` by T, because C has every commit of the pair. But B could then confirm C's disk only within T of hearing it. So with A dead, a stop of C's machine for longer than T would need an override,
+at any time until A is replaced. That is a far wider window than the round trips between A's return and its promotion. With a station as the arbiter, each such reboot would instead depend on the stations.
+
+What remains is a counter on B's own machine that a restore leaves alone. It needs hardware that a gateway does not have.
