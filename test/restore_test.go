@@ -105,6 +105,16 @@ func TestGatewaysReinstalledFromAnOldBootstrapFileAdmitNobody(t *testing.T) {
 	d.runAsOperator(1, "cluster", "resume-access", "gateway-1")
 }
 
+func TestGatewaysReinstalledFromTheDeploymentDirectoryRefuseARevokedDevice(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 3)
+	d.runAsOperator(0, "fleet", "device", "revoke", "2")
+	d.wipeNodes(deployedGateways...)
+	d.startNodes("gateway", deployedGateways...)
+	d.waitForProblem("first_start_unconfirmed")
+	d.requireProfileRejection("engineer.2")
+}
+
 func TestStationOrOperatorConfirmsALateFirstStart(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 3)
@@ -128,7 +138,7 @@ func TestStationOrOperatorConfirmsALateFirstStart(t *testing.T) {
 	d.requireEcho()
 }
 
-func TestGatewaysReinstalledWithinAnHourOfTheirCreationRefuseARevokedDevice(t *testing.T) {
+func TestGatewaysReinstalledFromAFreshCopyOfTheFirstBootstrapFileRefuseARevokedDevice(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 3)
 	firstBootstrap := readFile(t, filepath.Join(filepath.Dir(d.getConfigPath("gateway-1")), "bootstrap.json"))

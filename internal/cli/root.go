@@ -35,7 +35,8 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Engineers", fleetcmd.NewJoinCommand(), fleetcmd.NewLoginCommand(), fleetcmd.NewProfileCommand(),
 		streamcmd.NewConnectCommand(), streamcmd.NewProxyCommand(), streamcmd.NewSSHConfigCommand(), streamcmd.NewSendCommand(), streamcmd.NewStreamCommand(), streamcmd.NewEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", filecmd.NewPushCommand(), filecmd.NewRunCommand(), filecmd.NewJobCommand(), filecmd.NewPullCommand(), filecmd.NewFileCommand(), filecmd.NewReceiveCommand(), filecmd.NewBucketCommand(), filecmd.NewImageRegistryCommand())
-	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), plancmd.NewPlanCommand(), fleetcmd.NewFleetCommand(), fleetcmd.NewClusterCommand())
+	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(),
+		fleetcmd.AddFirstStartHook(plancmd.NewPlanCommand()), fleetcmd.AddFirstStartHook(fleetcmd.NewFleetCommand()), fleetcmd.NewClusterCommand())
 
 	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand(), newWebhookCommand())...)
 	root.AddCommand(newVersionCommand())

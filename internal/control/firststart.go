@@ -13,9 +13,9 @@ import (
 // NewClusterTime is how long `cluster init` stands for the operator's word that the cluster has never run.
 const NewClusterTime = time.Hour
 
-// RequireConfirmation suspends access in the first seed of a cluster, unless its file was created at createdAt, within NewClusterTime of now.
-func (s *Seed) RequireConfirmation(createdAt, now time.Time) {
-	if recovery := &s.Records.Recovery; !recovery.IsSuspended() && now.Sub(createdAt).Abs() > NewClusterTime {
+// RequireConfirmation suspends access in the first seed of a cluster, unless its file is unused, and was created at createdAt, within NewClusterTime of now.
+func (s *Seed) RequireConfirmation(createdAt, now time.Time, isUsed bool) {
+	if recovery := &s.Records.Recovery; !recovery.IsSuspended() && (isUsed || now.Sub(createdAt).Abs() > NewClusterTime) {
 		recovery.Suspension, recovery.AwaitedStations = fleet.SuspensionUnconfirmed, nil
 		for _, station := range s.Records.Stations {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)

@@ -20,6 +20,8 @@ type Bootstrap struct {
 	History RegistryHistory `json:"history,omitzero"`
 	// CreatedAt is the time of `cluster init`, in its file only.
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// IsUsed says that the cluster of that file has run.
+	IsUsed bool `json:"is_used,omitempty"`
 	// IdempotencyKeys is a list of custody.KeyRecord, which the shards restore. It can exceed the memory,
 	// so readers and writers keep only a placeholder here, and use package jsonarray.
 	IdempotencyKeys json.RawMessage `json:"idempotency_keys,omitempty"`

@@ -93,6 +93,9 @@ func InitializeDirectory(path string, file *FleetFile) (*Directory, error) {
 	if err := writers.Wait(); err != nil {
 		return nil, err
 	}
+	if err := os.WriteFile(filepath.Join(path, firstStartMarkerFile), nil, 0o600); err != nil {
+		return nil, err
+	}
 	d.Credentials = nil
 	return d, d.Save()
 }

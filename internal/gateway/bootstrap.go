@@ -21,6 +21,7 @@ type startupState struct {
 	seed           *control.Seed
 	restoredKeys   restoredKeyIndex
 	seedCreatedAt  time.Time
+	isFileUsed     bool
 	isSeedUsed     bool
 	membership     control.Membership
 	generationFile controlplane.Store
@@ -33,7 +34,7 @@ func readStartupState(config *Config, bootstrapFile *os.File) (startupState, err
 	if err != nil || config.GenerationFile == "" {
 		return state, err
 	}
-	state.seed.RequireConfirmation(state.seedCreatedAt, time.Now())
+	state.seed.RequireConfirmation(state.seedCreatedAt, time.Now(), state.isFileUsed)
 	state.generationFile, state.onlyCopyMarker = vfs.FilePath(config.GenerationFile), vfs.FilePath(config.GenerationFile+".only-copy")
 	recorded, isFound, err := loadGenerationFile(state.generationFile)
 	if err != nil && hasLog(config.DataDirectory) {
@@ -81,7 +82,7 @@ func readBootstrap(file *os.File) (state startupState, err error) {
 	if state.seed, err = control.PrepareSeed(bootstrap); err != nil {
 		return state, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	state.seedCreatedAt = bootstrap.CreatedAt
+	state.seedCreatedAt, state.isFileUsed = bootstrap.CreatedAt, bootstrap.IsUsed
 	state.restoredKeys = newRestoredKeyIndex(file, locations, fleet.NewRegistry(state.seed.Records))
 	state.seed.Records.Recovery.RestoredKeyCounts = map[fleet.GroupID]int{}
 	for group, keys := range state.restoredKeys.byShard {
