@@ -65,7 +65,7 @@ Without a lease, Linux tells an unprivileged process nothing about another user'
 Take a read-only file of another user that was moved into the outbox. In one run its writer has closed it, and in another that writer is idle. Nothing that the agent may call differs between the two before the unlink.
 So no rule both bounds the disk and keeps every later write. The choice combines what is known:
 
-1. A file that inotify has shown open stays in the outbox, also across a restart of the agent.
+1. A file that inotify has shown open stays in the outbox, also across a restart of the agent. A count that [may lack a close](bugs/0.4-files4-3.md) shows nothing.
 2. Files that it has shown closed are evicted first, so in a mixed load the others stay until the reboot.
 3. The others are evicted only once they alone take more space than is free. Each gets a watch first, which keeps none of its space, and a later write becomes a `file_lost` event.
 

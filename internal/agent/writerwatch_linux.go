@@ -18,6 +18,7 @@ import (
 
 const (
 	directoryEventMask = unix.IN_OPEN | unix.IN_CLOSE | unix.IN_MODIFY | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	openFileEventMask  = unix.IN_OPEN | unix.IN_CLOSE | unix.IN_DONT_FOLLOW
 	removalEventMask   = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_DONT_FOLLOW | unix.IN_ONESHOT
 )
 
@@ -33,6 +34,13 @@ type writerWatch struct {
 	// movedActivity is that of the file whose IN_MOVED_FROM had movedCookie.
 	movedActivity fileActivity
 	movedCookie   uint32
+	// unwatchedFiles has the files that may be open, and have no fileActivity.watchID.
+	unwatchedFiles map[watchedName]bool
+}
+
+type watchedName struct {
+	directory *watchedDirectory
+	baseName  string
 }
 
 type watchedDirectory struct {
@@ -63,6 +71,7 @@ func (a *agent) startWriterWatch(ctx context.Context) (waitForStop func()) {
 		return func() {}
 	}
 	w := &writerWatch{agent: a, descriptor: descriptor, buffer: make([]byte, 64<<10), directories: map[int]*watchedDirectory{}, removals: map[int]*watchedRemoval{}}
+	w.unwatchedFiles = map[watchedName]bool{}
 	w.addDirectories(outboxDirectory)
 	a.writers = w
 	events := os.NewFile(uintptr(descriptor), "inotify")
@@ -87,10 +96,36 @@ func (a *agent) startWriterWatch(ctx context.Context) (waitForStop func()) {
 // lockAndUpdate applies all queued events, so that the caller's own earlier close counts.
 func (w *writerWatch) lockAndUpdate() (unlock func()) {
 	w.mutex.Lock()
+	w.readEvents()
+	w.watchOpenFiles()
+	return w.mutex.Unlock
+}
+
+// watchOpenFiles sets fileActivity.watchID only after it has applied the events from before that watch.
+func (w *writerWatch) watchOpenFiles() {
+	for file := range w.unwatchedFiles {
+		name := path.Join(file.directory.name, file.baseName)
+		watchID, err := w.addWatch(name, openFileEventMask)
+		w.readEvents()
+		delete(w.unwatchedFiles, file)
+		if activity := file.directory.files[file.baseName]; err == nil && activity.openCount > 0 {
+			activity.watchID = watchID
+			file.directory.files[file.baseName] = activity
+		} else if err == nil {
+			w.removeWatch(watchID)
+		}
+	}
+}
+
+func (w *writerWatch) removeWatch(watchID int) {
+	_, _ = unix.InotifyRmWatch(w.descriptor, uint32(watchID)) // It fails if the watch has ended.
+}
+
+func (w *writerWatch) readEvents() {
 	for {
 		byteCount, err := unix.Read(w.descriptor, w.buffer)
 		if err != nil {
-			return w.mutex.Unlock
+			return
 		}
 		for events := w.buffer[:byteCount]; len(events) > 0; {
 			var event unix.InotifyEvent
@@ -141,7 +176,7 @@ func (w *writerWatch) applyEvent(event unix.InotifyEvent, name string) {
 		delete(w.directories, watchID)
 	case directory == nil || name == "":
 	case event.Mask&unix.IN_ISDIR == 0:
-		w.applyFileEvent(event, directory.files, name)
+		w.applyFileEvent(event, directory, name)
 	case event.Mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0:
 		w.addDirectories(path.Join(directory.name, name))
 	}
@@ -157,17 +192,23 @@ func (w *writerWatch) forgetClosedFiles() {
 	}
 }
 
-func (w *writerWatch) applyFileEvent(event unix.InotifyEvent, files map[string]fileActivity, name string) {
-	activity := files[name]
+func (w *writerWatch) applyFileEvent(event unix.InotifyEvent, directory *watchedDirectory, name string) {
+	activity := directory.files[name]
 	switch event.Mask {
 	case unix.IN_OPEN:
 		activity.openCount++
 	case unix.IN_MODIFY:
 		activity.isModified = true
 	case unix.IN_CLOSE_WRITE:
-		activity = fileActivity{openCount: max(activity.openCount-1, 0), hasClosedWriter: true}
+		activity.hasClosedWriter, activity.isModified = true, false
+		fallthrough
 	case unix.IN_CLOSE_NOWRITE:
 		activity.openCount = max(activity.openCount-1, 0)
+		activity.mayLackClose = activity.openCount > 0 && (activity.mayLackClose || activity.watchID == 0)
+		if activity.openCount == 0 && activity.watchID != 0 {
+			w.removeWatch(activity.watchID)
+			activity.watchID = 0
+		}
 	case unix.IN_MOVED_FROM:
 		w.movedActivity, w.movedCookie, activity = activity, event.Cookie, fileActivity{}
 	default: // The name has another file, or none.
@@ -175,8 +216,13 @@ func (w *writerWatch) applyFileEvent(event unix.InotifyEvent, files map[string]f
 			activity = w.movedActivity
 		}
 	}
-	if files[name] = activity; activity == (fileActivity{}) {
-		delete(files, name)
+	if directory.files[name] = activity; activity == (fileActivity{}) {
+		delete(directory.files, name)
+	}
+	if activity.openCount > 0 && activity.watchID == 0 {
+		w.unwatchedFiles[watchedName{directory, name}] = true
+	} else {
+		delete(w.unwatchedFiles, watchedName{directory, name})
 	}
 }
 
@@ -198,7 +244,7 @@ func (w *writerWatch) markOpen(name string) {
 	}
 	defer w.lockAndUpdate()()
 	if directory := w.addDirectory(path.Dir(name)); directory != nil && !directory.files[path.Base(name)].hasClosedWriter {
-		w.applyFileEvent(unix.InotifyEvent{Mask: unix.IN_MODIFY}, directory.files, path.Base(name))
+		w.applyFileEvent(unix.InotifyEvent{Mask: unix.IN_MODIFY}, directory, path.Base(name))
 	}
 }
 
@@ -222,7 +268,7 @@ func (w *writerWatch) watchRemoval(name string, file protocol.RemovedFile) (canc
 	return func() {
 		defer w.lockAndUpdate()()
 		delete(w.removals, watchID)
-		_, _ = unix.InotifyRmWatch(w.descriptor, uint32(watchID)) // It fails if the watch has ended.
+		w.removeWatch(watchID)
 	}
 }
 

@@ -58,6 +58,7 @@ func TestLinuxFileThatWasSeenOpenOutlastsALackOfSpaceAndARestart(t *testing.T) {
 	requireSuccess(t, o.root.Mkdir("outbox/new", 0o700))
 	o.writers.getEvidence("outbox/other") // The directory is now watched.
 	file := createForeignFile(t, o, "outbox/new/.first", 6<<20)
+	o.writers.getEvidence("outbox/other") // So is the file.
 	second, err := o.root.OpenFile("outbox/new/.first", os.O_WRONLY, 0)
 	requireSuccess(t, err, second.Close(), o.root.Rename("outbox/new/.first", "outbox/day/.log"))
 	now := sendAndRemoveFiles(t, o, 0)
@@ -71,6 +72,31 @@ func TestLinuxFileThatWasSeenOpenOutlastsALackOfSpaceAndARestart(t *testing.T) {
 	}
 	sendAndRemoveFiles(t, o, now+time.Minute)
 	requirePresence(t, o, "outbox/day/.log", false)
+}
+
+// The kernel merges two equal events that are both unread.
+func TestLinuxFileWhoseDescriptorsCloseTogetherLeavesTheOutbox(t *testing.T) {
+	const name = "outbox/day/.scene"
+	for _, isOpeningRead := range []bool{false, true} {
+		o := newWatchingOutbox(t)
+		o.writers.getEvidence(name) // The directory is now watched.
+		unlock := o.writers.lockAndUpdate()
+		first := createForeignFile(t, o, name, 1)
+		second, err := o.root.OpenFile(name, os.O_WRONLY, 0)
+		if isOpeningRead {
+			unlock()
+			o.writers.getEvidence(name)
+			unlock = o.writers.lockAndUpdate()
+		}
+		err = errors.Join(err, first.Close(), second.Close())
+		unlock()
+		requireSuccess(t, err)
+		if evidence := o.writers.getEvidence(name); (evidence == evidenceClosed) != isOpeningRead {
+			t.Errorf("with isOpeningRead %t, the evidence is %d, expected evidenceClosed only if it is true", isOpeningRead, evidence)
+		}
+		sendAndRemoveFiles(t, o, 0)
+		requirePresence(t, o, name, false)
+	}
 }
 
 // moveInOpenFile returns a file whose writer the agent cannot have seen.
