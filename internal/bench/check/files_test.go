@@ -47,6 +47,12 @@ func expectViolation(t *testing.T, report *Report, detail string) {
 
 func TestRecordersAndBuckets(t *testing.T) {
 	storeLate := func(f *fixture, byteCount int64) { f.storeFile(byteCount, interval{190, 199}).sendReply(210, 211) }
+	wipeRecording := func(f *fixture, time float64) {
+		storeLate(f, 1e6)
+		f.addContact(testStation, 130, 180)
+		f.addIdleSite(1e6)
+		f.addFault(history.ActionWipe, workload.FormatRecorderName(testStation), time, time+1)
+	}
 	storeForBucket := func(f *fixture, window interval) {
 		f.header.HasBucket = true
 		f.storeFile(20e6, window).addObservation(history.TypeReceived, 190, 20e6).addObservation(history.TypeObject, 190, 20e6)
@@ -58,6 +64,8 @@ func TestRecordersAndBuckets(t *testing.T) {
 		"recording uses the pass":     {"", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(9e6) }},
 		"recording too little":        {"downlink bytes of row 1 (file", func(f *fixture) { storeLate(f, 20e6); f.addIdleSite(2e6) }},
 		"recording every file":        {"", func(f *fixture) { storeLate(f, 1e6); f.addContact(testStation, 120, 180); f.addIdleSite(1e6) }},
+		"recording on a wiped disk":   {"waited from 130.000 s to 180.000 s", func(f *fixture) { wipeRecording(f, 112) }},
+		"wipe just before the pass":   {"", func(f *fixture) { wipeRecording(f, 125) }},
 		"a recorder's log is no file": {"downlink bytes of row 1 (file", func(f *fixture) { storeLate(f, 500); f.addIdleSite(9000) }},
 		"later pass that records nothing": {"waited from 120.000 s to 180.000 s", func(f *fixture) {
 			storeLate(f, 20e6)

@@ -32,19 +32,40 @@ func (r *run) addSiteSample(record *history.Record) {
 // countRecordedBytes returns what the recorders wrote while their stations had contacts with craft in window.
 func (r *run) countRecordedBytes(craft *spacecraft, window interval) (total int64) {
 	for _, link := range craft.links {
-		for _, contact := range link.planned.clipToWindow(window) {
-			if found := r.sites[link.station]; found != nil {
-				if growth := found.recorded.computeGrowth(interval{contact.start, contact.end + maxLateSeconds}); growth >= minRecordedBytes {
-					total += growth
-				}
+		total += r.countLinkRecordedBytes(link, window)
+	}
+	return total
+}
+
+func (r *run) countLinkRecordedBytes(link *link, window interval) (total int64) {
+	for _, contact := range link.planned.clipToWindow(window) {
+		if found := r.sites[link.station]; found != nil {
+			if growth := found.recorded.computeGrowth(interval{contact.start, contact.end + maxLateSeconds}); growth >= minRecordedBytes {
+				total += growth
 			}
 		}
 	}
 	return total
 }
 
-// hasRecordedAllFiles reports whether the recorders can hold all that the ground lacks at time of the files of craft, so that a pass has nothing to carry.
-func (r *run) hasRecordedAllFiles(craft *spacecraft, time float64) bool {
+// countKeptBytes is countRecordedBytes without what a recorder lost in a wipe, if it had recoverySeconds to report that before knownAt.
+func (r *run) countKeptBytes(craft *spacecraft, window interval, knownAt float64) (total int64) {
+	for _, link := range craft.links {
+		recorder, kept := workload.FormatRecorderName(link.station), window
+		reporting := r.faults.stable.subtractSet(r.faults.selectIntervals(recorder, isOutage)).subtractSet(r.network.listOutages(link.station, r.network.gateways...))
+		for _, wipe := range r.faults.selectIntervals(recorder, func(action string) bool { return action == history.ActionWipe }) {
+			if reporting.advanceTime(wipe.end, recoverySeconds) <= knownAt {
+				kept.start = max(kept.start, wipe.start)
+			}
+		}
+		total += r.countLinkRecordedBytes(link, kept)
+	}
+	return total
+}
+
+// hasRecordedAllFiles reports whether the recorders can hold all that the ground lacks of the files of craft at the end of wait, so that its pass has nothing to carry.
+func (r *run) hasRecordedAllFiles(craft *spacecraft, wait interval) bool {
+	time := wait.end
 	heldBytes, gaps := r.countRecordedBytes(craft, interval{0, time}), craft.passes.computeComplement().clipToWindow(interval{0, time})
 	missingBytes, missingSince := int64(0), time
 	for _, file := range craft.files {
@@ -57,7 +78,7 @@ func (r *run) hasRecordedAllFiles(craft *spacecraft, time float64) bool {
 	}
 	// A pass that ended before the oldest of those files was written has recorded none of them.
 	if passes := craft.passes.selectEndingAfter(missingSince); len(passes) > 0 {
-		heldBytes = min(heldBytes, r.countRecordedBytes(craft, interval{min(passes[0].start, time), time}))
+		heldBytes = min(heldBytes, r.countKeptBytes(craft, interval{min(passes[0].start, time), time}, wait.start))
 	}
 	return heldBytes > 0 && heldBytes >= missingBytes
 }

@@ -118,7 +118,7 @@ func (r *run) checkDownlinkPassUsed(craft *spacecraft, rows []*row, pass interva
 		deliveredBytes += row.getDownlinkCounter().computeGrowth(interval{wait.start, wait.end + maxLateSeconds})
 	}
 	if oldest.Kind == history.KindFile {
-		if deliveredBytes += r.countRecordedBytes(craft, wait); r.hasRecordedAllFiles(craft, wait.end) {
+		if deliveredBytes += r.countRecordedBytes(craft, wait); r.hasRecordedAllFiles(craft, wait) {
 			return
 		}
 		deliveredBytes = max(deliveredBytes, r.countBufferedFileBytes(craft, wait))
