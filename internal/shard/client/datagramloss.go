@@ -36,8 +36,11 @@ func (r *reportedFragments) addFragment(fragment header.IPv4) (isNew bool) {
 func (r *reportedFragments) addFirstFragment(fragment header.IPv4) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	headers := slices.Clone(fragment[:min(len(fragment), header.IPv4MaximumHeaderSize+header.UDPMinimumSize)])
-	r.firstFragments = append(r.firstFragments[max(len(r.firstFragments)+1-maxReportedFragmentCount, 0):], headers)
+	r.firstFragments = append(r.firstFragments[max(len(r.firstFragments)+1-maxReportedFragmentCount, 0):], cloneHeaders(fragment))
+}
+
+func cloneHeaders(packet header.IPv4) header.IPv4 {
+	return slices.Clone(packet[:min(len(packet), header.IPv4MaximumHeaderSize+header.UDPMinimumSize)])
 }
 
 // findFirstFragment returns the headers of the first fragment of packet's datagram if they are known, or else packet.
@@ -65,7 +68,7 @@ func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
 	switch fragment := header.IPv4(packet); {
 	case len(packet) < header.IPv4MinimumSize:
 	case !fragment.More():
-		s.reportExpiredDatagram(packet, reason)
+		s.reportDatagram(packet, custody.EventDatagramExpired, reason)
 	case fragment.FragmentOffset() == 0:
 		s.LocalEvents.fragments.addFirstFragment(packet)
 	}
@@ -74,18 +77,18 @@ func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
 // ReportUndeliveredPacket implements shard.EdgeService.
 func (s queryService) ReportUndeliveredPacket(packet []byte, reason string) {
 	if len(packet) >= header.IPv4MinimumSize && (!ipfragment.IsFragment(packet) || s.LocalEvents.fragments.addFragment(packet)) {
-		s.reportExpiredDatagram(packet, reason)
+		s.reportDatagram(packet, custody.EventDatagramExpired, reason)
 	}
 }
 
-func (s queryService) reportExpiredDatagram(packet header.IPv4, reason string) {
+func (s queryService) reportDatagram(packet header.IPv4, kind custody.EventKind, reason string) {
 	device, payload := shard.ReadPacketAddresses(s.LocalEvents.fragments.findFirstFragment(packet))
 	isFromPayload := s.config.BootID == 0
 	if isFromPayload {
 		device, payload = payload, device
 	}
 	if spacecraft, event := s.buildDatagramEvent(device, payload); spacecraft != 0 {
-		event.Kind, event.Reason = custody.EventDatagramExpired, reason
+		event.Kind, event.Reason = kind, reason
 		s.LocalEvents.AddLocalEvent(spacecraft, event)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -69,6 +70,10 @@ func (n *Node) FlushDatagrams(ctx context.Context) {
 	}
 	for _, host := range n.Hosts {
 		waitOnLoop(host, func() bool { return host.Datagrams.pending.CountUsedBytes() == 0 && len(host.Notices.pending) == 0 })
+		waitOnLoop(host, func() bool {
+			host.handovers.removeSettled(math.MaxInt64)
+			return true
+		})
 	}
 	waitOnLoop(n.LocalEvents.host, n.LocalEvents.FlushEvents)
 }

@@ -55,6 +55,7 @@ type Host struct {
 	quorumTimers *quorumTimers
 	readWindows  map[string]*credit.Window
 	Datagrams    *datagramClient
+	handovers    *datagramHandovers
 
 	directReceivers map[fleet.SpacecraftID]*directReceiver
 }
@@ -70,7 +71,7 @@ func (n *Node) addHost(config Config) {
 	}
 	host.Notices, host.Datagrams = &noticeRouter{host: host, pending: map[fleet.DeviceID]*pendingNotices{}}, newDatagramClient(host)
 	host.writes, host.quorumTimers = newWriteScheduler(host), newQuorumTimers(config.Loop)
-	host.directReceivers = map[fleet.SpacecraftID]*directReceiver{}
+	host.directReceivers, host.handovers = map[fleet.SpacecraftID]*directReceiver{}, startDatagramHandovers(host)
 	protocol.NoticeNotification.Handle(host.router, host.Notices.deliverNotice)
 	protocol.ShutdownNotification.Handle(host.router, n.recordShutdown)
 }

@@ -52,7 +52,7 @@ func (n *noticeRouter) sendToOwner(notice shard.Notice) {
 			if owner.Gateway == "" || notice.Kind == shard.NoticeDatagram && n.host.isGatewayStopped(owner.Gateway) {
 				n.discardNotice(notice, shard.ReasonUnreachable)
 			} else {
-				protocol.NoticeNotification.Send(n.host.router, owner.Gateway, notice)
+				n.host.handovers.sendNotice(owner.Gateway, notice)
 			}
 		}
 		delete(n.pending, device)

@@ -38,19 +38,22 @@ func (s *simulation) sendDatagramBurst(random randomSource) {
 		sender, template.recipient = template.recipient, sender
 	}
 	for range drawLogUniform[uint64](random, 1, 100) {
-		sent := template
-		sent.sentAt = s.scheduler.Now()
-		sent.packet = bytes.Clone(content[random.IntN(contentPeriod):][:drawElement(random, minPacketBytes, 100, 600, shard.MaxDatagramBytes)])
-		sent.packet.Encode(&header.IPv4Fields{
-			TotalLength: uint16(len(sent.packet)), TTL: 64, Protocol: uint8(header.UDPProtocolNumber),
-			SrcAddr: tcpip.AddrFrom4(sender.address.As4()), DstAddr: tcpip.AddrFrom4(sent.recipient.address.As4()),
-		})
-		sent.packet.SetChecksum(^sent.packet.CalculateChecksum())
-		header.UDP(sent.packet.Payload()).Encode(&header.UDPFields{SrcPort: port, DstPort: port, Length: sent.packet.PayloadLength()})
-		binary.BigEndian.PutUint32(sent.packet[indexOffset:], uint32(len(s.workload.datagrams)))
-		s.workload.datagrams = append(s.workload.datagrams, &sent)
-		sender.sendPackets([][]byte{bytes.Clone(sent.packet)})
+		s.sendDatagram(sender, template, port, content[random.IntN(contentPeriod):][:drawElement(random, minPacketBytes, 100, 600, shard.MaxDatagramBytes)])
 	}
+}
+
+// sendDatagram sends a copy of padding, with its start replaced by the headers and the index.
+func (s *simulation) sendDatagram(sender *host, sent datagram, port uint16, padding []byte) {
+	sent.packet, sent.sentAt = bytes.Clone(padding), s.scheduler.Now()
+	sent.packet.Encode(&header.IPv4Fields{
+		TotalLength: uint16(len(sent.packet)), TTL: 64, Protocol: uint8(header.UDPProtocolNumber),
+		SrcAddr: tcpip.AddrFrom4(sender.address.As4()), DstAddr: tcpip.AddrFrom4(sent.recipient.address.As4()),
+	})
+	sent.packet.SetChecksum(^sent.packet.CalculateChecksum())
+	header.UDP(sent.packet.Payload()).Encode(&header.UDPFields{SrcPort: port, DstPort: port, Length: sent.packet.PayloadLength()})
+	binary.BigEndian.PutUint32(sent.packet[indexOffset:], uint32(len(s.workload.datagrams)))
+	s.workload.datagrams = append(s.workload.datagrams, &sent)
+	sender.sendPackets([][]byte{bytes.Clone(sent.packet)})
 }
 
 func (s *simulation) findDatagram(packet []byte) *datagram {
