@@ -10,11 +10,16 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
 )
 
 // startStagingCluster returns a cluster in a gap, after the handshake that staging needs.
 func startStagingCluster(t *testing.T) *fixture {
-	f := startCluster(t, nil)
+	return startStagingClusterOfSize(t, len(allGateways))
+}
+
+func startStagingClusterOfSize(t *testing.T, gatewayCount int) *fixture {
+	f := startCluster(t, func(options *cluster.Options) { options.Fleet.GatewayCount = gatewayCount })
 	f.openPass()
 	f.requireEcho()
 	f.replacePlan()
@@ -44,9 +49,11 @@ func (f *fixture) waitForStaging(stream api.Stream, stationCount int) {
 func (f *fixture) cutBackhaul(station string) {
 	f.t.Helper()
 	requireSuccess(f.t, f.SetPartition(f.ctx, station, node.Partition{IsInboundBlocked: true, IsOutboundBlocked: true}))
-	waitUntil(f.ctx, f.t, "the station's spool is shown as cut off", func() bool {
-		route, err := f.operator.ExplainRoute(f.ctx, "sat-001")
-		return err == nil && slices.ContainsFunc(route.Spools, func(spool api.Spool) bool { return spool.Station == station && spool.IsCutOff })
+	waitUntil(f.ctx, f.t, "no gateway hears the station", func() bool {
+		status, err := f.operator.GetStatus(f.ctx)
+		return err == nil && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool {
+			return problem.Code == "station_unreachable" && strings.Contains(problem.Message, station)
+		})
 	})
 }
 
@@ -72,8 +79,9 @@ func (f *fixture) waitForPassReport(station string, matches func(api.PassReport)
 	return report
 }
 
+// Only the leader that has staged the bytes knows their number, and a stall of the machine replaces a leader unless it is the only gateway.
 func TestWholePassWithoutABackhaulIsDeliveredAndReported(t *testing.T) {
-	f, content := startStagingCluster(t), generateContent(300_000)
+	f, content := startStagingClusterOfSize(t, 1), generateContent(300_000)
 	stream := f.sendStream("sat-001:9000", content)
 	contact := buildContact("gs-02", time.Now().Add(15*time.Second), 5*time.Second, 2_000_000)
 	f.replacePlan(contact)
@@ -98,6 +106,26 @@ func TestWholePassWithoutABackhaulIsDeliveredAndReported(t *testing.T) {
 		len(report.AutonomousPeriods) != 1 || report.Shortfalls[0].Cause != "no_backhaul" {
 		t.Errorf("report is %+v, expected a completed pass with %d bytes and no backhaul", report, stream.SavedBytes)
 	}
+	f.requireOperatorOutput("report usage", "sat-001,gs-02,300000,0")
+}
+
+func TestPassWithoutABackhaulIsDeliveredAndReportedAcrossAChangeOfLeader(t *testing.T) {
+	f, content := startStagingCluster(t), generateContent(300_000)
+	stream := f.sendStream("sat-001:9000", content)
+	f.replacePlan(buildContact("gs-02", time.Now().Add(15*time.Second), 5*time.Second, 2_000_000))
+	f.waitForStaging(stream, 1)
+	f.cutBackhaul("gs-02")
+	f.applyToNodes(f.KillNode, f.findShardLeader())
+	waitUntil(f.ctx, t, "the payload has the stream before the next pass", func() bool {
+		connections := f.sink.listConnections()
+		return len(connections) > 0 && len(connections[0].content) == len(content)
+	})
+	f.waitForPassReport("gs-02", func(report api.PassReport) bool { return time.Now().After(report.End) })
+	f.openPass()
+	f.requireDelivery(content)
+	f.waitForPassReport("gs-02", func(report api.PassReport) bool {
+		return report.State == api.PassCompleted && report.UplinkBytes == stream.SavedBytes
+	})
 	f.requireOperatorOutput("report usage", "sat-001,gs-02,300000,0")
 }
 
