@@ -622,3 +622,46 @@ A second reader, who wrote neither, judged the other two:
 |---|---|
 | `TestReservedHeapIsCollectedWhenFull` keeps making garbage (c53e267a) | Accepted. The threshold is twice the live heap, so the old test could wait for a collection that was not due. The new one passed 20 runs, and fails without the call of `runtime.GC`. It makes 17 times the reserve, not 4, so it would miss a threshold that is wrong by a factor between those |
 | `TestGatewayChangesUnderLoad` has a minute for each step (8511bcee) | Accepted, by reading. Every step and assertion remains, and the timer is reset only after `requireProgress` has passed, so a hang still fails. The nodes do not depend on the replaced context. The total can now reach nine minutes, not three, but it was no promise |
+
+## A new reading of the loosened checks of 0.4
+
+By a model that wrote none of the code. Its own changes here have had no second reader. Two restored checks found a bug each: [upgrade-1](bugs/0.4-upgrade-1.md) and [handover-1](bugs/0.4-handover-1.md).
+
+| Check | Verdict |
+|---|---|
+| W1: no rolling upgrade | **Restored** as `TestRollingUpgradeKeepsPromises`. Each node stops cleanly under the audit's traffic, must then run the new file, and no event may say `no_quorum`. It takes about 55 s, mostly waiting, and passed on two busy cores. In CI both executables have the same source, so it cannot see a changed format. From 0.4 it found upgrade-1, and passed 7 of 7 runs after that fix |
+| W2: saturation ended with the faults | **Tightened.** It lasts until the traffic has settled and the replicas are healthy, and ends only for the checks of disk space. 260 seeds pass. `TestSaturatedNodeFreesSpaceOnceItIsLow` fails without the low-space bound |
+| W3: no datagram events under faults | **Tightened.** Only a lost disk, or a kill of a gateway or the spacecraft once a pass has begun, excuses a datagram. That found handover-1. The rule still compares totals, so one event can hide another's absence |
+| W4: 130 s more after damage | **Tightened:** only the damaged spacecraft gets them |
+| W4: larger segments, and read errors that end | Accepted. A segment that is over half full of history is kept by design, and the other seeds keep 64 KiB. A sole copy waits for an unreadable block until its deadline, which is a stated limit |
+| W5: queue excess, and failures after a disk fault | Accepted. The excess is bounded by the credit that was outstanding at the change, and acknowledging it loses nothing. Each other exemption needs a recorded disk fault of that spacecraft, and the byte counts are still checked |
+| W6: a recorder's lost disk counted as held | **Tightened.** A recording no longer excuses a pass once its recorder has had 10 s to report the wipe. A new case fails without that, and `imaging` and `slow-sites` pass |
+| W6: a quarter of the volume, and 6 s for a bucket | Accepted. On real processes a higher share would test the machine's speed. `TestEachPassOfASequenceCarriesItsVolumeAsEstimated` has the exact volumes in virtual time |
+| W7: 10 s around a gateway fault, and datagram loss | Accepted. The 10 s do not excuse a missing ACK or zero window, and delay only the due time of reports. The loss rule bounds a rate: each datagram that was certainly saved without a fault still needs its event. Under faults only the simulator checks that, as W3 now does |
+| W8: one saturated gateway excuses all | Accepted. That is the product's rule: a saturated gateway slows every commit, and tells the others. The 0.75 covers the checker's own estimate of a share; package overload tests the exact one |
+| W9: runs without a drain | Not an exemption of the checker, which calls such a run invalid. Those figures remain no evidence for P1 or P5 |
+| W10: the outside audit's 30 s and its order | Accepted. P5 promises the pass, and an abandoned stream changes its priority by a stated limit. The audit in `test/` exempts only aborted streams of over 16 KiB |
+| W11: fixed seeds | Accepted, since CI must not fail by chance. The three property tests passed 2,000 cases each with a random seed. Old regression seeds are only further seeds, so a bug needs a directed test, as handover-1 has |
+| W12: `TestStaleHintKeepsWorkingSession` | **Restored** in part: beside the earlier 100 kB, the hint may cost one handshake, and every byte must arrive in the same second |
+| W12: the others | Accepted, by reading the earlier verdicts and `merge_test.go`. Each bound follows a constant or a fix of the product, and the contents and counts are exact |
+| W13: samples | **Tightened.** CI takes SGP4's 158 vectors from the Python package, and fails without them. The import samples and the CCSDS scenario have no such source, and stay skipped; both pass with this code |
+| W13: the race detector | **Tightened.** `TestViewIgnoresLaterCommands` exists to find a race, and its package was omitted; it now runs. The tests of replication and the rest of custody start no goroutine that shares memory |
+
+| Flaky test | State |
+|---|---|
+| F1 to F4 | Fixed earlier, as above. F1 passes 24 other seeds. F2 to F4 were not run again |
+| F5, the staging tests | With the leader paused after the cut, all three failed: a new leader lists the spool, but not its bytes, so `route explain` omits it. `cutBackhaul` now waits for `station_unreachable`. The test of the staged byte counts has one gateway, whose leader cannot change, and a new one kills the leader of three and requires the delivery, the report and the usage |
+| F6, `TestInterfacesKeepPromises` | Not reproduced, and unchanged: it passed 5 of 5 runs on one CPU of a busy machine, three of them beside a busy loop |
+
+| Changed test | Verdict |
+|---|---|
+| 50aa062a | Stricter in all three parts. Its expected failure also requires convergence once the third gateway returns |
+| The expected failure of external-11 | Accepted. The same function passes with 1,000 groups, the restore is checked outside the expected failure, and the bound is the promised 5,000 |
+| `TestUplinkOnlyPassContinuesAfterAStationThatStaysCutOff` | Weaker as declared: it became the expected failure of links-3 when its fix was undone, with the same 0.68 |
+| `clickElement` | Accepted. A hidden, covered or disabled element still fails. A synthetic click sends no pointer events and is no user activation, so it cannot test a handler of those |
+| The ARM spacecraft's launch script | As strict. Both the supervisor and its slot run the ARM file under the emulator. That a supervisor starts its own executable is tested only on the machine's architecture |
+| test/knownbugs/knownbugs_linux_test.go | Accepted. A script needs both its exit code and its line, and the README must match in both directions. It matches a call of `ExpectFailure` by its text, so it would not notice a skipped test, and a slow script's unexpected pass is only printed |
+| gateway/slowdisk_test.go | Bursts of half the time are no overload under the one-second rule, so that case had to change. The deleted test of prompt saturation was still needed, and is **restored** for one second; it fails with a window of 1.5 s |
+| The simulator's tunnel.go | Accepted. No gateway knows an endpoint of a device that it never confirmed, so no product could reach it. WireGuard renews every session, and the model still renews no other |
+
+The credit after 3 s and the direct budget now have tests in `shard/client/directcredit_test.go`, each seen to fail without its change. `make test-arm64` runs the prefetch assembly under qemu.

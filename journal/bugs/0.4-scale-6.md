@@ -6,3 +6,4 @@
 - **Fix:** [A follower that is behind reads up to 16 pages at once](../queries.md#followers-at-ten-fleets).
 - **Test:** `TestFollowerReadsABacklogInFewQueriesAndEachPageHasItsCursor`.
 - **Cost:** Such a follower of over 250 shards holds up to 16,000 events in the gateway's memory.
+- **Evidence:** With `maxReadAheadPageCount` at 1, which is the earlier behaviour, the test fails: 15 pages take 15 queries, not at most 4.
