@@ -2,8 +2,12 @@ package tcp
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // Slow commits raise a sender's timeout as rto_min does here.
@@ -61,4 +65,23 @@ func TestLinuxSenderWithALongTimeoutRepeatsWhatTheMemoryBudgetDropped(t *testing
 	if !bytes.Equal(actual, expected) || f.stack.GetCounters().BufferDrops == 0 {
 		t.Fatalf("read %d bytes with the counters %+v, expected the %d sent, after a drop", len(actual), f.stack.GetCounters(), len(expected))
 	}
+}
+
+func TestLinuxSenderWithALongTimeoutRepeatsALostLastSegment(t *testing.T) {
+	t.Parallel()
+	const answerTimeout = 8 * time.Second
+	f := newKernelFixture(t, Config{}, map[string]string{"tcp_early_retrans": "0"})
+	f.runShell(fmt.Sprintf("ip route add %v dev splice0 rto_min 120s", localAddress.Addr()))
+	conn, _ := f.startHandshake(1)
+	conn.Establish()
+	sender := f.acceptConnection()
+	f.dropsNextData.Store(true)
+	_, err := sender.Write(generateBytes(1, 1000))
+	requireNoError(t, err)
+	skiptest.ExpectFailure(t, "B1", func() error {
+		ctx, cancel := context.WithTimeoutCause(t.Context(), answerTimeout, fmt.Errorf("the segment was not repeated within %v", answerTimeout))
+		defer cancel()
+		_, _, err := conn.Read(ctx)
+		return err
+	})
 }

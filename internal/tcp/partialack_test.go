@@ -55,3 +55,19 @@ func TestCommittedBytesAreAcknowledgedWhileTheirHeldACKWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestLostACKIsRepeatedWhileLaterOnesAreHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const credit = 1 << 16
+		s := newScript(t, Config{})
+		conn := s.openConn(Progress{Credit: credit})
+		s.sendData(0, "saved")
+		s.sendData(5, "unsaved")
+		conn.Commit(5, false, credit)
+		s.discardOutput()
+		s.sendData(0, "saved")
+		synctest.Wait()
+		expectEqual(t, "segment count after the retransmission", len(s.output), 1)
+		s.expectACK(5)
+	})
+}

@@ -23,6 +23,8 @@ type kernelFixture struct {
 	listener *net.TCPListener
 	// dropsSegment, if set, selects the Stack's segments that are lost.
 	dropsSegment atomic.Pointer[func(*segment) bool]
+	// dropsNextData loses the peer's next packet of over minMTU bytes.
+	dropsNextData atomic.Bool
 }
 
 func newKernelFixture(t *testing.T, config Config, sysctls map[string]string) *kernelFixture {
@@ -37,7 +39,11 @@ func newKernelFixture(t *testing.T, config Config, sysctls map[string]string) *k
 		}
 	}
 	f.script = newScript(t, config)
-	f.peer = newKernelFactory(sysctls)(t, tunnelMTU, func(packets [][]byte) { f.stack.Input(slices.DeleteFunc(packets, f.stack.InputICMP)) }).(*kernelPeer)
+	f.peer = newKernelFactory(sysctls)(t, tunnelMTU, func(packets [][]byte) {
+		if len(packets[0]) <= minMTU || !f.dropsNextData.Swap(false) {
+			f.stack.Input(slices.DeleteFunc(packets, f.stack.InputICMP))
+		}
+	}).(*kernelPeer)
 	listener, err := f.peer.openListener()
 	requireNoError(t, err)
 	closeWithContext(newTestContext(t), listener)

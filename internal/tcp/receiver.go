@@ -132,8 +132,8 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if inbound.hasTimestamp && !r.isACKDue && offset <= r.next && int32(inbound.timestamp-r.recentTimestamp) > 0 {
 		r.recentTimestamp = inbound.timestamp
 	}
-	if m.config.IsEndHost && len(r.heldACKs) > 0 && offset < r.acked {
-		m.sendACK(sackList{}) // An application may withhold ACKs for any time, and the answer to a probe must not wait for them.
+	if len(r.heldACKs) > 0 && offset < r.acked && (m.config.IsEndHost || !r.isPaused) {
+		m.sendACK(sackList{}) // The answer to a probe, and the repeat of a lost ACK, must not wait for the held ones.
 	}
 	end := offset + int64(len(inbound.data))
 	if isNewFIN := inbound.hasFlag(flagFIN) && r.finOffset == noFIN; r.isPaused && offset < r.next && end <= r.next && !isNewFIN {

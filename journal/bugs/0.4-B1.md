@@ -10,3 +10,11 @@
 - **Cost:** `slow_commit` comes up to a second sooner.
 - **Still open:** If the tail of a flight or a retransmission is lost after slow commits, only the client's timer repeats it. On disks of 1.5 MB/s, with clients changing gateway, that timer reached 46 s, and the silence 71 s.
   By reading, Linux takes its round trip from its own send times, so omitting the timestamp echo does not lower it, and nothing is left to put in a SACK block.
+
+## Later
+
+- **A third cause, fixed:** Four fleets on three gateways had three silences of 9 to 10 s. By reading, the sender had lost an ACK, and the answer to its retransmission waited behind the held ACKs. It is now sent at once (`TestLostACKIsRepeatedWhileLaterOnesAreHeld`).
+- **Failed attempts at the open part.** A Linux sender with a timeout of 120 s lost one segment of 1,000 bytes. It repeated it within 4 s after none of these: five duplicate ACKs; a zero window and its reopening; a probe;
+  a SACK block for the whole segment, or for all but its first byte; "host unreachable"; "fragmentation needed" for one byte below the MTU. The gateway has received nothing that it could answer, and only that timer sends the bytes again.
+  `passvpn connect` is not affected, since its timeout is at most 4 s.
+- **Expected failure:** `TestLinuxSenderWithALongTimeoutRepeatsALostLastSegment`.
