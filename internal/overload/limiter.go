@@ -27,7 +27,7 @@ const (
 	maxBatchLength = 256
 	// minCustomerCost may be in flight for each customer, however full the window is.
 	minCustomerCost = 2 * OpenCost
-	// A customer's recentCost forgets a part of 1/recentCostTicks in each tick.
+	// A customer's recentCost and recentOperations forget a part of 1/recentCostTicks in each tick.
 	recentCostTicks = 20
 	// A customer whose recentCost is below half of the largest, or below alwaysLightCost, sees a window that is lightWindowFactor times as large.
 	// Its requests then pass while a failover holds up the commits of the heavy ones.
@@ -70,11 +70,11 @@ type Limiter struct {
 	// customers has the values of customersByID, in the order of their next turn.
 	customers     []*customer
 	customersByID map[fleet.CustomerID]*customer
-	// maxRecentCost and backloggedCount, the number of customers with a queue, are those of the last tick.
-	maxRecentCost   float64
-	backloggedCount int
-	epoch           int64
-	counters        Counters
+	// maxRecentCost, share and backloggedCount, the number of customers with a queue, are those of the last tick.
+	maxRecentCost, share float64
+	backloggedCount      int
+	epoch                int64
+	counters             Counters
 }
 
 type customer struct {
@@ -82,11 +82,11 @@ type customer struct {
 	// isListing marks the share of a customer's listings. They use the room that commits leave, and their time is no commit delay.
 	isListing bool
 	// queues are served in the order of their indexes.
-	queues     [queueCount]list.List
-	queuedCost int
+	queues                       [queueCount]list.List
+	queuedCost, queuedOperations int
 	// inFlightCosts is indexed by the parity of a charge's epoch.
-	inFlightCosts [2]int
-	recentCost    float64
+	inFlightCosts                [2]int
+	recentCost, recentOperations float64
 	// throttledUntil is throttleDuration after the latest refusal, or 0.
 	throttledUntil time.Duration
 }
@@ -212,10 +212,10 @@ func (l *Limiter) isThrottled(c *customer, now time.Duration) bool {
 }
 
 // isAboveShare is false while no gateway is saturated, because commits are then slow for another reason.
-// It is false for a small backlog too, which waits only because a failover has shrunk the window.
+// It is false below the max-min share, and for a small backlog, which waits only because a failover has shrunk the window.
 func (l *Limiter) isAboveShare(c *customer, now time.Duration) bool {
 	backlogCost := c.getInFlightCost() + c.queuedCost
-	return l.window.isSaturated(now) && backlogCost > min(maxSmallBacklogCost, smallBacklogsCost/max(l.backloggedCount, 1))
+	return l.window.isSaturated(now) && c.getDemand() >= l.share && backlogCost > min(maxSmallBacklogCost, smallBacklogsCost/max(l.backloggedCount, 1))
 }
 
 // Load describes the time since the last Tick.
@@ -238,6 +238,7 @@ func (l *Limiter) Tick(load Load) {
 	l.maxRecentCost, l.backloggedCount = 0, 0
 	l.customers = slices.DeleteFunc(l.customers, func(c *customer) bool {
 		c.recentCost -= c.recentCost / recentCostTicks
+		c.recentOperations -= c.recentOperations / recentCostTicks
 		if !c.isListing {
 			l.maxRecentCost = max(l.maxRecentCost, c.recentCost)
 			l.backloggedCount += min(c.queuedCost, 1)
@@ -252,6 +253,7 @@ func (l *Limiter) Tick(load Load) {
 		return isIdle
 	})
 	l.mayThrottle.Store(slices.ContainsFunc(l.customers, func(c *customer) bool { return now < c.throttledUntil }))
+	l.share = l.computeShare()
 	l.window.update(now, load, l.backloggedCount > 0)
 }
 

@@ -25,12 +25,15 @@ type model struct {
 	serving, replying []*job
 	busyStepCount     int
 	rates             []float64
-	results           []result
+	// costs has the customers whose requests cost more than 1.
+	costs   map[int]int
+	results []result
 }
 
 type job struct {
 	Request
 	submittedAt, repliedAt time.Duration
+	cost                   int
 }
 
 type result struct {
@@ -51,7 +54,7 @@ func (m *model) recordAnswer(j *job) *result {
 }
 
 func (m *model) submitJob(customer int) {
-	j := &job{submittedAt: m.now}
+	j := &job{submittedAt: m.now, cost: max(m.costs[customer], 1)}
 	j.Request = Request{Customer: fleet.CustomerID(customer), Notify: func(verdict Verdict) {
 		if verdict == Admitted {
 			m.serving = append(m.serving, j)
@@ -59,7 +62,7 @@ func (m *model) submitJob(customer int) {
 			m.recordAnswer(j).refusedCount++
 		}
 	}}
-	if verdict := m.Submit(&j.Request, 1); verdict != Queued {
+	if verdict := m.Submit(&j.Request, j.cost); verdict != Queued {
 		j.Notify(verdict)
 	}
 }
@@ -73,7 +76,7 @@ func (m *model) runFor(duration time.Duration) []result {
 				m.submitJob(customer)
 			}
 		}
-		for m.credit += m.capacity * step.Seconds(); m.credit >= 1 && len(m.serving) > 0; m.credit, m.serving = m.credit-1, m.serving[1:] {
+		for m.credit += m.capacity * step.Seconds(); m.credit >= 1 && len(m.serving) > 0; m.credit, m.serving = m.credit-float64(m.serving[0].cost), m.serving[1:] {
 			m.serving[0].repliedAt, m.replying = m.now+m.baseDelay, append(m.replying, m.serving[0])
 		}
 		if m.credit = min(m.credit, 1); len(m.serving) > 0 {

@@ -74,8 +74,9 @@ func (l *Limiter) Submit(request *Request, cost int) Verdict {
 
 func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) Verdict {
 	if request.queue != nil {
-		request.charge.owner.queuedCost += cost - request.charge.cost
+		request.addToBacklog(-1)
 		request.charge.cost = cost
+		request.addToBacklog(1)
 	}
 	if request.verdict != Idle {
 		return request.verdict
@@ -138,15 +139,21 @@ func (l *Limiter) WaitForListing(ctx context.Context, id fleet.CustomerID, limit
 }
 
 func (r *Request) enterQueue(index int) {
-	owner := r.charge.owner
-	r.queue = &owner.queues[index]
-	r.element, owner.queuedCost = r.queue.PushBack(r), owner.queuedCost+r.charge.cost
+	r.queue = &r.charge.owner.queues[index]
+	r.element = r.queue.PushBack(r)
+	r.addToBacklog(1)
+}
+
+// addToBacklog takes a sign of -1 for a request that leaves its queue.
+func (r *Request) addToBacklog(sign int) {
+	r.charge.owner.queuedCost += sign * r.charge.cost
+	r.charge.owner.queuedOperations += sign * r.countOperations()
 }
 
 func (r *Request) leaveQueue() {
 	if r.queue != nil {
 		r.queue.Remove(r.element)
-		r.charge.owner.queuedCost -= r.charge.cost
+		r.addToBacklog(-1)
 		r.queue, r.element = nil, nil
 	}
 }
@@ -172,6 +179,7 @@ func (l *Limiter) admitRequest(request *Request, now time.Duration) {
 	request.verdict, request.charge.epoch = Admitted, l.epoch
 	l.addInFlightCost(request.charge.owner, l.epoch, request.charge.cost, now)
 	request.charge.owner.recentCost += float64(request.charge.cost)
+	request.charge.owner.recentOperations += float64(request.countOperations())
 	l.counters.AdmittedRequests++
 }
 

@@ -84,8 +84,8 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 		goal = restingWindowCost
 	case !w.isSaturated(now):
 		goal = maxWindowCost
-	case !load.IsSaturated: // The window has left CPU time idle.
-		goal = max(goal, w.cost*(1+probeGrowth/windowGain))
+	case !load.IsSaturated: // The work in flight, which light customers take beyond the window, has left CPU time idle.
+		goal = max(goal, max(w.cost, float64(w.inFlightCost))*(1+probeGrowth/windowGain))
 	default:
 		goal = max(goal, w.cost)
 	}

@@ -1,0 +1,61 @@
+package overload
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCustomerWithFewerOperationsIsNotRefusedForTheirCost(t *testing.T) {
+	m := newModel(20000, 30000, 30000, 1500)
+	m.costs, m.baseDelay = map[int]int{2: OpenCost}, 20*time.Millisecond
+	m.rates[2] = 0
+	m.runFor(3 * time.Second)
+	m.rates[2] = 1500
+	if results := m.runFor(15 * time.Second); results[2].refusedCount > 0 || sumResults(results).maxAnswerDelay > 2*time.Second {
+		t.Errorf("results are %+v, expected answers within 2 s, and no refusal of the customer that opens streams", results)
+	}
+}
+
+// newZipfModel has 800 customers, who offer rate in all.
+func newZipfModel(capacity, rate float64) *model {
+	m := newModel(capacity)
+	for rank := range 800 {
+		m.rates = append(m.rates, rate/7.26/float64(rank+1))
+	}
+	m.baseDelay = 200 * time.Millisecond
+	return m
+}
+
+func TestLightCustomerWithAWaitingUploadIsNotRefusedInABurst(t *testing.T) {
+	const light = 60 // It offers 70 writes a second, and the share is about 200.
+	m := newZipfModel(45000, 30000)
+	m.runFor(5 * time.Second)
+	m.capacity = 18000 // A gateway returns, and the others send it snapshots.
+	m.Submit(&Request{Customer: light, Kind: KindPausable}, ComputeWriteCost(1<<20))
+	if total := sumResults(m.runFor(3 * time.Second)[light:]); total.refusedCount > 0 || total.maxAnswerDelay > 2*time.Second {
+		t.Errorf("the customers within their share have %+v, expected no refusal and answers within 2 s", total)
+	}
+}
+
+func TestOverloadByUnevenCustomersIsAnsweredInTime(t *testing.T) {
+	m := newZipfModel(20000, 10000)
+	m.runFor(3 * time.Second)
+	for index := range m.rates {
+		m.rates[index] *= 6
+	}
+	if total := sumResults(m.runFor(10 * time.Second)); total.maxAnswerDelay > 2500*time.Millisecond || total.savedCount < 190000 {
+		t.Errorf("results are %+v, expected answers within 2.5 s and 190000 saved", total)
+	}
+}
+
+func TestHeavyCustomersGetRoomSoonAfterABurst(t *testing.T) {
+	m := newZipfModel(45000, 30000)
+	m.runFor(5 * time.Second)
+	m.capacity = 18000
+	m.runFor(3 * time.Second)
+	m.capacity = 45000
+	m.runFor(1500 * time.Millisecond)
+	if total := sumResults(m.runFor(3 * time.Second)); total.refusedCount > 0 {
+		t.Errorf("results are %+v from 1.5 s after the burst, expected no refusal", total)
+	}
+}
