@@ -120,7 +120,7 @@ type Route struct {
 	DownlinkBPS uint64    `json:"downlink_bps"`
 	// IsTransmitting marks the station that the spacecraft has chosen, which need not be the preferred one.
 	IsTransmitting bool `json:"is_transmitting,omitempty"`
-	// IsSilent says that a two-way pass has lock, but the spacecraft does not answer.
+	// IsSilent says that a two-way pass has lock, but the spacecraft does not answer, or is in rescue mode.
 	IsSilent bool `json:"is_silent,omitempty"`
 	// Reason says why the route is or is not selected.
 	Reason string `json:"reason,omitempty"`

@@ -19,6 +19,10 @@ func TestSpacecraftKeepsAnUpdateWhileItsDataIsLocked(t *testing.T) {
 		requireSuccess(t, err)
 	})
 	waitUntil(s.ctx, t, "status reports rescue mode", s.isInRescueMode)
+	waitUntil(s.ctx, t, "the route is silent, since it carries no customer's traffic", func() bool {
+		list, err := s.operator.ListRoutes(s.ctx, "sat-001")
+		return err == nil && len(list.Routes) == 1 && list.Routes[0].IsSilent
+	})
 	job := s.startScriptUpdate("sat-001", s.writeWrapper(""))
 	s.requireUpdateState(job, api.JobFailed, "the new version was kept")
 	requireSuccess(t, lock.Close())

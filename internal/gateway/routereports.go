@@ -78,7 +78,7 @@ func (c *Core) addLinks(report *routeReport, p *partition) {
 		}
 		contact := c.Control.GetPlan().GetContact(spacecraft.Name, route.Contact)
 		isAnswerDue := contact != nil && c.Clock.Now().Sub(contact.Start) > shard.AcquisitionTimeout && min(route.UplinkBPS, route.DownlinkBPS) > 0
-		route.IsSilent = isAnswerDue && !p.links.IsLinkConfirmed(route.Spacecraft)
+		route.IsSilent = isAnswerDue && !routeTable{c.Backhaul, p.links}.IsLinkConfirmed(route.Spacecraft)
 		route.IsTransmitting = slices.ContainsFunc(p.links.ListSpools(fleet.StreamID{Spacecraft: route.Spacecraft}), func(spool custody.SpoolInfo) bool {
 			return spool.Contact == route.Contact && spool.IsSelected
 		})
