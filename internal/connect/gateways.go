@@ -26,6 +26,7 @@ func (s *Session) openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	config := tunnel.ClientConfig{SelectNextEndpoint: func(unresponsive netip.AddrPort) netip.AddrPort {
 		if unresponsive.IsValid() {
 			notices.Do(func() { s.reportNotice("UDP %s does not answer a WireGuard handshake", unresponsive) })
+			s.observeUnansweredHandshake()
 		}
 		return selectNextEndpoint(profile.DeviceAddress, s.client.GetGateways(), unresponsive)
 	}}

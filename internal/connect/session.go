@@ -83,6 +83,10 @@ type Session struct {
 	routesLost <-chan struct{}
 	// signInEnded is closed once the gateways reject the token of a profile from passvpn login, whose device ends with it.
 	signInEnded chan struct{}
+	// isTokenRejected is set instead for another profile, whose device may outlive its token. It has not if a handshake then goes unanswered,
+	// which deviceRejected signals: no gateway will reset the connections of a key that it ignores.
+	isTokenRejected atomic.Bool
+	deviceRejected  chan struct{}
 	// closeDevices runs once no relay holds relayLock for reading.
 	closeDevices func() error
 	relayLock    sync.RWMutex
@@ -113,7 +117,7 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient, drainTimeout: cmp.Or(config.DrainTimeout, maxDrainTime), listStreams: apiClient.ListStreams, signInEnded: make(chan struct{})}
+	s := &Session{config: config, client: apiClient, drainTimeout: cmp.Or(config.DrainTimeout, maxDrainTime), listStreams: apiClient.ListStreams, signInEnded: make(chan struct{}), deviceRejected: make(chan struct{}, 1)}
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
@@ -150,6 +154,9 @@ func (s *Session) Wait(ctx context.Context) error {
 	case <-s.signInEnded:
 		s.drainTimeout = endedDrainTime
 		return errors.New("the session of this profile has ended; run passvpn login, and start connect again")
+	case <-s.deviceRejected:
+		s.drainTimeout = endedDrainTime
+		return errors.New("the gateways reject this profile's token and answer no WireGuard handshake; its device may be revoked or retired")
 	case <-s.routesLost:
 		return fmt.Errorf("interface %s was set down, which deleted its routes; start connect again", s.config.TUNName)
 	}
@@ -245,6 +252,15 @@ func (s *Session) reportNotice(format string, arguments ...any) {
 	}
 }
 
+func (s *Session) observeUnansweredHandshake() {
+	if s.isTokenRejected.Load() {
+		select {
+		case s.deviceRejected <- struct{}{}:
+		default:
+		}
+	}
+}
+
 func (s *Session) reportEvents() {
 	for s.ctx.Err() == nil {
 		err := s.client.FollowEvents(s.ctx, client.EventFilter{Cursor: api.CursorNow}, func(event api.Event) error {
@@ -260,6 +276,7 @@ func (s *Session) reportEvents() {
 			close(s.signInEnded)
 			return
 		} else if !errors.Is(err, client.ErrUnreachable) {
+			s.isTokenRejected.Store(client.HasCode(err, api.CodeUnauthenticated))
 			s.reportNotice("events are no longer reported: %v", err)
 			return
 		}
