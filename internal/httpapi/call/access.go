@@ -63,9 +63,12 @@ func (r *Request) authorizeRequest(required Access) error {
 		}
 		r.Token, r.Account = findAccount(r.Registry, hash, now)
 	}
-	switch {
-	case (now == 0 || !r.Control.IsCurrent()) && (required != AccessDiagnostic && required != AccessRecovery || r.Account == nil):
+	needsCurrentRegistry := required != AccessDiagnostic && required != AccessRecovery || r.Account == nil
+	switch suspensionErr := CheckSuspension(r.Registry, hash); {
+	case needsCurrentRegistry && (now == 0 || !r.Control.IsCurrent()):
 		return r.NewNotCurrentError()
+	case needsCurrentRegistry && suspensionErr != nil: // The replay may yet add the token, or widen its access.
+		return suspensionErr
 	case r.Account == nil:
 		return NewError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
 	case r.Account.IsRestricted && required != AccessGranted && required != AccessDiagnostic:
@@ -76,8 +79,6 @@ func (r *Request) authorizeRequest(required Access) error {
 		return NewError(api.CodeForbidden, "account %q has the role %s, expected administrator or operator", r.Account.Name, r.Account.Role)
 	case !r.Registry.Recovery.IsSuspended():
 		r.renewToken(r.Registry, r.Token)
-	case required != AccessDiagnostic && required != AccessRecovery:
-		return CheckSuspension(r.Registry, hash)
 	}
 	return nil
 }
