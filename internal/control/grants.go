@@ -38,6 +38,7 @@ func cascadeGrants(current *fleet.Registry, change *RegistryChange) {
 func retainGrants(current *fleet.Registry, change *RegistryChange) {
 	for index, removed := range change.Add.Tombstones {
 		if account := current.GetEngineer(removed.Key.Engineer); change.RetainsGrants && account != nil {
+			change.Add.Tombstones[index].IsRestricted = account.IsRestricted // The record in the change may be older.
 			var grants []fleet.Grant
 			for row := range current.IterateGrants(account) {
 				grants = append(grants, *row)

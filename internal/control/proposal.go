@@ -53,6 +53,9 @@ func (s *State) PrepareRegistryCommand(command Command, hasEarlierRelease bool) 
 	if hasEarlierRelease && (change.RetainsGrants || slices.ContainsFunc(change.Add.Tombstones, isForDevice)) {
 		return command, fmt.Errorf("%w: a gateway of release 0.4 cannot apply this change; upgrade all gateways first", ErrConflict)
 	}
+	if len(change.Remove.Engineers) > 0 && !change.CancelsStreams && !hasEarlierRelease { // An earlier entry may restrict the account.
+		change.RetainsGrants = true
+	}
 	if change.SignIn != nil && change.SignIn.Groups != "" && !hasEarlierRelease {
 		change.SignIn = new(*change.SignIn)
 		change.SignIn.MayShareGroups = true

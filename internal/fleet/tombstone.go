@@ -27,7 +27,7 @@ type Tombstone struct {
 	RemovedAt Time `json:"removed_at,omitempty"`
 	// IsRestricted is that of the account.
 	IsRestricted bool `json:"is_restricted,omitempty"`
-	// IsRetired says that the removal of the account has revoked no device. It is set only if the account was restricted, or from a sign-in.
+	// IsRetired says that the removal of the account has revoked no device. Release 0.4 does not set it.
 	IsRetired bool `json:"is_retired,omitempty"`
 	// RetainedGrants, unless nil, applied to a restricted account when it was retired. They allow only its saved traffic. The pointer keeps a Tombstone comparable.
 	RetainedGrants *[]Grant `json:"retained_grants,omitempty"`

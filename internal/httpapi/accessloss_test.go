@@ -215,6 +215,34 @@ func TestEndOfAccessResetsAnUploadThatNobodyCanResume(t *testing.T) {
 	}
 }
 
+func TestRetirementKeepsARestrictionThatWasCommittedJustBefore(t *testing.T) {
+	f := startAccessFixture(t, false)
+	f.cluster.InterceptChange(func() {
+		f.commitChange(control.RegistryChange{Add: fleet.Records{Grants: []fleet.Grant{requireValue(grant.Normalize(fleet.Grant{
+			Customer: 1, Engineer: f.device.Engineer, Targets: []string{"*"}, WritePaths: []string{"firmware"},
+		}))}}})
+	})
+	f.takeStep("retire account")
+	registry := f.cluster.Registry.Load()
+	for path, isExpected := range map[string]bool{"firmware": true, "other": false} {
+		if err := grant.Check(registry, f.device.Engineer, grant.Write(registry.GetPayloadByName("demo-payload"), path)); (err == nil) != isExpected {
+			t.Errorf("a saved push to %s has the error %v, expected success: %t", path, err, isExpected)
+		}
+	}
+}
+
+// The replay may yet add a token or remove a restriction.
+func TestSuspendedRegistryGivesNoFinalRefusal(t *testing.T) {
+	c := newCaller(t)
+	fetchJSON[api.Grant](c.withToken(apitest.Administrator), 200, "POST /v1/fleet/grants", `{"account": "demo-engineer", "targets": ["*"]}`)
+	records := c.cluster.Registry.Load().Records
+	records.Recovery.Suspension = fleet.SuspensionReplaying
+	c.cluster.SetRecords(records)
+	c.withToken("later than the backup").expectError(503, "GET /v1/streams", "")
+	c.withToken("later than the backup").expectError(503, "GET /v1/status", "")
+	c.expectError(503, "GET /v1/usage", "")
+}
+
 func TestAnotherCustomerCannotRevokeAReplacedSession(t *testing.T) {
 	f := startAccessFixture(t, false)
 	f.takeStep("expire")
