@@ -167,21 +167,28 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 }
 
 func TestEstimateThatIsEarlierThanTheLoggedOneSurvivesAChangeOfLeader(t *testing.T) {
-	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{})
-	config, stream := &q.host.config, saveUpload(l, q, 4)
-	q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
-	l.RunFor(3*estimate.EstimateInterval - time.Second)
-	config.Routes = fixedRoutes{isReachable: true}
-	l.RunFor(time.Second)
-	reply := callLocalLeader(&groundLeader{localLeader: l, t: t}, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: stream.ID})
-	if delay := reply.Info.EstimatedDelivery.Sub(estimateTestTime); delay > time.Hour {
-		t.Fatalf("delivery is estimated in %s, expected the first pass", delay)
-	}
-	config.Routes = fixedRoutes{}
-	earlierCount := countDelayedEvents(l, stream)
-	l.restartLeadership()
-	if l.RunFor(3 * estimate.EstimateInterval); countDelayedEvents(l, stream) != earlierCount+1 {
-		t.Errorf("there are %d further delayed events, expected 1", countDelayedEvents(l, stream)-earlierCount)
+	for _, isListed := range []bool{false, true} {
+		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{})
+		config, stream := &q.host.config, saveUpload(l, q, 4)
+		q.ProposeCommand(stream.ID.Number, custody.Command{Operation: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+		l.RunFor(3*estimate.EstimateInterval - time.Second)
+		config.Routes = fixedRoutes{isReachable: true}
+		l.RunFor(time.Second)
+		var info custody.StreamInfo
+		if g := (&groundLeader{localLeader: l, t: t}); isListed {
+			info = callLocalLeader(g, protocol.MethodListStreams, shard.StreamFilter{IsPending: true})[0]
+		} else {
+			info = *callLocalLeader(g, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: stream.ID}).Info
+		}
+		if delay := info.EstimatedDelivery.Sub(estimateTestTime); delay > time.Hour {
+			t.Fatalf("delivery is estimated in %s, expected the first pass", delay)
+		}
+		config.Routes = fixedRoutes{}
+		earlierCount := countDelayedEvents(l, stream)
+		l.restartLeadership()
+		if l.RunFor(3 * estimate.EstimateInterval); countDelayedEvents(l, stream) != earlierCount+1 {
+			t.Errorf("isListed = %t: there are %d further delayed events, expected 1", isListed, countDelayedEvents(l, stream)-earlierCount)
+		}
 	}
 }
 

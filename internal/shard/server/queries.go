@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/historyindex"
+	"github.com/kovarra-orbital/passvpn/internal/shard/leader/estimator"
 	"github.com/kovarra-orbital/passvpn/internal/shard/protocol"
 )
 
@@ -71,13 +72,13 @@ func (r *replica) handleListConnections(call *rpc.Incoming[shard.StreamFilter, [
 
 func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []custody.StreamInfo]) {
 	filter := call.Request
-	newJob := func(q *queueLeader) func(*statemachine.View) []custody.StreamInfo {
+	newJob := func(q *queueLeader) func(*statemachine.View) []estimator.Listing {
 		if filter.Customer != 0 && q.Queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
 			return nil
 		}
 		return q.estimates.NewListingJob(filter)
 	}
-	call.OnCancel(scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
+	reply := func(infos []custody.StreamInfo) {
 		if filter.IsPending || filter.IsUnfinished {
 			call.ReplyInBackground(func() []custody.StreamInfo { return filter.KeepNewest(infos) })
 			return
@@ -91,7 +92,24 @@ func (r *replica) handleListStreams(call *rpc.Incoming[shard.StreamFilter, []cus
 			})
 			return filter.KeepNewest(slices.Concat(infos, finished)), err
 		})
-	}))
+	}
+	call.OnCancel(scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(listings []estimator.Listing) { joinListings(listings, reply) }))
+}
+
+// joinListings calls done once the log has the baselines of all their estimates.
+func joinListings(listings []estimator.Listing, done func([]custody.StreamInfo)) {
+	var infos []custody.StreamInfo
+	remainingCount := len(listings) + 1
+	finishListing := func() {
+		if remainingCount--; remainingCount == 0 {
+			done(infos)
+		}
+	}
+	for _, listing := range listings {
+		infos = append(infos, listing.Infos...)
+		listing.LogBaselines(finishListing)
+	}
+	finishListing()
 }
 
 func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []shard.QueueInfo]) {

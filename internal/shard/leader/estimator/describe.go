@@ -56,15 +56,28 @@ func (e *Estimator) DescribeQueue(limitBytes uint64, outboxes map[fleet.Customer
 	return info
 }
 
+// Listing is the description of one queue's streams. Call LogBaselines before a client gets it.
+type Listing struct {
+	Infos     []custody.StreamInfo
+	estimator *Estimator
+	// baselines has the estimates of Infos that needed one when they were computed.
+	baselines []reportedEstimate
+}
+
+// LogBaselines is LogBaseline for all of the listing's estimates.
+func (l Listing) LogBaselines(done func()) { l.estimator.logBaselines(l.baselines, done) }
+
 // NewListingJob returns a job that describes the streams that match filter, with the current forecast. It may run off the loop.
-func (e *Estimator) NewListingJob(filter shard.StreamFilter) func(*statemachine.View) []custody.StreamInfo {
+func (e *Estimator) NewListingJob(filter shard.StreamFilter) func(*statemachine.View) []Listing {
 	forecast, progress := e.forecaster.getForecast(), e.getProgress()
-	return func(view *statemachine.View) []custody.StreamInfo {
-		return describeStreams(filter, view, forecast, progress)
+	return func(view *statemachine.View) []Listing {
+		infos, baselines := describeStreams(filter, view, forecast, progress)
+		return []Listing{{infos, e, baselines}}
 	}
 }
 
-func describeStreams(f shard.StreamFilter, view *statemachine.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo) {
+func describeStreams(f shard.StreamFilter, view *statemachine.View, forecast estimate.Forecast, progress estimate.OneWayProgress) (infos []custody.StreamInfo, baselines []reportedEstimate) {
+	unlogged := map[uint64]reportedEstimate{}
 	getPositions := sync.OnceValue(func() map[uint64]custody.Position { return estimate.IndexPositions(view.ListPositions()) })
 	for stream := range view.IterateStreams() {
 		if !f.MatchesStream(stream) {
@@ -76,11 +89,21 @@ func describeStreams(f shard.StreamFilter, view *statemachine.View, forecast est
 			if position.Number, position.UnreleasedBytes = stream.ID.Number, stream.CountUnreleasedBytes(); !isPending && stream.Dependency != 0 {
 				position = position.FollowDependency(getPositions()[stream.Dependency])
 			}
-			info.EstimatedDelivery, _ = progress.EstimatePosition(forecast, position)
+			reported := custody.Estimate{Number: stream.ID.Number}
+			reported.Arrival, reported.PassEnd = progress.EstimatePosition(forecast, position)
+			if info.EstimatedDelivery = reported.Arrival; needsBaseline(stream, reported) {
+				unlogged[reported.Number] = reportedEstimate{reported, stream.Out.Saved}
+			}
 		}
 		infos = append(infos, info)
 	}
-	return f.KeepNewest(infos)
+	infos = f.KeepNewest(infos)
+	for index := range infos {
+		if reported, isUnlogged := unlogged[infos[index].ID.Number]; isUnlogged {
+			baselines = append(baselines, reported)
+		}
+	}
+	return infos, baselines
 }
 
 // ListBacklog returns the streams that wait for the uplink, with the positions of their bytes.

@@ -172,16 +172,38 @@ func (e *Estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet
 	}
 }
 
-// LogBaseline calls done once the log has a baseline that is not later than arrival, so that any leader can detect a slip from it.
+// needsBaseline reports whether the log lacks a baseline that is not later than an estimate for a client, so that another leader would miss a slip from it.
 // It leaves out an upload in progress, whose estimate is not for all of its bytes.
+func needsBaseline(stream *custody.Stream, reported custody.Estimate) bool {
+	if reported.Arrival == 0 || stream.Out.CountPendingBytes() == 0 || stream.Out.End == custody.EndNone && stream.Connection == nil {
+		return false
+	}
+	baseline := stream.GetBaselinePassEnd()
+	return baseline == 0 || reported.PassEnd != 0 && reported.PassEnd < baseline
+}
+
+// LogBaseline calls done once the estimate arrival no longer needs a baseline.
 func (e *Estimator) LogBaseline(stream *custody.Stream, arrival fleet.Time, done func()) {
-	if arrival != 0 && stream.Out.CountPendingBytes() > 0 && (stream.Out.End != custody.EndNone || stream.Connection != nil) {
-		if reported, baseline := e.buildEstimate(stream, arrival), stream.GetBaselinePassEnd(); baseline == 0 || reported.PassEnd != 0 && reported.PassEnd < baseline {
-			e.ProposeCommand(0, custody.Command{Operation: &custody.SetEstimates{Estimates: []custody.Estimate{reported}}}, nil, func(*custody.Result) { done() })
-			return
+	if arrival == 0 {
+		done()
+		return
+	}
+	e.logBaselines([]reportedEstimate{{e.buildEstimate(stream, arrival), stream.Out.Saved}}, done)
+}
+
+// logBaselines proposes, in slices, those of reported that need it. It omits a stream that has grown since.
+func (e *Estimator) logBaselines(reported []reportedEstimate, done func()) {
+	var estimates []custody.Estimate
+	for ; len(reported) > 0 && len(estimates) < loop.SliceLength; reported = reported[1:] {
+		if stream := e.Queue.GetStream(reported[0].Number); stream != nil && stream.Out.Saved == reported[0].savedBytes && needsBaseline(stream, reported[0].Estimate) {
+			estimates = append(estimates, reported[0].Estimate)
 		}
 	}
-	done()
+	if len(estimates) == 0 {
+		done()
+		return
+	}
+	e.ProposeCommand(0, custody.Command{Operation: &custody.SetEstimates{Estimates: estimates}}, nil, func(*custody.Result) { e.logBaselines(reported, done) })
 }
 
 func (e *Estimator) buildEstimate(stream *custody.Stream, arrival fleet.Time) custody.Estimate {
