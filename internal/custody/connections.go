@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// MaxExpiryCount is reached only by that many predecessors, each with an earlier deadline than the one before it. Further ones share the last entry.
+// MaxExpiryCount is reached only by that many predecessors, each with an earlier deadline than the one before it. With more, the closest deadlines share an entry.
 const MaxExpiryCount = 3
 
 // PredecessorExpiry replaces the stream for which another waits with After, which may be 0. Neither that stream nor any between it and After can be connected after Deadline.

@@ -336,7 +336,8 @@ func (s *stager) advance(now time.Duration) time.Duration {
 	if s.contact.IsLocked {
 		interval = lockedUpdateInterval
 	}
-	if !s.isOutOfSync && (s.pending.Grant != nil || s.pending.InFlight != nil || len(s.pending.Revocations)+len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
+	hasRevocation := slices.ContainsFunc(s.pending.Revocations, func(number uint64) bool { return !s.isReplacementLoading(number) })
+	if !s.isOutOfSync && (s.pending.Grant != nil || s.pending.InFlight != nil || hasRevocation || len(s.pending.Segments) > 0 || now >= s.lastSentAt+interval) {
 		s.sendUpdate(now)
 	}
 	if s.outbox.peekCursor() != nil {
@@ -372,7 +373,22 @@ func (s *stager) sealSegment(builder *chunk.Builder) []byte {
 	return segment
 }
 
+// isReplacementLoading reports whether a revoked stream is staged again once its first bytes are read.
+// The revocation waits for those, or a backhaul that failed in between would leave the spool without the stream.
+func (s *stager) isReplacementLoading(number uint64) bool {
+	c := s.outbox.cursors[number]
+	return c != nil && c.isLoading && !c.isOpened && c.next == c.view.SendStart && !c.view.Report.IsCut && !c.view.IsUnreadable
+}
+
 func (s *stager) sendUpdate(now time.Duration) {
+	var postponed []uint64
+	s.pending.Revocations = slices.DeleteFunc(s.pending.Revocations, func(number uint64) bool {
+		isPostponed := s.isReplacementLoading(number)
+		if isPostponed {
+			postponed, s.revocations[number] = append(postponed, number), s.pending.Number+1
+		}
+		return isPostponed
+	})
 	for _, number := range slices.Sorted(maps.Keys(s.confirmed)) {
 		s.pending.Confirmed = append(s.pending.Confirmed, segmentcache.Progress{Stream: number, Position: s.confirmed[number]})
 	}
@@ -380,7 +396,7 @@ func (s *stager) sendUpdate(now time.Duration) {
 	s.pending.Listeners, s.pending.StandbyWindows = s.contact.Listeners, s.contact.StandbyWindows
 	s.sendPreview()
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
-	s.pending = segmentcache.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
+	s.pending = segmentcache.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1, Revocations: postponed}
 }
 
 // sendPreview sends the small expedited entries of the pending update ahead of it, in a pass.

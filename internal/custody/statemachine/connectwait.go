@@ -2,6 +2,8 @@ package statemachine
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -9,8 +11,12 @@ import (
 
 // This file tells the spacecraft when each wait for an earlier stream ends, so that it needs no later report if that stream never arrives.
 
-// maxSpanCount bounds the work for one report.
-const maxSpanCount = 64
+const (
+	// maxSpanCount bounds the work for one report.
+	maxSpanCount = 64
+	// A shorter wait, or one that had ended before the stream was opened, is compared as minComparedWait.
+	minComparedWait = 10 * time.Second
+)
 
 // expiresBy reports, on the ground, whether no spacecraft can connect the stream after deadline. A first byte would raise its ConnectDeadline.
 func expiresBy(s *custody.Stream, deadline fleet.Time) bool {
@@ -40,18 +46,43 @@ func (m *Machine) addConnectWait(stream *custody.Stream, report *custody.Report)
 	if wait := &report.Wait; stream.GetOrderDependency() != 0 {
 		wait.Dependency, wait.OrderPosition, wait.IsDependencyDelivered = stream.GetOrderDependency(), stream.OrderPosition, stream.Dependency == 0
 	}
-	earlier, expiries := m.findPredecessor(stream), report.Wait.Expiries[:0]
+	earlier, steps := m.findPredecessor(stream), make([]expiryStep, 0, custody.MaxExpiryCount+1)
 	report.After = getNumber(earlier)
 	latestDeadline := (stream.Spec.ConnectDeadline - 1) / fleet.Time(custody.DeadlineResolution) * fleet.Time(custody.DeadlineResolution)
 	for spanCount := 0; spanCount < maxSpanCount && earlier != nil && expiresBy(earlier, latestDeadline); spanCount++ {
 		deadline := ((earlier.Spec.ConnectDeadline-1)/fleet.Time(custody.DeadlineResolution) + 1) * fleet.Time(custody.DeadlineResolution)
-		if count := len(expiries); count == 0 || count < custody.MaxExpiryCount && deadline > expiries[count-1].Deadline {
-			expiries = expiries[:count+1]
+		if count := len(steps); count == 0 || deadline > steps[count-1].Deadline {
+			steps = append(steps, expiryStep{custody.PredecessorExpiry{Deadline: deadline}, deadline})
 		}
 		earlier = m.queues.Get(stream.ID.Spacecraft).findFixedStreamBefore(m.buildOrderKey(stream).class, getSpanStart(earlier))
-		last := &expiries[len(expiries)-1]
-		*last = custody.PredecessorExpiry{Deadline: max(last.Deadline, deadline), After: getNumber(earlier)}
+		if steps[len(steps)-1].After = getNumber(earlier); len(steps) > custody.MaxExpiryCount {
+			steps = mergeClosestSteps(steps, stream.OpenedAt)
+		}
 	}
+	for index, step := range steps {
+		report.Wait.Expiries[index] = step.PredecessorExpiry
+	}
+}
+
+// expiryStep also stands for the merged steps from firstDeadline on, whose waits it prolongs.
+type expiryStep struct {
+	custody.PredecessorExpiry
+	firstDeadline fleet.Time
+}
+
+// mergeClosestSteps merges the two adjacent steps for which that prolongs a wait since openedAt by the smallest factor.
+func mergeClosestSteps(steps []expiryStep, openedAt fleet.Time) []expiryStep {
+	computeFactor := func(index int) float64 {
+		return float64(max(steps[index+1].Deadline.Sub(openedAt), minComparedWait)) / float64(max(steps[index].firstDeadline.Sub(openedAt), minComparedWait))
+	}
+	closest := 0
+	for index := range len(steps) - 1 {
+		if computeFactor(index) < computeFactor(closest) {
+			closest = index
+		}
+	}
+	steps[closest+1].firstDeadline = steps[closest].firstDeadline
+	return slices.Delete(steps, closest, closest+1)
 }
 
 // applyConnectWait is the spacecraft's part of addConnectWait.

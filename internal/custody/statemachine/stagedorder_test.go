@@ -64,6 +64,27 @@ func TestExpiriesSkipExactlyTheExpiredPredecessors(t *testing.T) {
 	}
 }
 
+func TestFourthExpiryIsMergedWhereItAddsTheLeastWait(t *testing.T) {
+	// The lifetimes are those of the predecessors, nearest first.
+	for _, test := range []struct{ lifetimes, expected []time.Duration }{
+		{[]time.Duration{40 * time.Second, 42 * time.Second, 50 * time.Second, time.Hour}, []time.Duration{42 * time.Second, 50 * time.Second, time.Hour}},
+		{[]time.Duration{time.Minute, time.Hour, 24 * time.Hour, 48 * time.Hour}, []time.Duration{time.Minute, time.Hour, 48 * time.Hour}},
+		{[]time.Duration{10 * time.Second, 20 * time.Second, 21 * time.Second, 22 * time.Second, 5 * time.Minute, time.Hour}, []time.Duration{22 * time.Second, 5 * time.Minute, time.Hour}},
+	} {
+		pair := newTestPair(t)
+		for _, lifetime := range slices.Backward(test.lifetimes) {
+			pair.saveUploadWithLifetime(lifetime)
+		}
+		last := pair.saveUploadWithLifetime(72 * time.Hour)
+		pair.ground.release(last, 1)
+		for index, expiry := range pair.ground.BuildLinkStream(pair.ground.getStream(last), pair.boot).Report.Wait.Expiries {
+			if wait := expiry.Deadline.Sub(pair.now); (wait - test.expected[index]).Abs() > custody.DeadlineResolution {
+				t.Errorf("with the lifetimes %v, step %d ends after %s, expected %s", test.lifetimes, index, wait, test.expected[index])
+			}
+		}
+	}
+}
+
 func (p *testPair) requireExpiries(number uint64, predecessors []uint64) {
 	p.t.Helper()
 	stream := p.ground.getStream(number)
