@@ -27,6 +27,7 @@ These decisions shape everything else.
 | [Link transport](link-transport.md) | Paced selective repeat at the planned rate. Running it from the gateway was **replaced** by [staging](station-staging.md) | 93 % of the uplink, against BBR's 61 % |
 | [Pass yield](pass-yield.md) | Save airtime at both ends of a pass. **Partly replaced** by [staging](station-staging.md) | Efficiency of a 15 s pass: 0.972 to 0.984 |
 | [Uplink overhead](uplink-overhead.md) | Reports as differences, segments with parts, and a preload that any leader can use | Efficiency with 500-byte streams: 0.90 to 0.965 |
+| [Unknown delivery](unknown-delivery.md) | After a silent station, continue for one pass, then repeat | A stream after a dead station: 4 kB to 6.2 MB |
 | [Fast downlink](fast-downlink.md) | Request new losses while earlier repairs are in flight | Yield with hundreds of losses in a round trip: 0.68 to 0.99 |
 | [Receive-only passes](receive-only-passes.md) | Reed-Solomon parity where there is no uplink. It has since moved into [the hop](station-staging.md) | Yield at 1 % loss: 0.007 to 0.857 |
 | [Uplink assignment](uplink-assignment.md) | One order assigns the uplink, and stations store their standby windows | 0.98 of the uplink in an overlap without a backhaul, from about half |

@@ -69,7 +69,17 @@ func (b KnownBoot) GetPeer() PeerBoot {
 }
 
 // StreamPosition is a position of a stream, as in package spool.
-type StreamPosition struct{ Stream, Position uint64 }
+type StreamPosition struct {
+	Stream, Position uint64
+	Presumed         PresumedRange `cbor:",omitzero"`
+}
+
+// PresumedRange is the positions that a silent station was planned to transmit.
+type PresumedRange struct {
+	Start, End uint64
+	// Resume is 0 until the range is to be repeated. It is then the position that later passes had reached, which follows End.
+	Resume uint64 `cbor:",omitempty"`
+}
 
 // Spool is a contact whose station may transmit staged bytes until End.
 type Spool struct {

@@ -346,7 +346,9 @@ func (g *Ground) endStager(now time.Duration, ended *stager) {
 	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
 	isWhole := !isCutShort || isExtended
 	if ended.isOneWay && isWhole {
-		g.recordProtected(ended, ended.countUnreportedBytes(now))
+		if g.recordProtected(ended, ended.countUnreportedBytes(now)); ended.isHeard(now) && g.mayRetract() {
+			g.repeatPresumed()
+		}
 	} else if ended.status.Hop.IsSelected {
 		g.recordInFlight(ended, ended.listUnprotected())
 	}

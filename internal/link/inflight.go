@@ -3,7 +3,6 @@ package link
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -14,25 +13,20 @@ import (
 // This file has the leader's one table of what stations have transmitted without a confirmation. Each spool gets a copy.
 // A two-way hop transmits those bytes again after its first feedback, and a one-way hop when it has nothing else.
 
-const (
-	// Each of the two kinds of segmentcache.Grant.RepeatBytes has 1/repeatShareDivisor of a pass.
-	repeatShareDivisor = 64
-	// A station answers each update, so it has no backhaul after statusTimeout without a status.
-	statusTimeout = 2 * idleUpdateInterval
-)
+// Each of the two kinds of segmentcache.Grant.RepeatBytes has 1/repeatShareDivisor of a pass.
+const repeatShareDivisor = 64
 
 // inFlightTable is segmentcache.InFlight, by stream. The zero value is empty.
 type inFlightTable struct {
 	positions   map[uint64]uint64
 	isProtected bool
+	// presumed has the part of each position that no station has reported. See presumption.go.
+	presumed map[uint64]custody.PresumedRange
 }
-
-// presumedPositions has, by stream, how a presumption about one contact has changed the table.
-type presumedPositions map[uint64]struct{ before, after uint64 }
 
 // clearInFlight also ends the presumptions, unless isProtected.
 func (g *Ground) clearInFlight(isProtected bool) {
-	g.inFlight = inFlightTable{positions: map[uint64]uint64{}, isProtected: isProtected}
+	g.inFlight = inFlightTable{positions: map[uint64]uint64{}, isProtected: isProtected, presumed: map[uint64]custody.PresumedRange{}}
 	if isProtected {
 		return
 	}
@@ -50,18 +44,32 @@ func (g *Ground) recordInFlight(source *stager, added *segmentcache.InFlight) {
 	changes := slices.DeleteFunc(slices.Clone(added.Positions), func(progress segmentcache.Progress) bool {
 		return !readStream(g.config.Store, progress.Stream).HasOutput()
 	})
-	for _, progress := range changes {
-		t.positions[progress.Stream] = progress.Position
+	var resumed []segmentcache.Progress
+	for index := range changes {
+		change := &changes[index]
+		if repeated := t.presumed[change.Stream]; change.Position >= repeated.End && change.Position < repeated.Resume {
+			change.Position = repeated.Resume
+			resumed = append(resumed, *change)
+		}
+		t.positions[change.Stream] = change.Position
 	}
 	for _, s := range g.stagers {
-		if s == source || s.isOutOfSync { // A new epoch has the whole table.
-			continue
+		if s != source {
+			s.addInFlight(added.IsProtected, changes)
+		} else if len(resumed) > 0 {
+			s.addInFlight(true, resumed)
 		}
-		if unsent := s.pending.InFlight; unsent == nil || !unsent.IsProtected || !added.IsProtected {
-			s.pending.InFlight = &segmentcache.InFlight{IsProtected: added.IsProtected}
-		}
-		s.pending.InFlight.Positions = append(s.pending.InFlight.Positions, changes...)
 	}
+}
+
+func (s *stager) addInFlight(isProtected bool, changes []segmentcache.Progress) {
+	if s.isOutOfSync { // A new epoch has the whole table.
+		return
+	}
+	if unsent := s.pending.InFlight; unsent == nil || !unsent.IsProtected || !isProtected {
+		s.pending.InFlight = &segmentcache.InFlight{IsProtected: isProtected}
+	}
+	s.pending.InFlight.Positions = append(s.pending.InFlight.Positions, changes...)
 }
 
 func (t *inFlightTable) getProtectedPosition(number uint64) uint64 {
@@ -82,13 +90,18 @@ func (t *inFlightTable) buildMessage() *segmentcache.InFlight {
 func (g *Ground) loadInFlight() {
 	g.clearInFlight(true)
 	for _, saved := range g.config.Store.GetOneWayProgress() {
-		g.inFlight.positions[saved.Stream] = saved.Position
+		if g.inFlight.positions[saved.Stream] = saved.Position; saved.Presumed.End != 0 {
+			g.inFlight.presumed[saved.Stream] = saved.Presumed
+		}
 	}
 }
 
 // saveInFlight lets a later leader continue after an uplink-only pass. isCorrection also saves an unchanged table, whose time ends the estimator's presumption.
 func (g *Ground) saveInFlight(isCorrection bool) {
 	maps.DeleteFunc(g.inFlight.positions, func(number, _ uint64) bool { return !readStream(g.config.Store, number).HasOutput() })
+	maps.DeleteFunc(g.inFlight.presumed, func(number uint64, _ custody.PresumedRange) bool {
+		return !readStream(g.config.Store, number).HasOutput()
+	})
 	for _, d := range g.discards {
 		for number := range d.presumed {
 			if !readStream(g.config.Store, number).HasOutput() {
@@ -99,7 +112,7 @@ func (g *Ground) saveInFlight(isCorrection bool) {
 	var positions []custody.StreamPosition
 	if g.inFlight.isProtected {
 		for _, progress := range g.inFlight.buildMessage().Positions {
-			positions = append(positions, custody.StreamPosition{Stream: progress.Stream, Position: progress.Position})
+			positions = append(positions, custody.StreamPosition{Stream: progress.Stream, Position: progress.Position, Presumed: g.inFlight.presumed[progress.Stream]})
 		}
 	}
 	if isCorrection || !slices.Equal(positions, g.config.Store.GetOneWayProgress()) {
@@ -121,65 +134,6 @@ func (s *stager) listUnprotected() *segmentcache.InFlight {
 		}
 	}
 	return table
-}
-
-// countUnreportedBytes returns the planned volume since the last status of a station without a backhaul, and 0 for another station.
-func (s *stager) countUnreportedBytes(now time.Duration) int {
-	if s.contact.IsConnected && now < s.statusAt+statusTimeout {
-		return 0
-	}
-	return s.unreportedBytes
-}
-
-// requestDelivered asks the silent station of a two-way pass what the spacecraft has confirmed to it.
-// Nothing is presumed meanwhile: the station may be dead, and no one-way pass with a backlog would fill that hole.
-func (g *Ground) requestDelivered(ended *stager) {
-	unchanged := presumedPositions{}
-	for number := range ended.outbox.cursors {
-		position := g.inFlight.getProtectedPosition(number)
-		unchanged[number] = struct{ before, after uint64 }{position, position}
-	}
-	g.ensureDiscard(custody.Spool{Contact: ended.contact.ID, Station: ended.contact.Station}).presumed = unchanged
-}
-
-// recordProtected adds the result of listProtected, and asks the station for the truth if that has a presumption.
-func (g *Ground) recordProtected(ended *stager, presumedBytes int) {
-	added, presumed := ended.listProtected(presumedBytes), presumedPositions{}
-	for _, progress := range added.Positions {
-		presumed[progress.Stream] = struct{ before, after uint64 }{g.inFlight.getProtectedPosition(progress.Stream), progress.Position}
-	}
-	if g.recordInFlight(ended, added); presumedBytes > 0 {
-		g.ensureDiscard(custody.Spool{Contact: ended.contact.ID, Station: ended.contact.Station}).presumed = presumed
-	}
-}
-
-// replacePresumed takes the station's own positions, except for a stream that a later pass has continued.
-func (g *Ground) replacePresumed(presumed presumedPositions, actual []segmentcache.Progress) {
-	corrected := inFlightTable{positions: map[uint64]uint64{}, isProtected: true}
-	for number, change := range presumed {
-		if change.before != change.after && g.inFlight.getProtectedPosition(number) == change.after {
-			corrected.positions[number] = change.before
-		}
-	}
-	for _, progress := range actual {
-		position, isRetracted := corrected.positions[progress.Stream]
-		if !isRetracted {
-			position = g.inFlight.getProtectedPosition(progress.Stream)
-		}
-		corrected.positions[progress.Stream] = max(position, progress.Position)
-	}
-	g.recordInFlight(nil, corrected.buildMessage())
-	g.saveInFlight(true)
-	for _, s := range g.stagers { // A spool lacks the bytes that its stager has skipped.
-		s.skipped = slices.DeleteFunc(s.skipped, func(skipped byteRange) bool {
-			c, position := s.outbox.cursors[skipped.number], g.inFlight.positions[skipped.number]
-			if c == nil || position > skipped.end {
-				return false
-			}
-			s.restageStream(c)
-			return true
-		})
-	}
 }
 
 // listProtected returns what the station has transmitted at the end of its contact, if presumedBytes followed its last status.

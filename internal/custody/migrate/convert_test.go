@@ -45,6 +45,7 @@ var removedFields = map[string]string{
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
 	"KnownBoot.DataSecret":              "zero derives the key from Secret, as before",
+	"StreamPosition.Presumed":           "zero repeats nothing, as before",
 	"QueueSnapshot.Spools":              "the first leader records its own",
 	"QueueSnapshot.OneWayProgressUntil": "zero leaves the estimates to the pass records, as before",
 	"Stream.IsOrderedByFirstUse":        "false keeps the order of opening",

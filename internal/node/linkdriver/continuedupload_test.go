@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 func TestUploadFinishedInAnUplinkOnlyPassDeliversItsBytesAndThenItsEnd(t *testing.T) {
@@ -72,6 +73,43 @@ func TestUplinkOnlyPassRepeatsTheBytesOfAStationThatHasDied(t *testing.T) {
 	f.memory.RemoveNode("gs-1")
 	f.runUntil(81)
 	f.assertRange("bytes on board", float64(f.spaceStore.ReceivedBytes), 7.5e6, 7.5e6)
+}
+
+// A pass carries 2.1 MB. The second continues the first, whose station then stays silent, and the third repeats the first.
+func TestSilentStationCostsAtMostOneLaterUplinkOnlyPass(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDead, changesLeader, returnsInSecondPass bool
+		// minBytes is what the spacecraft must have in order after each of the later passes.
+		minBytes [3]float64
+	}{
+		"cut off":              {minBytes: [3]float64{4e6, 4e6, 5.6e6}},
+		"dead":                 {isDead: true, minBytes: [3]float64{0, 3.9e6, 5.6e6}},
+		"dead, and new leader": {isDead: true, changesLeader: true, minBytes: [3]float64{0, 3.9e6, 5.6e6}},
+		"restarted":            {isDead: true, returnsInSecondPass: true, minBytes: [3]float64{0, 3.9e6, 5.6e6}},
+	} {
+		for _, streamCount := range []int{1, 20} {
+			f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 20, uplinkBPS, 0, 10, 0},
+				pass{"gs-2", 30, 40, uplinkBPS, 0, 10, 0}, pass{"gs-2", 50, 60, uplinkBPS, 0, 10, 0}, pass{"gs-2", 70, 80, uplinkBPS, 0, 10, 0})
+			f.runUntil(3)
+			f.addBacklog(f.groundStore, streamCount, uint64(12e6/streamCount))
+			if f.runUntil(8); test.isDead {
+				f.loops["gs-1"].Kill()
+				f.memory.RemoveNode("gs-1")
+			} else {
+				f.cutBackhaul("gs-1")
+			}
+			if f.runUntil(24); test.changesLeader {
+				f.changeLeader()
+			}
+			if f.runUntil(35); test.returnsInSecondPass {
+				f.startStation(station.CoreConfig{Name: "gs-1"})
+			}
+			for index, minBytes := range test.minBytes {
+				f.runUntil(float64(42 + 20*index))
+				f.assertRange(fmt.Sprintf("%s: bytes of %d streams after pass %d", name, streamCount, index+2), float64(f.spaceStore.ReceivedBytes), minBytes, 12e6)
+			}
+		}
+	}
 }
 
 func TestLiveUploadFillsTwoUplinkOnlyPasses(t *testing.T) {

@@ -24,10 +24,11 @@ func TestLeaderLogsNewFieldsOnlyWithoutAGatewayOfAnEarlierRelease(t *testing.T) 
 			}
 		})
 		q.store.SaveSpools([]custody.Spool{{Contact: "gs-1"}})
-		q.store.SaveOneWayProgress(nil)
+		q.store.SaveOneWayProgress([]custody.StreamPosition{{Stream: 2, Position: 9, Presumed: custody.PresumedRange{End: 9}}})
 		l.RunFor(100 * time.Millisecond)
 		for name, isLogged := range map[string]bool{
 			"IsOrderedByFirstUse": q.Queue.GetStream(number).IsOrderedByFirstUse, "SaveSpools": len(q.Queue.GetSpools()) > 0, "Until": q.Queue.GetOneWayProgressUntil() != 0,
+			"Presumed": q.Queue.GetOneWayProgress()[0].Presumed.End != 0,
 		} {
 			if isLogged == hasEarlierRelease {
 				t.Errorf("with hasEarlierRelease = %t, %s is logged: %t", hasEarlierRelease, name, isLogged)

@@ -87,6 +87,10 @@ func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
 	command := &custody.SaveOneWayProgress{Positions: append([]custody.StreamPosition{}, positions...)} // A nil slice would be decoded as no command.
 	if s.host.mayLogNewFormats() {
 		command.Until = s.GetTime()
+	} else {
+		for index := range command.Positions {
+			command.Positions[index].Presumed = custody.PresumedRange{}
+		}
 	}
 	s.ProposeCommand(0, custody.Command{Operation: command}, nil, nil)
 }
