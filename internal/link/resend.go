@@ -36,9 +36,6 @@ const (
 	repeatCostBytes = 200
 )
 
-// CarouselShareDivisor, unless 0, gives repeats that share of a broadcast that has a backlog.
-var CarouselShareDivisor = 0
-
 // resendRange takes a range that is not in the table.
 func (s *Space) resendRange(lost segment.Range) {
 	c := s.outbox.cursors[lost.Stream]
@@ -183,8 +180,7 @@ func (s *Space) receiveVerdict(now time.Duration, verdict *held.Verdict) {
 // repeatWhenIdle queues the next batch of repeats if nothing else waits.
 func (s *Space) repeatWhenIdle(now time.Duration) {
 	d := &s.downlink
-	isBusy := s.outbox.peekCursor() != nil || s.outbox.planner.unsealedBytes > 0
-	if isBusy && (s.broadcast == nil || CarouselShareDivisor == 0) || now < d.nextRepeatAt {
+	if s.outbox.peekCursor() != nil || s.outbox.planner.unsealedBytes > 0 || now < d.nextRepeatAt {
 		return
 	}
 	if s.broadcast == nil && (!d.hasVerdict || !s.channel.path.isReliable) {
@@ -201,9 +197,7 @@ func (s *Space) repeatWhenIdle(now time.Duration) {
 			d.repeats = d.repeats[1:]
 		}
 		batchBytes += int(s.resendHeld(batch, now))
-		if d.nextRepeatAt = now + d.rate.ComputeTime(batchBytes)/2; isBusy {
-			d.nextRepeatAt = now + d.rate.ComputeTime(batchBytes*CarouselShareDivisor*8/7) // Parity takes an eighth.
-		}
+		d.nextRepeatAt = now + d.rate.ComputeTime(batchBytes)/2
 	}
 }
 

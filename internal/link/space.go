@@ -356,10 +356,7 @@ func (s *Space) selectOutput(now time.Duration, hasListener bool) {
 	}
 	if output != nil && output != s.output {
 		s.output, s.pathID, d.firstLossAt, d.expeditedHopEnd = output, s.pathID+1, airtime.Never, 0
-		if !isOneWay || CarouselShareDivisor == 0 { // A round of the carousel continues in the next broadcast.
-			d.repeats = nil
-		}
-		d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = false, 0, 0, 0, 0
+		d.repeats, d.hasVerdict, d.nextSweepAt, d.nextClaimAt, d.nextRepeatAt, d.bypassUntil = nil, false, 0, 0, 0, 0
 	}
 	if next.id = s.pathID; s.channel.session != nil {
 		s.channel.setPath(next)
