@@ -26,3 +26,23 @@ Half of each pass for either case was not built: it wastes as much in total, and
 
 **What failed.** Repeating at once when the station answers during a later pass. That pass's statuses lag by a span of parity, and restored the position beyond the hole: 20 streams had 2.5 MB instead of 4.0.
 A stream with later bytes now waits for the end of that pass. Without the position at which to resume, the repeat would be followed by a second one, of the bytes after it.
+
+## Downlink
+
+The spacecraft sees no sign of a fade or a slow backhaul, so every receive-only pass would pay. A carousel was built, which gives a fixed share of a busy broadcast to unconfirmed bytes, oldest first.
+The commit "Try a carousel of unconfirmed bytes in broadcasts" has it and its benchmark, and "Remove the carousel of broadcasts" follows it.
+
+The table has the MB in order on the ground after 2, 4 and 6 passes of 20 s at 4 Mbit/s, with one stream, on the virtual clock. Only the first pass has a fault: a fade of 1 s in its middle, or a backhaul of 2.5 Mbit/s.
+
+| Share | No fault | Fade | Fade, with a recorder | Slow backhaul |
+|---|---|---|---|---|
+| **None** | 16.7, 33.0, 49.3 | 4.0, 4.0, 4.0 | 4.0, 4.0, 4.0 | 6.2, 6.2, 6.2 |
+| 1/8 | 14.7, 28.9, 43.0 | 3.8, 3.8, 5.0 | 3.8, 3.8, 43.0 | 6.2, 6.2, 6.2 |
+| 1/4 | 12.9, 25.0, 37.0 | 3.5, 6.6, 6.7 | 3.5, 25.0, 37.0 | 6.2, 6.6, 6.7 |
+| 1/2 | 9.3, 16.9, 24.7 | 4.5, 8.9, 9.1 | 9.3, 16.9, 24.7 | 9.3, 16.9, 24.7 |
+
+It was not kept. A hole at half of a pass needs 1/(2 * share) further passes, so a share that acts before the next two-way pass costs a quarter to a half of every healthy one.
+Without a recorder the bytes after the hole are gone too, and the stream advances at most at the share's rate. With a half, the new bytes fit the slow backhaul.
+
+The repeats that cost a healthy pass nothing already exist: in idle airtime, and when half of a range's lifetime has passed.
+A longer code would raise the fade that a pass survives, and needs a new broadcast format. It cannot repair a loss above its share of parity either.

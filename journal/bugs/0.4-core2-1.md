@@ -14,3 +14,5 @@ Status: open for receive-only passes while the installed executable is of 0.4.
 - **Cost:** A new logged command, once no gateway runs 0.4. Admission and estimates do not count those later bytes, which are wasted and in doubt if the earlier ones were lost.
 - **Cost on board:** 0.4 cannot read that command, which at first [prevented a fallback](0.4-files3-1.md).
   A value of an existing field that 0.4 never wrote would have stayed readable, but 0.4 would replay it with too low a send limit, and report delivered bytes as expired.
+- **Why no command fixes the rest:** A byte may leave only after a record that the fallback reads has raised the send limit. In 0.4's rules only a release does that, which the cut stops, and an override, which fails the stream.
+  A checkpoint could carry the limit without a command. That was not built: the live state would differ from the replay of its log, only for an earlier release's supervisor.

@@ -5,9 +5,8 @@ Status: open.
 - **Found by:** a model tester, on release 0.4.
 - **Symptom:** At 8 Mbit/s with a backhaul of 5 and no recorder, the first pass delivered 5.8 MB of 10, and the next pass nothing.
 - **Cause:** The station must drop at LOS what it has not forwarded. The next broadcast continues after those bytes, and the ground takes a stream only in order.
-- **Considered, not built:** The spacecraft hears nothing between the passes, so it sends the same bytes whether the first arrived or not. Starting again would waste the second pass at every site that works, as for [old-29](old-29.md).
-  Keeping the later bytes on the ground would save airtime in the next two-way pass, and deliver nothing sooner. A code across passes would deliver, but only once a whole block has arrived, and needs a new broadcast format and storage on the ground.
-  No policy on board is free: what it transmits cannot depend on where the first pass ended, so surviving the loss of a share of that pass takes the same share of the next, 42 % here, also where nothing was lost.
-  What remains is to tell the spacecraft beforehand the rate of each receive-only contact's backhaul. It has no plan today, and nothing has measured that backhaul before the first such pass.
+- **Tried:** A [carousel](../unknown-delivery.md#downlink) of unconfirmed bytes. With an eighth of the airtime, five more passes added nothing. With a quarter they added 0.5 MB, and healthy passes lost 25 %.
+- **Why no sender fixes it:** The spacecraft hears nothing between the passes, so each byte that it repeats is [taken from a healthy pass](../unknown-delivery.md#the-bound), with any code. The station may hand nothing over later than 2 s after LOS.
+  Keeping the later bytes on the ground would save airtime in the next two-way pass, and deliver nothing sooner. The spacecraft has no plan, and nothing has measured that backhaul before the first such pass.
 - **Workaround:** Give the site a recorder, or plan its downlink at the rate of its backhaul.
 - **Test:** `TestReceiveOnlyPassContinuesAfterOneWithASlowBackhaul` is expected to fail.

@@ -14,5 +14,7 @@ Observed by the developers, and reproduced by a model tester.
 
 An uplink-only pass that a backlog fills has the same limit; see [kernel-5](kernel-5.md).
 
-**Considered, not built.** A fixed share for repeats costs that share of every such pass, and at an eighth reaches a hole in the first minute only after eight. Spans of 8,192 blocks would survive 1,100 frames at today's overhead,
+**Tried.** A [carousel](../unknown-delivery.md#downlink) with an eighth of the airtime cost healthy passes 13 %, and repaired the hole in the fifth pass, only with a recorder. [No sender](../unknown-delivery.md#the-bound) can repair a byte without taking one from a healthy pass.
+
+**Considered, not built.** Spans of 8,192 blocks would survive 1,100 frames at today's overhead,
 but take 10 s at 10 Mbit/s, and a loss in the last span before LOS cannot be repaired. A second code across spans avoids that, for about 6 % more parity.
