@@ -200,8 +200,9 @@ func (q *datagramQueue) scheduleFragments(rank schedule.Rank, rate airtime.Rate,
 }
 
 // advanceDatagrams takes datagrams while the path is known to work, and returns when to call it again.
+// A closed queue would return each one at once, and every removal from custody counts as usage.
 func (c *channel) advanceDatagrams(now time.Duration, competitors *outbox) time.Duration {
-	if !c.isConfirmed || !c.path.isReliable {
+	if !c.isConfirmed || !c.path.isReliable || !c.datagrams.isOpen {
 		return airtime.Never
 	}
 	return c.datagrams.takeDatagrams(now, c.path.rates.Send, competitors.planner.classes)

@@ -108,3 +108,18 @@ func TestDatagramCarriesItsDeadline(t *testing.T) {
 		t.Errorf("the deadlines are %v, expected %v", receiver.deadlines, expected)
 	}
 }
+
+// A station's modem can hear the spacecraft in a contact that has no planned downlink, which confirms a one-way path.
+func TestConfirmedOneWayPathTakesNoDatagram(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.QueueDatagram(1000)
+	channel := p.groundLink.channel
+	channel.setPath(path{id: channel.path.id, rates: airtime.Rates{Send: testRateBPS}, isReliable: true})
+	if !channel.isConfirmed {
+		t.Fatal("the path is not confirmed")
+	}
+	channel.advanceDatagrams(p.getTime(), p.groundLink.carrier.outbox)
+	if backlogs := p.ground.store.ListDatagrams(); len(backlogs) != 1 || channel.datagrams.takenBytes != 0 {
+		t.Errorf("custody has %v and takenBytes is %d, expected one backlog and 0", backlogs, channel.datagrams.takenBytes)
+	}
+}
