@@ -121,6 +121,8 @@ type Estimate struct {
 type Expire struct {
 	// SliceLength, unless 0, limits how many it changes. See Result.IsIncomplete.
 	SliceLength int `cbor:",omitempty"`
+	// CancelsTentative ends a connection whose handshake is incomplete as cancelled. Its SYN may be a copy of one whose bytes were delivered.
+	CancelsTentative bool `cbor:",omitempty"`
 }
 
 // SetDownlinkSource names the contact toward which downlink bytes count from now on.

@@ -91,13 +91,13 @@ func (m *Machine) getIdleDeadline(stream *custody.Stream) fleet.Time {
 	return stream.ActiveAt.Add(max(idleTimeout, stream.Spec.Lifetime))
 }
 
-func (t *transaction) expireQueue(sliceLength int) {
+func (t *transaction) expireQueue(sliceLength int, cancelsTentative bool) {
 	t.resumeDependents()
 	streams := listRange(t.queue.index.deadlines, 1, uint64(t.now), sliceLength)
 	slices.SortFunc(streams, compareStreams)
 	for _, stream := range streams {
 		if !isFinished(stream) { // Its dependency may have just ended it.
-			t.updateStream(stream, func() { t.expireStream(stream) })
+			t.updateStream(stream, func() { t.expireStream(stream, cancelsTentative) })
 		}
 	}
 	for _, class := range t.queue.listDatagramClasses() {
@@ -140,7 +140,10 @@ func (t *transaction) expireDatagrams(class custody.Class, sliceLength int) {
 	t.queue.setDatagrams(class, remaining)
 }
 
-func (t *transaction) expireStream(stream *custody.Stream) {
+func (t *transaction) expireStream(stream *custody.Stream, cancelsTentative bool) {
+	if cancelsTentative && stream.IsTentative && hasConnection(stream) && custody.IsDue(t.getConnectDeadline(stream), t.now) {
+		t.cutOutbound(stream, custody.StateCancelled, "")
+	}
 	t.expireOutbound(stream)
 	t.expireInbound(stream)
 	if custody.IsDue(t.getIdleDeadline(stream), t.now) && (hasConnection(stream) || stream.Out.MaySend() || stream.In.IsReceiving()) {
