@@ -82,9 +82,10 @@ type agent struct {
 	sent          sentFiles
 	writers       *writerWatch
 	// bootID is the result of readBootID.
-	bootID       string
-	keys         keyRequests
-	reserveMutex sync.Mutex
+	bootID          string
+	keys            keyRequests
+	reserveMutex    sync.Mutex
+	reportDialMutex sync.Mutex
 	// earlierContents has a []earlierContent for each streamContent that no outbox has taken.
 	earlierContents sync.Map
 	root            *os.Root

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
-	"net"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 )
 
@@ -33,9 +31,9 @@ func identifyTransfer(transfer protocol.Transfer) string {
 	return protocol.HashNames(names...)
 }
 
-// saveQueryRecord returns the record's name, or "" if the spacecraft does not name the stream of connection.
-func (a *agent) saveQueryRecord(connection net.Conn, transfers []protocol.Transfer) (name string) {
-	record := queryRecord{Key: a.findStreamKey(connection, fleet.InboxReportPort)}
+// saveQueryRecord returns the record's name, or "" for the zero key.
+func (a *agent) saveQueryRecord(key receipt.Key, transfers []protocol.Transfer) (name string) {
+	record := queryRecord{Key: key}
 	if record.Key.Number == 0 {
 		return ""
 	}

@@ -33,6 +33,8 @@ type simulatedGround struct {
 	isInContact, isUDPCut bool
 	// isQueryBlocked delays the answers to queries.
 	isQueryBlocked bool
+	// isMistranslated gives each stream, behind a NAT, the source port that the agent has for the next.
+	isMistranslated bool
 	// isTaken is that of each answer.
 	isTaken bool
 	// keepsAnswers puts the answer to a query in its receipt.
@@ -227,7 +229,9 @@ func (g *simulatedGround) dialUDP(netip.AddrPort) (net.Conn, error) {
 		answer, isCut := receipt.Answer{Nonce: query.Nonce}, err != nil
 		g.update(func() {
 			if isCut = isCut || g.isUDPCut; query.SourcePort != 0 {
-				answer.Key = g.streams[query.SourcePort-1].key
+				if answer.Key = g.streams[query.SourcePort-1].key; g.isMistranslated {
+					answer.Key = g.findMistranslatedKey(query)
+				}
 			}
 			for _, key := range query.Keys {
 				states := map[[2]bool]receipt.State{{true, false}: receipt.StateWaiting, {true, true}: receipt.StateConfirmed}
@@ -247,6 +251,15 @@ func (g *simulatedGround) dialUDP(netip.AddrPort) (net.Conn, error) {
 		}
 	}()
 	return client, nil
+}
+
+func (g *simulatedGround) findMistranslatedKey(query receipt.Query) receipt.Key {
+	for _, earlier := range slices.Backward(g.streams[:query.SourcePort-1]) {
+		if !query.IsLatest && !earlier.isReport {
+			return earlier.key
+		}
+	}
+	return receipt.Key{}
 }
 
 func (g *simulatedGround) runFor(duration time.Duration) {
@@ -586,4 +599,21 @@ func TestEachVersionOfAGapArrives(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartedAgentTakesNoOtherStreamForItsFileBehindANAT(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		g.update(func() { g.isMistranslated = true })
+		g.writeFile("outbox/first", "first", 10)
+		g.runFor(time.Minute)
+		digest := g.writeFile("outbox/second", "second", 10)
+		g.runGapAndPass(func(stream *simulatedStream) bool {
+			return len(stream.headers) > 0 && stream.headers[0].Digest == digest
+		})
+		g.setContact(true)
+		if g.runFor(time.Minute); g.countCopies(digest) != 2 {
+			t.Errorf("the lost file has %d streams, expected 2", g.countCopies(digest))
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -145,7 +144,7 @@ func (o *outbox) queryBatch(ctx context.Context, batch []queriedTransfer, onDela
 
 // sendQuery calls onDelayed once it has left the query to the spacecraft, and goes on waiting.
 func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer, onDelayed func()) (states []protocol.TransferState, err error) {
-	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, fleet.InboxReportPort.Encode()))
+	connection, key, err := o.openInboxStream(ctx, fleet.InboxReportPort, true)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +161,7 @@ func (o *outbox) sendQuery(ctx context.Context, transfers []protocol.Transfer, o
 			if readCtx.Err() != nil {
 				return
 			}
-			name := o.saveQueryRecord(connection, transfers)
+			name := o.saveQueryRecord(key, transfers)
 			if name == "" || sendFIN() != nil {
 				return
 			}

@@ -90,17 +90,26 @@ func (a *agent) queryReceipts(query receipt.Query) (answer receipt.Answer, err e
 	return answer, err
 }
 
-// findStreamKey returns the zero key if the spacecraft does not name the stream of connection.
-func (a *agent) findStreamKey(connection net.Conn, inboxPort fleet.InboxPort) receipt.Key {
+// openInboxStream returns the zero key if the spacecraft does not name the stream. It asks before the next connection to inboxPort,
+// because behind a NAT the source port identifies only the latest one. Each port for files has one writer, and reportDialMutex orders the others.
+func (a *agent) openInboxStream(ctx context.Context, inboxPort fleet.InboxPort, needsKey bool) (net.Conn, receipt.Key, error) {
+	if inboxPort.IsReport {
+		a.reportDialMutex.Lock()
+		defer a.reportDialMutex.Unlock()
+	}
+	connection, err := a.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, inboxPort.Encode()))
+	if err != nil || !needsKey {
+		return connection, receipt.Key{}, err
+	}
 	source, _ := netip.ParseAddrPort(connection.LocalAddr().String()) // Port 0 has no stream.
-	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort.Encode()})
+	answer, err := a.queryReceipts(receipt.Query{SourcePort: source.Port(), InboxPort: inboxPort.Encode(), IsLatest: true})
 	if err == nil && answer.Key.Number != 0 {
-		return answer.Key
+		return connection, answer.Key, nil
 	}
 	if !inboxPort.IsReport {
 		a.keys.signalUnnamedStream()
 	}
-	return receipt.Key{}
+	return connection, receipt.Key{}, nil
 }
 
 func convertStreamKey(key receipt.Key) protocol.StreamKey {

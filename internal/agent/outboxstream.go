@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -52,26 +51,20 @@ type outboxStream struct {
 	onWritten func(error)
 	// onConfirmed, unless nil, is called after the inbox's FIN.
 	onConfirmed func(protocol.StreamKey)
-	// isPart has the key requested before the write, when the stream cannot have ended.
-	isPart bool
 }
 
 // sendStream returns once the stream is connected, and writes it in the background. So streams keep their order on the spacecraft.
 func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmation {
 	result := make(confirmation, 1)
 	o.writeSlots <- struct{}{} // Each write ends with ctx.
-	connection, err := o.dialInbox(ctx, stream.port)
+	connection, key, err := o.dialInbox(ctx, stream)
 	previous, written := o.lastWritten, make(chan struct{})
 	o.lastWritten = written
 	o.confirmations.Go(func() {
-		var key receipt.Key
 		if err == nil {
 			defer func() { <-o.streamSlots }()
 			defer connection.Close()
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-			if stream.isPart {
-				key = o.findStreamKey(connection, stream.port)
-			}
 			err = cmp.Or(stream.write(&followingWriter{Writer: connection, previous: previous}), closeWrite(connection))
 		}
 		var contents []sentContent
@@ -91,9 +84,6 @@ func (o *outbox) sendStream(ctx context.Context, stream outboxStream) confirmati
 
 // readConfirmation leaves a streamRecord if ctx ends first.
 func (o *outbox) readConfirmation(ctx context.Context, connection net.Conn, stream outboxStream, key receipt.Key, contents []sentContent) error {
-	if len(contents) > 0 && key.Number == 0 {
-		key = o.findStreamKey(connection, stream.port)
-	}
 	if key.Number != 0 {
 		o.saveRecord(getStreamRecordName(key), streamRecord{key, contents})
 	}
@@ -126,18 +116,18 @@ func (w *followingWriter) Write(data []byte) (int, error) {
 }
 
 // dialInbox takes one of streamSlots, unless it fails.
-func (o *outbox) dialInbox(ctx context.Context, port fleet.InboxPort) (net.Conn, error) {
+func (o *outbox) dialInbox(ctx context.Context, stream outboxStream) (net.Conn, receipt.Key, error) {
 	select {
 	case o.streamSlots <- struct{}{}:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, receipt.Key{}, ctx.Err()
 	}
-	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, port.Encode()))
+	connection, key, err := o.openInboxStream(ctx, stream.port, stream.listContents != nil)
 	if err != nil {
 		<-o.streamSlots
 		_ = sleep.For(ctx, inboxRedialDelay) // Each refusal is an event, and the next file would get one too.
 	}
-	return connection, err
+	return connection, key, err
 }
 
 // buildHeader returns the header and port of a stream with files, which have one rule.
@@ -257,12 +247,11 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 // startPart sends the last of parts, which starts at header.Offset.
 func (t *partedTransfer) startPart(ctx context.Context, header protocol.Receipt, parts []partDigest) {
 	part, stream := parts[len(parts)-1], outboxStream{onConfirmed: func(key protocol.StreamKey) { t.confirmPart(header.Offset, key) }}
-	stream.isPart = header.Status == protocol.StatusPart
 	content := t.file.describeContent(header.TransferID, header.Offset)
 	for _, earlier := range t.takeEarlierContents(content) {
 		if earlier.digest == header.Digest {
 			t.streams = append(t.streams, t.awaitEarlierStream(ctx, earlier.stream, func(key protocol.StreamKey) (err error) {
-				if !stream.isPart {
+				if header.Status != protocol.StatusPart {
 					_, err = t.findMissingStreams(ctx, protocol.Transfer{Streams: []protocol.StreamKey{key}})
 				}
 				if err == nil {

@@ -101,7 +101,11 @@ func (o *opening) serveStream(attachment shard.EdgeAttachment, request *shard.Op
 		return
 	}
 	o.finishOpening()
-	switch s := p.reserveStream(info.ID); {
+	s := p.reserveStream(info.ID)
+	if s != nil && p.isPayload() && info.Spec.IsToInbox() {
+		p.latestInboxStreams[info.Spec.DeviceAddress] = info.ID
+	}
+	switch {
 	case s == nil:
 		attachment.Close()
 		o.request.Ignore()

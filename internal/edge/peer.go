@@ -43,6 +43,8 @@ type peer struct {
 	connect func()
 
 	streams map[fleet.StreamID]*stream
+	// latestInboxStreams has, by destination, the last stream to the inbox that a payload has opened.
+	latestInboxStreams map[netip.AddrPort]fleet.StreamID
 	// flows and probes have the reserved flows.
 	flows       map[tcp.Flow]*stream
 	probes      map[tcp.Flow]*tcp.Conn
@@ -73,8 +75,9 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		Scope: lifetime.Scope{Loop: e.Loop}, edge: e, timing: e.timing, network: network, address: address, device: device,
 		streams: map[fleet.StreamID]*stream{}, flows: map[tcp.Flow]*stream{}, probes: map[tcp.Flow]*tcp.Conn{}, openings: map[tcp.Record]*opening{},
 		dials: map[dialoffer.Class]*dialQueue{}, confirmations: map[confirmationClass][]*pump{}, resets: map[*tcp.Conn]bool{},
-		pacer:     dialpace.Pacer{Loop: e.Loop, IsDistant: device != 0},
-		fragments: reassembly.Reassembler{Loop: e.Loop}, outputFragments: reassembly.Reassembler{Loop: e.Loop, IsOfLink: true},
+		latestInboxStreams: map[netip.AddrPort]fleet.StreamID{},
+		pacer:              dialpace.Pacer{Loop: e.Loop, IsDistant: device != 0},
+		fragments:          reassembly.Reassembler{Loop: e.Loop}, outputFragments: reassembly.Reassembler{Loop: e.Loop, IsOfLink: true},
 		recovery: recovery{isLookupRunning: true, deferredFlows: map[tcp.Flow]bool{}}, // by recoverConnections
 	}
 	p.routeTimer, p.output.timer = e.Loop.NewTimer(p.routeOffers), e.Loop.NewTimer(p.sendOutput)

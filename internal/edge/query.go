@@ -3,7 +3,9 @@ package edge
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -59,7 +61,7 @@ func (p *peer) answerReceiptQuery(packet header.IPv4, encoded []byte) bool {
 	receipts, isComplete := p.edge.receipts.ListReceipts(p.address, query.Keys)
 	answer := receipt.Answer{Nonce: query.Nonce, Receipts: receipts}
 	if query.SourcePort != 0 {
-		answer.Key = p.findReceiptKey(query.SourcePort, netip.AddrPortFrom(fleet.InboxAddress, query.InboxPort))
+		answer.Key = p.findReceiptKey(query)
 	}
 	if isComplete {
 		p.queueOutput(outputPacket{data: reply.BuildUDPAnswer(packet, wire.Encode(answer))})
@@ -67,10 +69,15 @@ func (p *peer) answerReceiptQuery(packet header.IPv4, encoded []byte) bool {
 	return true
 }
 
-// findReceiptKey returns the zero key unless exactly one stream has these ports. An earlier connection can still have them.
-func (p *peer) findReceiptKey(sourcePort uint16, destination netip.AddrPort) (key receipt.Key) {
-	for _, s := range p.streams {
-		if s.info == nil || s.info.Spec.PayloadAddress.Port() != sourcePort || s.info.Spec.DeviceAddress != destination {
+// findReceiptKey returns the zero key unless exactly one stream matches query. An earlier connection can still have its ports.
+func (p *peer) findReceiptKey(query receipt.Query) (key receipt.Key) {
+	destination := netip.AddrPortFrom(fleet.InboxAddress, query.InboxPort)
+	candidates := maps.Values(p.streams)
+	if query.IsLatest {
+		candidates = slices.Values([]*stream{p.streams[p.latestInboxStreams[destination]]})
+	}
+	for s := range candidates {
+		if s == nil || s.info == nil || s.info.Spec.PayloadAddress.Port() != query.SourcePort || s.info.Spec.DeviceAddress != destination {
 			continue
 		}
 		if key.Number != 0 {

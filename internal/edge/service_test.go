@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -98,7 +99,8 @@ func (e testEdge) resumeMonitor() {
 
 // serveSpacecraft replaces the spacecraft's edge, which must be closed, by one with the payload on device.
 func (f *fixture) serveSpacecraft(service testService, device tunnel.Device) {
-	config := SpacecraftConfig{Config: Config{Timing: f.timing}}
+	config := SpacecraftConfig{Config: Config{Timing: f.timing}, Receipts: &receipt.Table{}}
+	config.Receipts.MarkComplete()
 	f.onBoard = testEdge{requireValue(ServeSpacecraft(testCustody{service}, map[netip.Addr]tunnel.Device{payloadService.Addr(): device}, config))}
 	f.closeAtEnd(f.onBoard)
 }

@@ -55,6 +55,8 @@ type Query struct {
 	Nonce                 uint64
 	SourcePort, InboxPort uint16 `cbor:",omitempty"`
 	Keys                  []Key  `cbor:",omitempty"`
+	// IsLatest says that the payload has opened no later connection to InboxPort. Behind a NAT, an earlier one can have SourcePort instead.
+	IsLatest bool `cbor:",omitempty"`
 }
 
 // Answer has the Nonce of its Query, a zero Key if there is no such connection, and a receipt for each of Query.Keys.

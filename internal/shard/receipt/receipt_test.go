@@ -33,7 +33,7 @@ func TestReceiptNeedsThePayloadAndTheWholeKey(t *testing.T) {
 func TestLargestMessagesFitOnePacket(t *testing.T) {
 	const maxDataBytes = 1280 - 28
 	key, largest := Key{Number: math.MaxUint64, OpenedAt: math.MaxInt64, Port: math.MaxUint16}, Receipt{InboxAnswer: fleet.EncodeInboxAnswer(math.MaxUint64, math.MaxUint64)}
-	query := Query{math.MaxUint64, math.MaxUint16, math.MaxUint16, slices.Repeat([]Key{key}, MaxKeyCount)}
+	query := Query{math.MaxUint64, math.MaxUint16, math.MaxUint16, slices.Repeat([]Key{key}, MaxKeyCount), true}
 	for _, message := range []any{query, Answer{math.MaxUint64, key, slices.Repeat([]Receipt{largest}, MaxKeyCount)}} {
 		if length := len(wire.Encode(message)); length > maxDataBytes {
 			t.Errorf("a %T has %d bytes, expected at most %d", message, length, maxDataBytes)
