@@ -34,6 +34,7 @@ func TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows(t *testing.T) 
 	}
 	d.startNodes("gateway", "gateway-2", "gateway-3")
 	d.waitForBlockedRecovery()
+	d.waitForAPIs("gateway-2", "gateway-3")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-3")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
 	d.resumeWithoutStations()

@@ -34,6 +34,20 @@ func (d *deployment) waitForBlockedRecovery() api.Status {
 	return d.waitForProblem("recovery_blocked")
 }
 
+// waitForAPIs waits until each of names answers, since `status` needs only one gateway.
+func (d *deployment) waitForAPIs(names ...string) {
+	profile, err := api.LoadProfile(d.getProfilePath("operator"))
+	requireSuccess(d.t, err)
+	for _, gateway := range profile.Gateways {
+		if slices.Contains(names, gateway.Name) {
+			waitUntil(d.ctx, d.t, gateway.Name+" answers", func() bool {
+				status, _ := callGateway(d.ctx, profile, gateway, "GET", "/v1/health", "")
+				return status != 0
+			})
+		}
+	}
+}
+
 func (d *deployment) waitForProblem(code string) (status api.Status) {
 	d.t.Helper()
 	waitUntil(d.ctx, d.t, "status reports "+code, func() bool {
@@ -300,6 +314,7 @@ func TestOverrideResumesRestartedGatewaysWithoutACheckpoint(t *testing.T) {
 			}
 			d.startNodes("gateway", "gateway-2", "gateway-3")
 			d.waitForBlockedRecovery()
+			d.waitForAPIs("gateway-2", "gateway-3")
 			d.runAsOperator(1, "cluster", "override-recovery", "gateway-2", "--dir", "absent")
 			d.runAsOperator(0, "cluster", "override-recovery", "gateway-3")
 			d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
