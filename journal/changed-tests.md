@@ -651,7 +651,7 @@ By a model that wrote none of the code. Its own changes here have had no second 
 |---|---|
 | F1 to F4 | Fixed earlier, as above. F1 passes 24 other seeds. F2 to F4 were not run again |
 | F5, the staging tests | With the leader paused after the cut, all three failed: a new leader lists the spool, but not its bytes, so `route explain` omits it. `cutBackhaul` now waits for `station_unreachable`. The test of the staged byte counts has one gateway, whose leader cannot change, and a new one kills the leader of three and requires the delivery, the report and the usage |
-| F6, `TestInterfacesKeepPromises` | Not reproduced, and unchanged: it passed 5 of 5 runs on one CPU of a busy machine, three of them beside a busy loop |
+| F6, `TestInterfacesKeepPromises` | Unchanged. On one CPU beside eight busy loops it found [a bug of `send`](bugs/0.4-F6.md) |
 
 | Changed test | Verdict |
 |---|---|

@@ -130,6 +130,11 @@ func uploadInput(o *session.SendOptions, s *session.Session) (api.Stream, error)
 		s.PrintNotice("idempotency key %q belongs to stream %s; its %d saved bytes %s this input, and are not sent again",
 			o.Request.IdempotencyKey, earlier.ID, earlier.SavedBytes, session.SelectText(earlier.ContentHash != nil, "match", "have no hash to compare with"))
 	}))
+	if client.HasCode(err, api.CodeStreamCut) && getOutcomeError(stream) == nil { // Send's own query has a short timeout.
+		if latest, queryErr := s.Client.GetStream(s.Context, stream.ID); queryErr == nil {
+			stream = latest
+		}
+	}
 	switch {
 	case stream.ID != "" && client.HasCode(err, api.CodeNotFound):
 		s.PrintNotice("check the payload before you send it again: a repeat can deliver it twice")
