@@ -259,3 +259,29 @@ func TestSmallAppendsLeaveTheWindowToAGroupWithOneFollower(t *testing.T) {
 	proposedID := c.lastID
 	c.waitUntil("the commit of group 5", 2*time.Second, func() bool { return slices.Contains(c.histories[5], proposedID) })
 }
+
+// Node 2 is the only follower. Groups 2 and 3 keep its window full, so the bodies of group 1 leave the cache while they wait.
+func TestWaitingAppendsAreReadAndSentTogether(t *testing.T) {
+	c := newCluster(t, 1, 3, 3, 4)
+	for group := range c.placements {
+		c.placements[group].Replicas = []string{c.nodes[0].name, c.nodes[1].name, c.nodes[2].name}
+	}
+	c.segmentBytes = 2 << 20
+	c.startNodes(c.nodes...)
+	leader := c.nodes[0]
+	c.waitUntil("the preferred leaders", convergenceTimeout, func() bool { return leader.isLeading(1) && leader.isLeading(2) && leader.isLeading(3) })
+	c.limitInboundRate(c.nodes[2], 4e6)
+	c.crashNodes(c.nodes[1])
+	c.RunFor(time.Second)
+	leader.loop.MaxBackgroundDelay = lagDiskDelay
+	for step := range 250 {
+		c.proposeCommand(1, maxUrgentBytes/2, false)
+		if step%5 == 0 {
+			c.proposeCommand(1, lagBodyBytes, false)
+			c.proposeCommand(fleet.GroupID(2+step%2), maxMessageBytes, false)
+		}
+		c.RunFor(20 * time.Millisecond)
+	}
+	c.proposeCommand(1, 0, false)
+	c.waitUntil("the commit of a small command", time.Second, func() bool { return slices.Contains(c.histories[1], c.lastID) })
+}

@@ -80,6 +80,19 @@ func (q *appendQueue) removeRepeatedAppends(next *peerprotocol.Message) {
 	}
 }
 
+// mergeAppends extends the first append by those that follow it, up to maxMessageBytes. The commit that waits for them then waits once for the window and the disk.
+func (q *appendQueue) mergeAppends() {
+	first, byteCount, mergedCount := q.messages[0].Raft, q.messages[0].CountBytes(), 0
+	for _, queued := range q.messages[1:] {
+		next := queued.Raft
+		if byteCount += queued.CountBytes(); byteCount > maxMessageBytes || next == nil || next.Term != first.Term || next.Index != first.Index+uint64(len(first.Entries)) {
+			break
+		}
+		first.Entries, first.Commit, mergedCount = append(first.Entries, next.Entries...), max(first.Commit, next.Commit), mergedCount+1
+	}
+	q.messages = slices.Delete(q.messages, 1, 1+mergedCount)
+}
+
 // discardAppends empties the queue of a member that will get a snapshot instead, which would wait behind them.
 func (g *group) discardAppends(member uint64) {
 	if remote := g.host.peers[member]; remote != nil && remote.appends[g.id] != nil {
@@ -246,10 +259,15 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 		if next.Raft != nil {
 			g.omitBodies(remote, next)
 		}
-		switch isUrgent := next.CountBytes() <= maxUrgentBytes && queue.bulkMark <= remote.ackedBytes; {
-		case next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft),
-			!isUrgent && remote.sentBytes-remote.ackedBytes >= remote.getWindowBytes(),
-			next.Bodies == nil && !g.attachBodies(remote, queue):
+		isUrgent := next.CountBytes() <= maxUrgentBytes && queue.bulkMark <= remote.ackedBytes
+		if next.Raft != nil && g.isAppendWithheld(remote.id, next.Raft) || !isUrgent && remote.sentBytes-remote.ackedBytes >= remote.getWindowBytes() {
+			return false
+		}
+		if next.Bodies == nil && !isUrgent && next.Raft.Index >= g.storage.GetCommit() && next.Raft.CountBodyBytes() > 0 {
+			queue.mergeAppends()
+		}
+		switch {
+		case next.Bodies == nil && !g.attachBodies(remote, queue):
 			return false
 		case isUrgent:
 			remote.urgent = append(remote.urgent, next)
