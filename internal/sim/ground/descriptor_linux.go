@@ -43,9 +43,14 @@ func convertErrno(errno unix.Errno) error {
 func (d descriptor) Close() error { return unix.Close(int(d)) }
 
 // configureTrunk keeps the backlog beyond maxUnsentBytes out of the socket's buffer, where it could not be dropped.
+// It selects Reno, which needs no privilege. BBR sizes its window by the shortest round trip and nearly closes it every 10 s, which drops packets between busy machines.
 func (d descriptor) configureTrunk(maxUnsentBytes int) error {
 	unix.CloseOnExec(int(d))
-	return errors.Join(unix.SetNonblock(int(d), true), unix.SetsockoptInt(int(d), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes))
+	return errors.Join(
+		unix.SetNonblock(int(d), true),
+		unix.SetsockoptInt(int(d), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		unix.SetsockoptString(int(d), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
+	)
 }
 
 // pollSet finds the readable ones of many descriptors in one system call.
