@@ -63,6 +63,9 @@ func (d *Datagram) Connect(peer Address) error {
 	return outcome.getError("connect")
 }
 
+// IsSame also takes an IPv4 address for its mapped form, which a dual-stack socket gives.
+func (a *Address) IsSame(other Address) bool { return a.toAddrPort() == other.toAddrPort() }
+
 // WritePacketTo sends one datagram to destination, and leaves the socket's peer unchanged. After any error, the datagram is lost.
 func (d *Datagram) WritePacketTo(packet []byte, destination Address) {
 	destination = encodeAddress(destination.toAddrPort())

@@ -30,6 +30,9 @@ func (*Datagram) ReadBatch(func(Message)) bool { return false }
 // Connect fails.
 func (*Datagram) Connect(Address) error { return errors.ErrUnsupported }
 
+// IsSame compares the encodings.
+func (a *Address) IsSame(other Address) bool { return *a == other }
+
 // WritePacketTo sends nothing.
 func (*Datagram) WritePacketTo([]byte, Address) {}
 

@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/rawio"
 )
 
 func TestListenerSendsOnlyPingsToAnUnvalidatedAddress(t *testing.T) {
@@ -48,5 +51,19 @@ func TestDualStackListenerValidatesEachNewAddress(t *testing.T) {
 	}
 	if count := len(a.disconnects) + len(b.disconnects) - disconnectCount; count > 0 {
 		t.Errorf("%d connections were closed, expected 0", count)
+	}
+}
+
+func TestUnvalidatedAddressGetsUrgentBytesOnlyLateAndInProportion(t *testing.T) {
+	var validation pathValidation
+	first, second, start := rawio.Address{1}, rawio.Address{2}, time.Hour
+	for _, step := range []struct {
+		elapsed       time.Duration
+		source        rawio.Address
+		expectedBytes int
+	}{{0, first, 0}, {urgentCopyDelay - 1, first, 0}, {urgentCopyDelay, first, 3*100*maxAmplification - maxPingPacketBytes}, {2 * urgentCopyDelay, second, 0}, {3 * urgentCopyDelay, second, 2*100*maxAmplification - maxPingPacketBytes}} {
+		if urgentBytes := validation.recordPacket(start+step.elapsed, step.source, 100); urgentBytes != step.expectedBytes {
+			t.Errorf("after %s, source %d may get %d bytes, expected %d", step.elapsed, step.source[0], urgentBytes, step.expectedBytes)
+		}
 	}
 }

@@ -41,7 +41,7 @@ type udpSession struct {
 	violation  error
 	// peerAddress is zero at the dialer, and until a packet has arrived.
 	peerAddress             rawio.Address
-	pathProbes              []pathProbe
+	validation              pathValidation
 	isConfirmed, isCarrying bool
 	// unsent holds sealed packets of segmentBytes each.
 	unsent       []byte
@@ -104,8 +104,10 @@ func (u *udpSession) receivePackets(message rawio.Message) {
 		if err != nil {
 			u.violation = err
 		}
-		if isNewest && !u.connection.isDialed && message.Source != u.peerAddress {
-			u.handleNewSource(message.Source)
+		if message.Source == u.peerAddress {
+			u.validation.replacedAt = 0
+		} else if isNewest && !u.connection.isDialed {
+			u.handleNewSource(message.Source, len(packet))
 		}
 	}
 }

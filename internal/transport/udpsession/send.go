@@ -31,6 +31,7 @@ func (s *Session) AppendPacket(now time.Duration, buffer []byte) []byte {
 		s.detectLoss(now)
 		s.controller.UpdateModel(now, 0, s.flight.byteCount)
 	}
+	s.startDueResends(now)
 	if now >= s.repeatAt {
 		s.repeatAt = never
 		for index, limitBytes := range [StreamCount]uint64{maxUrgentRepeatBytes, maxLostRepeatBytes, maxLostRepeatBytes} {

@@ -21,6 +21,8 @@ type sendStream struct {
 	acked, lost      spanSet
 	// repeats holds the bytes to send a second time without waiting for their loss.
 	repeats spanSet
+	// scheduledCount counts its spans in Session.resends. New bytes would take the window from those.
+	scheduledCount int
 }
 
 // startRepeats empties repeats, and has them sent unless they exceed limitBytes.
@@ -53,6 +55,9 @@ func (s *sendStream) getNextSpan() span {
 		}
 		s.lost = s.lost[1:]
 	}
+	if s.scheduledCount > 0 {
+		return span{}
+	}
 	return span{s.sent, min(s.end, s.limit)}
 }
 
@@ -62,6 +67,14 @@ func (s *sendStream) findChunk(offset uint64) int {
 
 // appendSpan appends a prefix of getNextSpan, and marks it as transmitted.
 func (s *sendStream) appendSpan(buffer []byte, taken span) []byte {
+	buffer = s.appendCopy(buffer, taken)
+	s.lost.removeBelow(taken.end)
+	s.sent = max(s.sent, taken.end)
+	return buffer
+}
+
+// appendCopy takes bytes that are not acknowledged.
+func (s *sendStream) appendCopy(buffer []byte, taken span) []byte {
 	for index, offset := s.findChunk(taken.start), taken.start; offset < taken.end; index++ {
 		current := s.chunks[index]
 		end := min(current.getEnd(), taken.end)
@@ -70,8 +83,6 @@ func (s *sendStream) appendSpan(buffer []byte, taken span) []byte {
 		following := current.data[end-current.offset:]
 		prefetch.LoadSlice(following[:min(uint64(len(following)), taken.end-taken.start)])
 	}
-	s.lost.removeBelow(taken.end)
-	s.sent = max(s.sent, taken.end)
 	return buffer
 }
 

@@ -61,6 +61,10 @@ type Session struct {
 	acks       ackScheduler
 	flight     flight
 	size       sizeDiscovery
+	// probedOffset follows the bytes of stream 0 that AppendPathProbe has copied.
+	probedOffset uint64
+	// resends is sorted by time.
+	resends []scheduledResend
 
 	nextNumber uint64
 	// unrequestedBytes were sent since the last request for an immediate acknowledgement.
@@ -132,7 +136,7 @@ func (s *Session) SetPaused(isPaused bool) {
 
 // GetDeadline returns the time at which AppendPacket and AppendSizeProbe must be called again.
 func (s *Session) GetDeadline(now time.Duration) time.Duration {
-	deadline := min(s.acks.deadline, s.flight.lossAt, s.getProbeTime(), s.repeatAt, s.size.probeAt)
+	deadline := min(s.acks.deadline, s.flight.lossAt, s.getProbeTime(), s.repeatAt, s.size.probeAt, s.getResendTime())
 	if s.hasSendableBytes(StreamCount) && s.flight.byteCount < s.controller.GetWindowBytes() {
 		deadline = min(deadline, s.controller.GetSendTime(now))
 	}
