@@ -117,7 +117,9 @@ func (g *Ground) replacePresumed(presumed presumedPositions, account []segmentca
 				position = t.retractPresumed(number)
 			}
 		}
-		corrected[number] = max(position, reached)
+		if position = max(position, reached); position != t.getProtectedPosition(number) {
+			corrected[number] = position
+		}
 	}
 	g.correctInFlight(corrected)
 }
