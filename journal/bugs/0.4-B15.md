@@ -7,6 +7,6 @@
 - **Fix:** The two steps are merged for which that prolongs a wait by the smallest factor. The smallest difference would merge a minute into an hour before a day into two days.
 - **Second cause:** 3 of 4,000 seeds still failed. When a predecessor expires, the leader revokes the next opening and stages it again. The replacement followed a read of 5 ms, and the backhaul failed in between.
   The revocation now waits for that read, so both are in one update. A cancellation's does not wait.
-- **Test:** `TestFourthExpiryIsMergedWhereItAddsTheLeastWait` and `TestCommandsUseThePassAfterALossyUplinkOnlyPass`, of which seeds 1,000 to 2,999 pass. The real command now arrives at the last deadline of the three.
+- **Test:** `TestFourthExpiryIsMergedWhereItAddsTheLeastWait` and `TestCommandsUseThePassAfterALossyUplinkOnlyPass`, of which about 3,000 seeds pass. The real command now arrives at the last deadline of the three.
 - **Remaining:** Behind more than three steps, a command can wait until the next step's deadline. No format changes.
   The first sighting preceded the three steps, so its cause was another: a wait that only the ground could end, which [order on board](../connection-order.md#order-on-board) has replaced, is the likeliest.
