@@ -103,9 +103,11 @@ func (s *Service) answerQuery(ctx context.Context, query shard.TransferQuery) {
 
 // checkTransfer returns the zero state with an error.
 func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTransfer) (protocol.TransferState, error) {
+	// The bucket cannot join its parts with those that a client has taken, nor that client with the bucket's.
+	isJoinedByBucket := transfer.needsBucket() && slices.ContainsFunc(transfer.infos, c.hasUsablePart)
 	var missingIndexes []int
 	for index, location := range transfer.locations {
-		if location == locationUnknown || location == locationBucket && !slices.ContainsFunc(c.partNames[transfer.infos[index].ID.String()], c.isUsablePart) {
+		if location == locationUnknown || (location == locationBucket || location == locationConsumer && isJoinedByBucket) && !c.hasUsablePart(transfer.infos[index]) {
 			missingIndexes = append(missingIndexes, index)
 		}
 	}
@@ -199,6 +201,10 @@ func (c *transferChecker) listParts(ctx context.Context) {
 			c.partNames[source.ID] = append(c.partNames[source.ID], name)
 		}
 	}
+}
+
+func (c *transferChecker) hasUsablePart(source custody.StreamInfo) bool {
+	return slices.ContainsFunc(c.partNames[source.ID.String()], c.isUsablePart)
 }
 
 func (c *transferChecker) isUsablePart(name string) bool {

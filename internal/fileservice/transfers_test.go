@@ -137,6 +137,20 @@ func TestFileIsTakenOnlyOnceNoPartIsInTheInbox(t *testing.T) {
 	}
 }
 
+func TestPartThatAClientHasTakenIsMissingIfAnotherIsInTheBucket(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.sendPart(transfer, 0, true)
+	taken := f.sendPart(transfer, 1, false)
+	taken.info.OpenedAt = f.Now().Add(time.Minute)
+	taken.markDelivered()
+	f.sendPart(transfer, 2, false)
+	f.requireState(transfer, false, 1)
+	f.sendPart(transfer, 1, false)
+	f.exportAll()
+	f.requireFiles(transfer.testFile)
+	f.requireState(transfer, true)
+}
+
 func TestPartWithoutAKeyIsMissing(t *testing.T) {
 	f, transfer := newExportFixture(t), newTestTransfer("scene")
 	f.setBucket(fleet.Bucket{})
