@@ -121,8 +121,8 @@ type Estimate struct {
 type Expire struct {
 	// SliceLength, unless 0, limits how many it changes. See Result.IsIncomplete.
 	SliceLength int `cbor:",omitempty"`
-	// CancelsTentative ends a connection whose handshake is incomplete as cancelled. Its SYN may be a copy of one whose bytes were delivered.
-	CancelsTentative bool `cbor:",omitempty"`
+	// PostponesTentative renews the ConnectDeadline of a connection whose handshake is incomplete. Only the edge can tell whether that has a client, or is from a copy of a SYN.
+	PostponesTentative bool `cbor:",omitempty"`
 }
 
 // SetDownlinkSource names the contact toward which downlink bytes count from now on.

@@ -119,7 +119,7 @@ func (t *transaction) applyQueueOperation(operation custody.Operation) bool {
 	case *custody.ObservePasses:
 		t.queue.passLog.RecordObservation((*passlog.Observation)(o), t.now)
 	case *custody.Expire:
-		t.expireQueue(getSliceLimit(o.SliceLength), o.CancelsTentative)
+		t.expireQueue(getSliceLimit(o.SliceLength), o.PostponesTentative)
 	case *custody.SetDownlinkSource:
 		t.queue.passLog.DownlinkSource = o.Contact
 	case *custody.SaveUptime:

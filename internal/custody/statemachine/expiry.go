@@ -91,13 +91,13 @@ func (m *Machine) getIdleDeadline(stream *custody.Stream) fleet.Time {
 	return stream.ActiveAt.Add(max(idleTimeout, stream.Spec.Lifetime))
 }
 
-func (t *transaction) expireQueue(sliceLength int, cancelsTentative bool) {
+func (t *transaction) expireQueue(sliceLength int, postponesTentative bool) {
 	t.resumeDependents()
 	streams := listRange(t.queue.index.deadlines, 1, uint64(t.now), sliceLength)
 	slices.SortFunc(streams, compareStreams)
 	for _, stream := range streams {
 		if !isFinished(stream) { // Its dependency may have just ended it.
-			t.updateStream(stream, func() { t.expireStream(stream, cancelsTentative) })
+			t.updateStream(stream, func() { t.expireStream(stream, postponesTentative) })
 		}
 	}
 	for _, class := range t.queue.listDatagramClasses() {
@@ -140,9 +140,9 @@ func (t *transaction) expireDatagrams(class custody.Class, sliceLength int) {
 	t.queue.setDatagrams(class, remaining)
 }
 
-func (t *transaction) expireStream(stream *custody.Stream, cancelsTentative bool) {
-	if cancelsTentative && stream.IsTentative && hasConnection(stream) && custody.IsDue(t.getConnectDeadline(stream), t.now) {
-		t.cutOutbound(stream, custody.StateCancelled, "")
+func (t *transaction) expireStream(stream *custody.Stream, postponesTentative bool) {
+	if postponesTentative && stream.IsTentative && hasConnection(stream) && custody.IsDue(t.getConnectDeadline(stream), t.now) {
+		stream.Spec.ConnectDeadline = t.latestNow.Add(stream.Spec.Lifetime)
 	}
 	t.expireOutbound(stream)
 	t.expireInbound(stream)

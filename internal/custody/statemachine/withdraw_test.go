@@ -82,27 +82,28 @@ func TestStreamThatExpiresEmptyFreesItsKey(t *testing.T) {
 	}
 }
 
-func TestConnectionWithoutAHandshakeIsCancelledAtItsDeadline(t *testing.T) {
+func TestConnectionDoesNotExpireDuringItsHandshake(t *testing.T) {
 	for name, test := range map[string]struct {
-		connection                    []byte
-		isConfirmed, cancelsTentative bool
-		expected                      custody.State
+		connection                        []byte
+		postponesTentative                bool
+		handshakeEnd                      custody.Operation
+		atFirstDeadline, atSecondDeadline custody.State
 	}{
-		"tentative":  {[]byte{1}, false, true, custody.StateCancelled},
-		"confirmed":  {[]byte{1}, true, true, custody.StateExpired},
-		"API":        {nil, false, true, custody.StateExpired},
-		"log of 0.4": {[]byte{1}, false, false, custody.StateExpired},
+		"completed":  {[]byte{1}, true, &custody.Confirm{}, custody.StateQueued, custody.StateExpired},
+		"timed out":  {[]byte{1}, true, &custody.Detach{Stop: custody.StopReset}, custody.StateQueued, custody.StateCancelled},
+		"API":        {nil, true, &custody.Confirm{}, custody.StateExpired, custody.StateExpired},
+		"log of 0.4": {[]byte{1}, false, &custody.Confirm{}, custody.StateExpired, custody.StateExpired},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair := newTestPair(t)
 			open := &custody.Open{Spec: custody.Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Connection: test.connection, IsTentative: true}
 			number := pair.ground.apply(0, custody.Command{Operation: open}, 0).Stream.ID.Number
-			if test.isConfirmed {
-				pair.ground.apply(number, custody.Command{Operation: &custody.Confirm{}}, 0)
+			for _, expected := range []custody.State{test.atFirstDeadline, test.atSecondDeadline} {
+				pair.now = pair.now.Add(testLifetime)
+				pair.ground.apply(0, custody.Command{Operation: &custody.Expire{PostponesTentative: test.postponesTentative}}, 0)
+				pair.requireState(number, expected, 0, 0)
+				pair.ground.apply(number, custody.Command{Operation: test.handshakeEnd}, 0)
 			}
-			pair.now = pair.now.Add(testLifetime)
-			pair.ground.apply(0, custody.Command{Operation: &custody.Expire{CancelsTentative: test.cancelsTentative}}, 0)
-			pair.requireState(number, test.expected, 0, 0)
 		})
 	}
 }

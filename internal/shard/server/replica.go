@@ -266,7 +266,7 @@ func (r *replica) ProposeCommand(command custody.Command, body []byte, done func
 		}
 	case *custody.Expire:
 		operation.SliceLength, sliced = loop.SliceLength, new(command)
-		operation.CancelsTentative = !r.host.isOnBoard() && r.host.mayLogNewFormats()
+		operation.PostponesTentative = !r.host.isOnBoard() && r.host.mayLogNewFormats()
 	}
 	r.SubmitProposal(command, body, func(result *custody.Result) {
 		switch {

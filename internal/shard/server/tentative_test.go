@@ -8,8 +8,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-func TestLeaderCancelsAConnectionWithoutAHandshakeAtItsDeadline(t *testing.T) {
-	for hasEarlierRelease, expected := range map[bool]custody.State{false: custody.StateCancelled, true: custody.StateExpired} {
+func TestLeaderExpiresNoConnectionDuringItsHandshake(t *testing.T) {
+	for hasEarlierRelease, expected := range map[bool]custody.State{false: custody.StateQueued, true: custody.StateExpired} {
 		l, q := startEstimateLeader(t, time.Hour, fixedRoutes{isReachable: true})
 		q.host.config.HasEarlierRelease, q.host.formats = func() bool { return hasEarlierRelease }, formatCheck{}
 		open := &custody.Open{Spec: custody.Spec{Lifetime: time.Hour}, RegistryVersion: 1 << 20, Connection: []byte{1}, IsTentative: true}
