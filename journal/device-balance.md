@@ -29,7 +29,16 @@ A refusing gateway now offers a device after 0.2 s of silence, unless one of its
 | After | 431, 663, 462 | 0.86 s |
 
 Both runs were valid. With writes that were evenly 0.2 s apart, only a quarter as many devices moved. It has not been measured under a real overload.
-Without one, active devices still stay, because a move delays their next write.
 
-**Limits.** A device that never falls silent stays. Its owner's packets would make it roam back during the claim, and its transfer would halt.
+**Without waiting for an overload.** At full size that rule acted only for the few seconds of each failover, so a returned gateway kept a fifth to a half of the others' requests until the next fault.
+Now one rule applies at all times: a device moves if no write awaits its ACK, and it has been sent no stream byte for 2 s. Each offer is made at a random time, because a round of exactly 1 s always met the same periodic writers in mid-write.
+A gateway offers 2 % of its devices a second, if that is over 20.
+
+| Three gateways of one core, 15,000 to 20,000 writing streams; one run each | Before | After |
+|---|---|---|
+| Connections of the returned gateway, 15 s after it became eligible | Under 100 of 20,000 | 2,560 of 15,000, where 5,000 is even |
+
+Holding a device's ACKs during its move would let any device move, but was not built: it would delay each client behind NAT, which never moves.
+
+**Limits.** A device that always has a write outstanding, or a download, stays. Its owner's packets would make it roam back during the claim. A write that falls into a move waits for the rebuild.
 `connect` behind NAT stays too.

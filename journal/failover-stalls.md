@@ -161,3 +161,18 @@ So the priority alone only let new leaders fill the path sooner. With the thrott
 There, with 96 shards and no throttle, 13 shards on five paths took 9 to 20 s for a commit. Three of those paths had been slow before the fault, for an unknown reason.
 
 **What remains.** A new leader admits 3 MiB for each shard before it has measured anything, and its slow first commit extends the budget of bytes in flight. Both are likely to cause the first stall.
+
+## One claim for each device
+
+**Problem.** With 20,000 streams on three gateways of one core, a partition had 1,377 adoptions on one survivor, of which 1,200 were fenced within 2 s because the client had chosen the other. Each had cost a commit, a lookup in every shard of its customer, and a handshake.
+Adoption by the shard's leader also gave a returned gateway, which led few shards, almost none of the devices.
+
+| Option | Verdict |
+|---|---|
+| `connect` waits for the adopter | On paper: a client behind NAT would lose that time at every failover |
+| The adopter claims only after the client's answer | On paper: the two handshakes still cross, and an offline device needs its claim too |
+| **Both compute the same successor,** from a hash of the device's address and the gateways' names | Chosen. It also divides the devices evenly |
+
+A kill of 15,000 streams' gateway then had 448 claims for 448 devices on one survivor, none fenced before the rebuilds had ended, and a longest ACK stall of 1.7 s. Other programs disturbed most other runs of either build, so only the counts compare.
+The price is that the successor is usually not the shard's leader. A stock client's takeover takes two more round trips between the gateways, which was not measured across sites.
+The complete list still divides by the device's ID, as release 0.4 does, so that gateways of both releases together miss no device.

@@ -76,7 +76,7 @@ func buildBenchmarkSeed(names []string) *control.Seed {
 
 func startBenchmarkCluster(b *testing.B, gatewayCount int) *benchmarkCluster {
 	seed, authority := buildBenchmarkSeed([]string{"gateway-1", "gateway-2", "gateway-3"}[:gatewayCount]), requireValue(pki.GenerateAuthority())
-	previousPercent := debug.SetGCPercent(garbagePercent)
+	previousPercent := debug.SetGCPercent(maxGarbagePercent)
 	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	cluster := &benchmarkCluster{b: b, records: seed.Records}
 	for _, gateway := range seed.Records.Gateways {

@@ -50,6 +50,9 @@ func runEndpoint(r *call.Request, operation endpoint, cancel context.CancelCause
 	if err := rejectUnexpectedBody(r, operation); err != nil {
 		return err
 	}
+	if err := r.RejectRepeat(); err != nil {
+		return err
+	}
 	if operation.startsWork() {
 		if err := r.AdmitRequest(); err != nil {
 			return err

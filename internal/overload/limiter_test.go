@@ -19,8 +19,10 @@ type model struct {
 	now    time.Duration
 	random *rand.Rand
 	// capacity is the server's cost per second. baseDelay follows each service, and takes no CPU time.
-	capacity          float64
-	baseDelay         time.Duration
+	capacity  float64
+	baseDelay time.Duration
+	// isDisk says that the server takes no CPU time either.
+	isDisk            bool
 	credit            float64
 	serving, replying []*job
 	busyStepCount     int
@@ -87,7 +89,7 @@ func (m *model) runFor(duration time.Duration) []result {
 			m.Finish(&m.replying[0].Request)
 		}
 		if m.now%TickInterval == 0 {
-			m.Tick(Load{IsSaturated: time.Duration(m.busyStepCount)*step > TickInterval*8/10})
+			m.Tick(Load{IsSaturated: !m.isDisk && time.Duration(m.busyStepCount)*step > TickInterval*8/10})
 			for m.busyStepCount = 0; m.DecideRequests(); {
 				continue
 			}

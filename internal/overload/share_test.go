@@ -1,8 +1,11 @@
 package overload
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestCustomerWithFewerOperationsIsNotRefusedForTheirCost(t *testing.T) {
@@ -58,4 +61,16 @@ func TestHeavyCustomersGetRoomSoonAfterABurst(t *testing.T) {
 	if total := sumResults(m.runFor(3 * time.Second)); total.refusedCount > 0 {
 		t.Errorf("results are %+v from 1.5 s after the burst, expected no refusal", total)
 	}
+}
+
+func TestHeavyCustomerOfASlowDiskDoesNotPauseALightOne(t *testing.T) {
+	const stallTimeout = 7 * time.Second
+	m := newModel(2400, 24000, 10)
+	m.isDisk = true
+	skiptest.ExpectFailure(t, "B6", func() error {
+		if light := m.runFor(20 * time.Second)[1]; light.maxAnswerDelay >= stallTimeout || light.refusedCount > 0 {
+			return fmt.Errorf("the light customer has %+v, expected each write saved within %v", light, stallTimeout)
+		}
+		return nil
+	})
 }

@@ -11,3 +11,6 @@ Found by a model developer, once, after a gateway fault with ten fleets. That ru
 **Fix.** Credit is withheld only for the bytes of streams in the subscription, which have a deadline.
 
 **Test.** `TestStalledClientWithholdsNoCreditOfOtherDownloads`, `TestDownloadLeavesTheStoredPath`.
+
+**Attempts to repeat it.** No pull waited through a usable pass in two later drained runs, of ten fleets on six gateways and four on three. They had ten gateway faults, most of them followed by saturation, and 462 saturated passes.
+So it is closed by these fixes, although nothing proves which cause the first run had.

@@ -26,21 +26,62 @@ type responseBudget struct {
 	mutex      sync.Mutex
 	totalBytes int
 	byCustomer map[fleet.CustomerID]int
+	// rejected has the latest rejected response of each customer that holds bytes.
+	rejected map[fleet.CustomerID]rejectedResponse
 }
 
-// chargeBytes reports false, and charges nothing, if mayReject and the customer has used its share.
-func (b *responseBudget) chargeBytes(customer fleet.CustomerID, byteCount int, mayReject bool) bool {
+type rejectedResponse struct {
+	account   fleet.EngineerID
+	uri       string
+	byteCount int
+}
+
+func (b *responseBudget) exceedsShare(customer fleet.CustomerID, byteCount int) bool {
+	heldBytes := b.byCustomer[customer]
+	return heldBytes > 0 && heldBytes+byteCount > 2*(responseBudgetBytes-b.totalBytes-byteCount)
+}
+
+// chargeBytes charges nothing if it fails. The result of a change is never rejected.
+func (b *responseBudget) chargeBytes(r *Request, byteCount int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if heldBytes := b.byCustomer[customer]; mayReject && heldBytes > 0 && heldBytes+byteCount > 2*(responseBudgetBytes-b.totalBytes-byteCount) {
-		return false
-	}
 	if b.byCustomer == nil {
-		b.byCustomer = map[fleet.CustomerID]int{}
+		b.byCustomer, b.rejected = map[fleet.CustomerID]int{}, map[fleet.CustomerID]rejectedResponse{}
+	}
+	customer := r.Account.Customer
+	if r.Incoming.Method == http.MethodGet && b.exceedsShare(customer, byteCount) {
+		b.rejected[customer] = rejectedResponse{r.Account.ID, r.Incoming.RequestURI, byteCount}
+		return buildResponseLimitError(byteCount)
 	}
 	b.totalBytes += byteCount
 	b.byCustomer[customer] += byteCount
-	return true
+	return nil
+}
+
+func (b *responseBudget) returnBytes(customer fleet.CustomerID, byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.totalBytes -= byteCount
+	b.byCustomer[customer] -= byteCount
+	delete(b.rejected, customer)
+}
+
+func buildResponseLimitError(byteCount int) error {
+	return NewError(api.CodeTooManyRequests, "the response has %d bytes, and the customer's other large responses are still being read", byteCount)
+}
+
+// RejectRepeat fails for the repeat of a request whose response still has no room, so that it is not computed again.
+func (r *Request) RejectRepeat() error {
+	if r.Account == nil || r.Incoming.Method != http.MethodGet {
+		return nil
+	}
+	b := &r.responses
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if last := b.rejected[r.Account.Customer]; last.account == r.Account.ID && last.uri == r.Incoming.RequestURI && b.exceedsShare(r.Account.Customer, last.byteCount) {
+		return buildResponseLimitError(last.byteCount)
+	}
+	return nil
 }
 
 // WriteResponse sends value as JSON. A large response ends early if the client stops reading, or its token is revoked.
@@ -51,11 +92,10 @@ func (r *Request) WriteResponse(value any) error {
 	}
 	controller := http.NewResponseController(r.Writer)
 	if length := body.Len(); length > responseChunkBytes && r.Account != nil {
-		// The result of a change is never withheld.
-		if !r.responses.chargeBytes(r.Account.Customer, length, r.Incoming.Method == http.MethodGet) {
-			return NewError(api.CodeTooManyRequests, "the response has %d bytes, and the customer's other large responses are still being read", length)
+		if err := r.responses.chargeBytes(r, length); err != nil {
+			return err
 		}
-		defer r.responses.chargeBytes(r.Account.Customer, -length, false)
+		defer r.responses.returnBytes(r.Account.Customer, length)
 		interrupted := make(chan struct{})
 		stop := context.AfterFunc(r.Context, func() {
 			defer close(interrupted)

@@ -35,9 +35,19 @@ func TestUnreadResponsesAreLimitedAndEndAtARevocation(t *testing.T) {
 	if err := <-results; !client.HasCode(err, api.CodeTooManyRequests) || len(results) != 0 {
 		t.Fatalf("the first result is %v and %d follow, expected only too_many_requests for the customer's second response", err, len(results))
 	}
+	isRejectedEarly := func(uri string) bool {
+		request := &Request{Handler: shared, Incoming: httptest.NewRequest(http.MethodGet, uri, nil), Account: &fleet.Engineer{Customer: 2}}
+		return client.HasCode(request.RejectRepeat(), api.CodeTooManyRequests)
+	}
+	if !isRejectedEarly("/a") || isRejectedEarly("/a?limit=1") {
+		t.Error("expected only the repeat of the rejected request to fail before its response is computed")
+	}
 	revoke()
 	if first, second := <-results, <-results; first == nil || second == nil || shared.responses.totalBytes != 0 {
 		t.Fatalf("after the revocation, the writes returned %v and %v, and %d bytes are charged", first, second, shared.responses.totalBytes)
+	}
+	if isRejectedEarly("/a") {
+		t.Error("the repeat is rejected although the customer holds no response")
 	}
 	if byteCount, _ := io.Copy(io.Discard, bodies[0]); byteCount >= int64(len(listing)) {
 		t.Errorf("the revoked client read all %d bytes", byteCount)
