@@ -17,4 +17,23 @@ H9 came from `TestInterfacesKeepPromises`. Four runs with all processes on one C
 One left two streams without an outcome. Both were empty, and waited for a closed port: the test had skipped their cancellation after `send` had reported an unknown outcome.
 In another, a dependent's `ended_at` preceded its dependency's by 0.6 s. Those are the times at which the reports arrived, so they do not show the order on board, and that was not examined further.
 
-**Still unknown.** Whether the original runs had these causes. D1's replies had stopped altogether, which no run here showed.
+## A second audit
+
+Another model tester accounted for each stream of six starved runs with faults. The starved role shared one core with a busy loop, at a niceness of 12 to 19.
+
+| Release | Starved | Streams | Neither arrived nor reported | Saved and still pending when the starvation ended | Last of those |
+|---|---|---|---|---|---|
+| 0.5 | Gateways, three runs | 1,908 | 0 | 233 | 19 s later |
+| 0.5 | Spacecraft, stations and recorders | 653 | 0 | 136 | 9 s later |
+| 0.4 | Gateways, two runs | 1,348 | 0 with a saved byte | 0 | |
+
+Both symptoms appeared, without a loss:
+
+- **A drain without progress.** The benchmark with 20,000 streams on three cores, beside a compiler, gave up its drain and reported 2,176 violations of P1. Its gateways kept losing their quorum, and never committed the drain's contacts.
+  That run's streams were not followed further. Two more overloaded runs of the same workload did drain, with no violation of P1.
+- **Connections that stop altogether.** Two made no progress for two minutes at a time, and finished 250 and 265 s after the starvation. Their kernels were waiting out the longest retransmission timeout, which is `B1`. None of the waiting bytes had been acknowledged.
+
+In 142 rounds of requests and replies with faults, on connections that stayed open and then got no further traffic, every reply was complete within 9 s of the last fault.
+That load did not show the stall that 698be557 fixed on that commit's parent either, so it says nothing about that suspect.
+
+**Decision.** The known issue is removed: no starved run has lost an acknowledged byte, and a checker that stops during the starvation explains the reports. The original logs are gone, so their own cause cannot be proven.
