@@ -151,6 +151,20 @@ So the main loop counts as behind only if ten ticks in a row are 50 ms late. Tha
 
 With ten fleets, one load machine's history then had no refusal for overload in the first 70 s, where the previous run's had begun in second 10. After a fault they returned, with [uneven devices](device-balance.md).
 
+### After a burst
+
+With ten fleets on six gateways, a kill saturated one gateway or another for 2 s. Refusals went on for 1.6 s more, with all loops half idle. The window had shrunk to 1,500, while 800 customers held 10,000 to 13,000 through their minimum and the light customers' factor.
+So the heaviest had no room until the window had regrown past that. In the limiter's model with 800 uneven customers:
+
+| In a tick without saturation | Refusals after a burst of 2 s | Longest answer at 6 times the capacity, if the signal flaps |
+|---|---|---|
+| The window grows by 8 % (before) | 11,400 | 1.2 s |
+| It grows toward the work in flight (`91474017f`, replaced) | 6,500 | 3.5 s |
+| It jumps to the work in flight | 4,500 | 8.2 s |
+| **The work in flight may grow by 16 %, for that tick only, below a commit delay of 0.75 s** | 6,300 | 1.5 s |
+
+The two in the middle ratchet: light customers fill three times the window, which then becomes the window.
+
 ## At twice the capacity, under a memory cap
 
 This is `generate overload --base-write-rate 17000 --writes-per-second 2`, with its times scaled by 0.7. Each gateway shared one core with a busy loop, and had a cgroup of 2,176 MiB, which is the documented 64 KiB for each stream.

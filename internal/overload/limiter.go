@@ -147,7 +147,7 @@ func (c *customer) getNextRequest() *Request {
 // hasRoom applies a dynamic threshold (Choudhury and Hahne, 1998): a customer may have as much in flight as the window has free.
 // All backlogged customers therefore get the same share, and the others all that they offer.
 func (l *Limiter) hasRoom(c *customer) bool {
-	return c.getInFlightCost() < max(l.getWindowCost(c)-l.window.inFlightCost, minCustomerCost)
+	return c.getInFlightCost() < max(max(l.getWindowCost(c), l.window.probeCost)-l.window.inFlightCost, minCustomerCost)
 }
 
 func (l *Limiter) getWindowCost(c *customer) int {

@@ -74,3 +74,14 @@ func TestHeavyCustomerOfASlowDiskDoesNotPauseALightOne(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOverloadIsAnsweredInTimeAlthoughItsSignalFlaps(t *testing.T) {
+	m := newZipfModel(20000, 120000)
+	m.runFor(3 * time.Second)
+	for index := range 8 {
+		m.isDisk = index%2 == 0 // It hides the saturation.
+		if total := sumResults(m.runFor(time.Second)); index > 1 && total.maxAnswerDelay > 2*time.Second {
+			t.Fatalf("results are %+v in second %d, expected answers within 2 s", total, index)
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	maxWindowGrowth = 1.25
 	// probeGrowth is the least growth in a tick without saturation, whatever the commit delay.
 	probeGrowth = 0.08
+	// In such a tick, the work in flight may grow by probeFactor, while its commit delay is below maxProbeDelay.
+	probeFactor, maxProbeDelay = 1 + 2*probeGrowth, MaxWait * 3 / 4
 	// minWindowCost is the window at an unlimited commit delay, and restingWindowCost the one to which an unused window returns.
 	minWindowCost, restingWindowCost, maxWindowCost = 512, 4096, 1 << 20
 	// A saturated gateway queues no refusable request once its reader has been behind for saturatedInputDelay, and its window closes at maxInputDelay.
@@ -28,6 +30,9 @@ type window struct {
 	cost           float64
 	saturatedUntil time.Duration
 	inFlightCost   int
+	// probeCost is every customer's least window until the next update. Light customers can hold several times cost, which would
+	// leave the heavy ones no room for seconds after a burst. It is not kept, because each burst would then multiply cost.
+	probeCost int
 	// costTime integrates inFlightCost from the last update until integratedAt, and finishedCost has left the window since that update.
 	costTime, integratedAt time.Duration
 	finishedCost           int
@@ -73,6 +78,9 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 	if hasSamples {
 		w.commitDelay, w.costTime, w.finishedCost = min(w.costTime/time.Duration(w.finishedCost), MaxWait), 0, 0
 	}
+	if w.probeCost = 0; !load.IsSaturated && w.isSaturated(now) && w.commitDelay < maxProbeDelay {
+		w.probeCost = int(float64(w.inFlightCost) * probeFactor)
+	}
 	goal := w.cost*float64(targetDelay+commitRoundTrips*load.RoundTrip)/float64(max(w.commitDelay+w.inputDelay, 1)) + minWindowCost
 	switch {
 	case w.isClosed():
@@ -84,8 +92,8 @@ func (w *window) update(now time.Duration, load Load, hasQueue bool) {
 		goal = restingWindowCost
 	case !w.isSaturated(now):
 		goal = maxWindowCost
-	case !load.IsSaturated: // The work in flight, which light customers take beyond the window, has left CPU time idle.
-		goal = max(goal, max(w.cost, float64(w.inFlightCost))*(1+probeGrowth/windowGain))
+	case !load.IsSaturated: // The window has left CPU time idle.
+		goal = max(goal, w.cost*(1+probeGrowth/windowGain))
 	default:
 		goal = max(goal, w.cost)
 	}
