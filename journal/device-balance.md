@@ -42,3 +42,5 @@ Holding a device's ACKs during its move would let any device move, but was not b
 
 **Limits.** A device that always has a write outstanding, or a download, stays. Its owner's packets would make it roam back during the claim. A write that falls into a move waits for the rebuild.
 `connect` behind NAT stays too.
+
+Offers pause for 10 s after the live gateways change. At full size, the survivors of a kill had begun to offer each other 20 devices a second in the middle of their takeover.

@@ -28,7 +28,8 @@ func (g *Gateway) balanceDevices() {
 			loads = append(loads, load)
 		}
 	}
-	if g.gate.IsOpen() {
+	// During a failover the counts are in flux, and a move would wait for the same shards as the takeover.
+	if g.gate.IsOpen() && (!isHealthy || now.Sub(g.monitor.liveChangedAt) >= g.timing.BalanceDelay) {
 		receivers := handover.PlanMoves(totalCount, isHealthy, loads)
 		g.random.Shuffle(len(receivers), func(i, j int) { receivers[i], receivers[j] = receivers[j], receivers[i] })
 		g.random.Shuffle(len(online), func(i, j int) { online[i], online[j] = online[j], online[i] })

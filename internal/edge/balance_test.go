@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
@@ -41,4 +42,26 @@ func TestDeviceIsOfferedBetweenItsWritesButNotDuringADownload(t *testing.T) {
 	if f.expectBytes(client, []byte("reply")); tryMove() {
 		t.Error("a device was offered just after it had been sent stream bytes")
 	}
+}
+
+func TestHealthyGatewayOffersNoDeviceJustAfterAFailover(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
+	runRound := func(balanceDelay time.Duration) (moveCount uint64) {
+		f.gateway.run(func() {
+			g := f.gateway.getGateway()
+			g.config.CheckHealth, g.timing.BalanceDelay, g.timing.BalanceInterval = func() error { return nil }, balanceDelay, time.Millisecond
+			g.loads[gatewayNames[1]] = handover.Load{Name: "absent", DeviceCount: -100, ReportedAt: g.getTime().Add(time.Hour)}
+			g.balanceDevices()
+			moveCount = g.counters[startedMoves]
+		})
+		return moveCount
+	}
+	for range 20 {
+		if time.Sleep(2 * time.Millisecond); runRound(time.Hour) > 0 {
+			t.Fatal("a device was offered within BalanceDelay of a change of the live gateways")
+		}
+	}
+	f.waitUntil("the device is offered", func() bool { return runRound(time.Nanosecond) > 0 })
 }

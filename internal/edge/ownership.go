@@ -25,6 +25,7 @@ type ownershipMonitor struct {
 	live, presumed           []string
 	suspicions               handover.SuspicionTable
 	nextReconcile, settledAt time.Time
+	liveChangedAt            time.Time
 	hadQuorum                bool
 	// takeover and verification are those of the latest runs, or nil. verifiedSuspension is the suspension that the latter ends.
 	takeover, verification *lifetime.Scope
@@ -88,6 +89,7 @@ func (g *Gateway) monitorOwnership() {
 		hasQuorum = m.registry.CountShards() > 0 && m.registry.HasQuorum(m.live)
 	}
 	if hasLiveChanged {
+		m.liveChangedAt = now
 		g.logChange("the live gateways changed", "gateways", m.live)
 	}
 	if !m.hadQuorum {

@@ -3,7 +3,8 @@
 - **Found by:** a model tester, with four fleets on three gateways of 8 cores.
 - **Causes:** Rebuilds of connections waited for admission. A long turn of an edge loop counted as a paused gateway. Claims of devices raced with the complete list of them.
   A shard with one follower had no limit on the bulk bytes queued for it.
+  The client and the adopter [chose different gateways](../failover-stalls.md#one-claim-for-each-device), and a returned gateway [got no active device](../device-balance.md).
 - **Fix:** Partial, so it remains a known issue. See [the phases](../failover-stalls.md#near-capacity) and [the shards with one follower](../failover-stalls.md#a-shard-with-one-follower).
   A small model's stalls fell from between 8 and 10 s to between 3 and 7 s. The target of 5 s at full size is not met.
-- **Test:** `TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower`, `TestSlowOnlyFollowerThrottlesBulkProposals`.
+- **Test:** `TestOnlyTheSuccessorThatItsClientWouldChooseAdoptsADevice`, `TestHealthyGatewayOffersNoDeviceJustAfterAFailover`, `TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower`, `TestSlowOnlyFollowerThrottlesBulkProposals`.
 - **Cost:** Rebuilds use CPU time that admission does not count. While a gateway is down, a shard's bulk writes run at its remaining follower's speed.
