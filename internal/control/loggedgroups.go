@@ -45,21 +45,25 @@ func shareGroups(current *fleet.Registry, signIn SignIn) *SignIn {
 }
 
 // findAccountWithGroups prefers the person's own account, because a replay may have only some of the groups of another.
+// It skips an account with HasOmittedGroups, which can have more groups in the replay from another backup.
 func findAccountWithGroups(current *fleet.Registry, signIn *SignIn) *fleet.Engineer {
+	isSource := func(account *fleet.Engineer) bool {
+		return account != nil && account.Customer == signIn.Customer && account.Groups == signIn.Groups && !account.HasOmittedGroups
+	}
 	if provider := findProvider(current, signIn); provider != nil {
-		if own := FindPerson(current, provider, signIn); own != nil && own.Groups == signIn.Groups {
+		if own := FindPerson(current, provider, signIn); isSource(own) {
 			return own
 		}
 	}
 	for index := range current.Engineers {
-		if account := &current.Engineers[index]; account.Customer == signIn.Customer && account.Groups == signIn.Groups {
+		if account := &current.Engineers[index]; isSource(account) {
 			return account
 		}
 	}
 	return nil
 }
 
-// expandGroups reverses shareGroups, except for the omitted groups.
+// expandGroups reverses shareGroups, except for the omitted groups. The result has OmitsGroups if it may lack some.
 func expandGroups(current *fleet.Registry, signIn *SignIn) (*SignIn, error) {
 	expanded := *signIn
 	if signIn.GroupsOf != 0 {
@@ -67,7 +71,7 @@ func expandGroups(current *fleet.Registry, signIn *SignIn) (*SignIn, error) {
 		if source == nil {
 			return nil, fmt.Errorf("%w: engineer %d", ErrNotFound, signIn.GroupsOf)
 		}
-		expanded.Groups = source.Groups
+		expanded.Groups, expanded.OmitsGroups = source.Groups, source.HasOmittedGroups
 	} else if len(signIn.KnownGroups) > 0 {
 		var names []string
 		granted, reader := listGrantedGroups(current, signIn.Customer), wire.NewUnversionedReader(signIn.KnownGroups)
@@ -91,6 +95,13 @@ func listGrantedGroups(current *fleet.Registry, customer fleet.CustomerID) (name
 		}
 	}
 	return names
+}
+
+// recordOmittedGroups modifies the current registry, which applying logged has just created.
+func (s *State) recordOmittedGroups(logged *RegistryChange) {
+	if logged.SignIn != nil && logged.SignIn.OmitsGroups {
+		s.view.Registry.Recovery.HasOmittedGroups = true
+	}
 }
 
 // listOmittedMembers returns the accounts of previous whose sign-ins may have omitted a group that gets its first grant in added.

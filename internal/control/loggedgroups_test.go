@@ -107,6 +107,31 @@ func TestChangeLogHoldsSignInsWithDistinctGroups(t *testing.T) {
 	}
 }
 
+// The first restore leaves carol only her granted group, and the backup of the second has all of hers.
+func TestSecondRestoreGivesNoAccountAGroupThatItsTokenLacked(t *testing.T) {
+	// The long list has enough granted groups to exceed maxLoggedGroupBytes.
+	for _, grantCount := range []int{1, 5} {
+		state := newLoggingState(t)
+		addProviders(t, state)
+		var names []string
+		for number := range 10 {
+			if names = append(names, buildGroupName(number)); number < grantCount {
+				changeRegistry(t, state, RegistryChange{Add: buildGrantRecords(t, 0, names[number], "camera")})
+			}
+		}
+		olderBackup := state.ExportRegistry()
+		signInWithGroups(t, state, "carol", 0, fleet.NewGroupSet(names...))
+		signInWithGroups(t, state, "dave", 1, fleet.NewGroupSet(names...))
+		newerBackup := state.ExportRegistry()
+		state = requireSameAccess(t, state, olderBackup, 1)
+		for index, subject := range []string{"bob", "carol", "dave"} {
+			signInWithGroups(t, state, subject, 2+index, fleet.NewGroupSet(names[:grantCount]...))
+		}
+		changeRegistry(t, state, RegistryChange{Add: buildGrantRecords(t, 0, names[9], "camera")})
+		requireSameAccess(t, state, newerBackup, 2)
+	}
+}
+
 func TestReplayGivesEachAccountTheGrantsOfItsGroups(t *testing.T) {
 	const groupCount = 30
 	for seed := range uint64(10) {

@@ -240,6 +240,7 @@ func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time)
 			s.view.Registry = previous
 			return err
 		}
+		s.recordOmittedGroups(entry.Change)
 	}
 	s.lastIDs = entry.LastIDs
 	return nil

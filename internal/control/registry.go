@@ -56,13 +56,13 @@ func (s *State) executeRegistryChange(change RegistryChange, now fleet.Time) (ad
 	}
 	logged, previous := selectLoggedPart(change), s.view.Registry
 	if change.SignIn != nil && change.SignIn.MayShareGroups {
-		logged.SignIn, change.SignIn = shareGroups(previous, *change.SignIn), new(*change.SignIn)
-		change.SignIn.OmitsGroups = logged.SignIn.OmitsGroups
+		logged.SignIn = shareGroups(previous, *change.SignIn)
 	}
 	if logged != nil && s.view.Registry.Recovery.Suspension == fleet.SuspensionReplaying {
 		return added, fmt.Errorf("%w: a restore is replaying earlier changes", ErrConflict)
 	}
 	if added, err = s.applyRegistryChange(change, now); err == nil && logged != nil {
+		s.recordOmittedGroups(logged)
 		s.logChange(logged, now, listOmittedMembers(previous, added.Grants)...)
 	}
 	return added, err
@@ -95,7 +95,6 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
-	records.Recovery.HasOmittedGroups = records.Recovery.HasOmittedGroups || change.SignIn != nil && change.SignIn.OmitsGroups
 	if change.RecordsUTCOffset {
 		records.RecordUTCOffset(now)
 	}

@@ -141,8 +141,7 @@ func resolveAccount(current *fleet.Registry, provider *fleet.IdentityProvider, s
 	}
 	if existing := FindPerson(current, provider, signIn); existing != nil {
 		account := *existing
-		if account.Groups != signIn.Groups {
-			account.Groups = signIn.Groups
+		if account.Groups, account.HasOmittedGroups = signIn.Groups, signIn.OmitsGroups; account != *existing {
 			change.Update.Engineers = []fleet.Engineer{account}
 		}
 		return account, nil
@@ -153,7 +152,9 @@ func resolveAccount(current *fleet.Registry, provider *fleet.IdentityProvider, s
 			return fleet.Engineer{}, refuseSignIn("account %q has been removed; an administrator can readmit it", removed.Name)
 		}
 	}
-	account := fleet.Engineer{Name: signIn.AccountName, Customer: signIn.Customer, Role: fleet.AccessEngineer, IsRestricted: true, Groups: signIn.Groups, Identity: identity}
+	account := fleet.Engineer{
+		Name: signIn.AccountName, Customer: signIn.Customer, Role: fleet.AccessEngineer, IsRestricted: true, Groups: signIn.Groups, HasOmittedGroups: signIn.OmitsGroups, Identity: identity,
+	}
 	if current.GetEngineerByName(account.Name) != nil {
 		account.Name = fmt.Sprintf("%s+%.4x", account.Name, sha256.Sum256(signIn.TokenDigest[:]))
 	}

@@ -201,6 +201,8 @@ type Engineer struct {
 	// IsRestricted limits the account to its grants and those of its Groups. It outlasts their removal.
 	IsRestricted bool     `json:"is_restricted,omitempty"`
 	Groups       GroupSet `json:"groups,omitempty"`
+	// HasOmittedGroups says that Groups come from the replay of a sign-in that logged only some of them. A backup may have more.
+	HasOmittedGroups bool `json:"has_omitted_groups,omitempty"`
 	// NarrowedVersion is that of the latest registry that has restricted the account, or taken a grant from it. Only package control sets it.
 	NarrowedVersion uint64 `json:"narrowed_version,omitempty"`
 	// Identity is CIIdentity, or the issuer, a space and the subject of the person whose sign-in created the account.
