@@ -78,7 +78,7 @@ So an answer now lists the witnesses that its sender knows, and B' waits while A
 It costs 11 s after two or three gateways of a group reboot at once. A process of release 0.4 and an override do not wait, so a return to two former machines within 10 s of either is not detected.
 
 `TestRandomMovesLoseNoAcknowledgedProposal` moves gateways between machines, and back to their old disks, under partitions. It passed 1,000 seeds. Without the wait it fails 7 of 100, and without the expiry 3.
-It missed the removal of either half of the wait, and of the third voter's list, so those have tests of their own. No test fails without the check that each witness names the other: the denied peer discards its witness a moment later anyway.
+It missed the removal of either half of the wait, and of the third voter's list, so those have tests of their own. So has the check that each witness names the other. Without it, a replica finishes from an old disk in the moment before the denied peer discards its witness.
 
 ## Removal
 

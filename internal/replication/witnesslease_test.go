@@ -122,6 +122,36 @@ func TestPeerThatAnswersFromAnotherMachineConfirmsNoStaleWitness(t *testing.T) {
 	c.requireConvergence()
 }
 
+// The first gateway's former witness knows of the second's move, but not the reverse. Both still have their leases, because
+// a recovery beside a recovered peer does not wait. The second answers before it learns that its witness is stale.
+func TestWitnessConfirmsNoPeerWhoseWitnessItKnowsToBeStale(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	silent, first, second := c.nodes[0], c.nodes[1], c.nodes[2]
+	var formerMachines []*formerMachine
+	for _, node := range []*testNode{second, first} {
+		formerMachines = append(formerMachines, c.moveNode(node, nil))
+		c.waitUntil("the recovery", 2*time.Second, func() bool { return node.host.groups[0].node != nil })
+		c.RunFor(tickInterval)
+	}
+	c.commitCommands(0, 3, 1000, false)
+	c.crashNodes(silent, second)
+	c.moveNode(first, formerMachines[1])
+	c.RunFor((creationDelayTicks + heartbeatTicks) * tickInterval)
+	second.disk, second.witness = formerMachines[0].disk, formerMachines[0].witness
+	c.startNodes(second)
+	replica := first.host.groups[0]
+	c.waitUntil("the answer", time.Second, func() bool { return replica.recovery.answers[second.host.id] != nil })
+	if answer := replica.recovery.answers[second.host.id]; !answer.IsWitnessed || !answer.HasWitnessLease || !replica.recovery.isWitnessed {
+		t.Fatalf("the answer is %+v, expected one from a witness with a lease that confirms the asker's", answer)
+	}
+	c.requireNoLeader()
+	if replica.node != nil {
+		t.Fatal("a replica has finished its recovery from an old disk without the silent voter")
+	}
+	c.startNodes(silent)
+	c.requireConvergence()
+}
+
 // moveRun moves gateways between machines, restarts them and cuts them off, as long as a disk keeps each commit.
 type moveRun struct {
 	*testCluster
