@@ -49,7 +49,7 @@ func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupM
 	reports, _ := c.collectRouteReports(ctx) // It fails only when ctx ends.
 	reachable := reports.listDirectPeers()
 	for id, members := range membersByGroup {
-		members.Reachable, members.Lagging = reachable, reports.listLagging(members)
+		members.Reachable, members.Lagging = reachable, reports.listLagging(id, members)
 		membersByGroup[id] = members
 	}
 	return membersByGroup

@@ -86,12 +86,13 @@ func (r routeReports) selectWritable(gateways []string) []string {
 	return slices.DeleteFunc(slices.Clone(gateways), func(name string) bool { return r[name].Replicas.Disk >= replication.DiskFull })
 }
 
-// listLagging adds to members.Lagging those that have not reported, and those without a free
-// file descriptor, which their leader notices only at the end of a segment.
-func (r routeReports) listLagging(members control.GroupMembers) []string {
+// listLagging adds to members.Lagging those that have not reported, those that rebuild group, be it only its history
+// index, and those without a free file descriptor, which their leader notices only at the end of a segment.
+func (r routeReports) listLagging(group fleet.GroupID, members control.GroupMembers) []string {
 	lagging := slices.Clone(members.Lagging)
 	for _, name := range slices.Concat(members.Voters, members.Learners) {
-		if report, hasReported := r[name]; (!hasReported || report.Replicas.LacksDescriptors) && !slices.Contains(lagging, name) {
+		report, hasReported := r[name]
+		if (!hasReported || report.Replicas.LacksDescriptors || slices.Contains(report.Replicas.RebuildingGroups, group)) && !slices.Contains(lagging, name) {
 			lagging = append(lagging, name)
 		}
 	}

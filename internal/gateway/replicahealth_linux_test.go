@@ -35,7 +35,7 @@ func TestGatewayWithoutAFreeDescriptorIsLagging(t *testing.T) {
 	}
 	var status api.Status
 	reports.describeReplicaHealth(&status)
-	if lagging := reports.listLagging(control.GroupMembers{Voters: []string{"a", "b"}}); !slices.Equal(lagging, []string{"b"}) || len(status.Problems) != 1 {
+	if lagging := reports.listLagging(1, control.GroupMembers{Voters: []string{"a", "b"}}); !slices.Equal(lagging, []string{"b"}) || len(status.Problems) != 1 {
 		t.Errorf("%v are lagging with problems %v, expected only b, and one problem", lagging, status.Problems)
 	}
 }

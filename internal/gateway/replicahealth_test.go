@@ -37,7 +37,16 @@ func TestRelayedPathAndMissingReportMakeAStopUnsafe(t *testing.T) {
 	if actual := reports.listDirectPeers()["b"]; !slices.Equal(actual, []string{"a"}) {
 		t.Errorf("the direct peers of b are %v, expected a", actual)
 	}
-	if actual := reports.listLagging(control.GroupMembers{Voters: []string{"a", "b", "c"}}); !slices.Equal(actual, []string{"c"}) {
+	if actual := reports.listLagging(1, control.GroupMembers{Voters: []string{"a", "b", "c"}}); !slices.Equal(actual, []string{"c"}) {
 		t.Errorf("the lagging members are %v, expected c", actual)
+	}
+}
+
+func TestReplicaThatRebuildsItsIndexMakesAStopUnsafe(t *testing.T) {
+	reports := routeReports{"a": {}, "b": {Replicas: replicaHealth{RebuildingGroups: []fleet.GroupID{1}}}}
+	for group, expected := range map[fleet.GroupID][]string{1: {"b"}, 2: nil} {
+		if actual := reports.listLagging(group, control.GroupMembers{Voters: []string{"a", "b"}}); !slices.Equal(actual, expected) {
+			t.Errorf("the lagging members of group %d are %v, expected %v", group, actual, expected)
+		}
 	}
 }

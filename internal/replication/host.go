@@ -311,6 +311,7 @@ type GroupStatus struct {
 	// Diverged lists the running peers that are ignored because they continue from another override.
 	Diverged []string
 	// IsRebuilding says that the replica is empty, or lacks entries or bodies and waits for no silent voter. A leader can lack bodies too.
+	// It is also set by Group.SetRebuilding.
 	IsRebuilding bool
 	// IsEmpty says that the replica has no log.
 	IsEmpty bool
@@ -360,7 +361,7 @@ func (h *Host) describeGroup(g *group) GroupStatus {
 		status.State = StateRebuilding
 	}
 	status.IsRebuilding = status.State == StateRebuilding || status.State == StateRecovering && (len(status.Awaited) == 0 || status.IsEmpty) && !status.IsRolledBack && !status.IsLost ||
-		status.State == StateLeader && !g.isComplete()
+		status.State == StateLeader && !g.isComplete() || g.runner.isRebuilding.Load()
 	return status
 }
 

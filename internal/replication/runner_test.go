@@ -117,6 +117,9 @@ func TestLeadershipReturnsToARebuildingReplicaOnlyAfterItsRebuild(t *testing.T) 
 	if c.RunUntil(time.Minute, func() bool { return !successor.isLeading(0) }) {
 		t.Fatal("the successor handed over while the preferred replica was rebuilding")
 	}
+	if !preferred.getStatus(0).IsRebuilding {
+		t.Error("the status of the rebuilding replica has no IsRebuilding")
+	}
 	preferred.machines[0].group.SetRebuilding(false)
 	c.waitUntil("the return of leadership", time.Minute, func() bool { return preferred.isLeading(0) })
 }
