@@ -10,12 +10,15 @@ import (
 	"github.com/gofrs/flock"
 )
 
-const lockRetryDelay = 100 * time.Millisecond
+const (
+	lockFile       = ".lock"
+	lockRetryDelay = 100 * time.Millisecond
+)
 
 // Lock excludes other commands until Unlock or the end of the process, and reads the directory again, since they may have changed it.
 // A command must hold it from before its first change until after its last write. onWait runs if another process holds it.
 func (d *Directory) Lock(ctx context.Context, onWait func()) error {
-	lock := flock.New(filepath.Join(d.path, ".lock"))
+	lock := flock.New(filepath.Join(d.path, lockFile))
 	isLocked, err := lock.TryLock()
 	if err == nil && !isLocked {
 		onWait()

@@ -3,6 +3,8 @@
 package vfs
 
 import (
+	"os"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -23,4 +25,13 @@ func readFreeInodeCount(path string) (freeCount uint64, isLimited bool) {
 func IsSameDevice(first, second string) bool {
 	var firstStat, secondStat unix.Stat_t
 	return unix.Stat(first, &firstStat) == nil && unix.Stat(second, &secondStat) == nil && firstStat.Dev == secondStat.Dev
+}
+
+// CopyOwner gives path the user that owns referencePath.
+func CopyOwner(referencePath, path string) error {
+	var stat unix.Stat_t
+	if err := unix.Stat(referencePath, &stat); err != nil {
+		return err
+	}
+	return os.Lchown(path, int(stat.Uid), -1)
 }

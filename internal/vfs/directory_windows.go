@@ -21,3 +21,6 @@ func readFreeInodeCount(string) (freeCount uint64, isLimited bool) { return 0, f
 func IsSameDevice(first, second string) bool {
 	return filepath.VolumeName(first) == filepath.VolumeName(second)
 }
+
+// CopyOwner does nothing, because a new file inherits the permissions of its directory.
+func CopyOwner(_, _ string) error { return nil }
