@@ -130,3 +130,11 @@ An expiring demotion would also bound `old-6` by T, because C has every commit o
 at any time until A is replaced. That is a far wider window than the round trips between A's return and its promotion. With a station as the arbiter, each such reboot would instead depend on the stations.
 
 What remains is a counter on B's own machine that a restore leaves alone. It needs hardware that a gateway does not have.
+
+### A second reading
+
+A model tester who wrote none of this agrees with the arguments for a reboot and for `old-6`. For the wait after an expired lease, the argument holds only without the stations:
+
+- The stations could record witness IDs instead of commits. A recovery with a new witness beside another recovering voter would wait until a quorum of stations has its ID, and two witnesses without a lease would count if a quorum still names both.
+  That is safe, and puts no condition on a commit. But it has no safe fallback, so each power loss of two gateways would need the stations. That is a more common fault than the one that it fixes, so it was not built.
+- The lease assumes that the boot clock runs. It can stand still in a suspended virtual machine, so two former machines that were suspended within 10 s of their processes' end count as two paused processes.

@@ -24,3 +24,6 @@ In the second, the cluster has run and revoked the device, the gateways are rein
 | An operator's first request confirms the start | That operator, or a monitor, also calls the reinstalled gateways |
 | Confirm no revocation until the hour has passed | Safe for revocations, but each would block for up to an hour |
 | No hour at all | It closes the bug, by refusing the first history. Each program that uses new gateways before their stations would wait until someone runs `cluster resume-access` |
+
+A model tester who wrote none of this agrees that no rule separates the two histories. But that shows a trade-off, and not that no fix exists: "no hour at all" is safe.
+An installation by the manual starts its stations in the same step as its gateways, and a directory of 0.4 already starts that way. Only a first start without half of its stations would need the extra command.
