@@ -15,14 +15,15 @@ func (r *Request) countOperations() int {
 // getDemand returns the operations that the customer has had admitted recently, and those that wait.
 func (c *customer) getDemand() float64 { return c.recentOperations + float64(c.queuedOperations) }
 
-// computeShare returns the max-min share: the level at which the demands, each limited to it, add up to what was served.
-// So the customers below it cannot overload the gateways, even if all their requests are admitted.
+// computeShare returns the max-min share: the level at which the demands, each limited to it, add up to what was admitted.
+// So the customers below it cannot raise the load, even if all their requests are admitted. Work in flight counts as served,
+// or the share would collapse on a gateway that has stalled for a second, while the others serve every customer in full.
 func (l *Limiter) computeShare() (share float64) {
 	demands, served := make([]float64, 0, len(l.customers)), 0.0
 	for _, c := range l.customers {
 		if !c.isListing {
 			demands = append(demands, c.getDemand())
-			served += c.recentOperations * max(1-float64(c.getInFlightCost())/max(c.recentCost, 1), 0)
+			served += c.recentOperations
 		}
 	}
 	slices.Sort(demands)

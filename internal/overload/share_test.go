@@ -85,3 +85,19 @@ func TestOverloadIsAnsweredInTimeAlthoughItsSignalFlaps(t *testing.T) {
 		}
 	}
 }
+
+func TestStallOfOneGatewayDoesNotCollapseTheShare(t *testing.T) {
+	const light = 100 // It offers 25 writes a second, and the heaviest 2,500.
+	m := newModel(35000)
+	for rank := range 2500 {
+		m.rates = append(m.rates, 2500/float64(rank+1))
+	}
+	m.baseDelay = 200 * time.Millisecond
+	m.runFor(5 * time.Second)
+	m.capacity = 2000
+	results := m.runFor(2 * time.Second)[light:]
+	m.capacity = 35000
+	if total := sumResults(append(results, m.runFor(3 * time.Second)[light:]...)); total.refusedCount > 0 {
+		t.Errorf("the light customers have %+v, expected no refusal", total)
+	}
+}
