@@ -176,3 +176,9 @@ Adoption by the shard's leader also gave a returned gateway, which led few shard
 A kill of 15,000 streams' gateway then had 448 claims for 448 devices on one survivor, none fenced before the rebuilds had ended, and a longest ACK stall of 1.7 s. Other programs disturbed most other runs of either build, so only the counts compare.
 The price is that the successor is usually not the shard's leader. A stock client's takeover takes two more round trips between the gateways, which was not measured across sites.
 The complete list still divides by the device's ID, as release 0.4 does, so that gateways of both releases together miss no device.
+
+With ten fleets on six gateways, the survivors of a kill then claimed each device once, and had rebuilt most connections within 2 s. With [the limiter's share](bugs/0.4-scale-5.md) and replication's fixes too, one drained run had ACK stalls of at most 3.1 to 5.2 s at its five faults,
+and 30,872 refusals for overload instead of 104,505. Their gains were not measured apart.
+
+**What remains.** A takeover keeps the edge loops full for 0.5 to 1.4 s with handshakes, retransmissions and lookups, of which none dominates. The longer cases coincide with a garbage collection, which comes every 15 s.
+A device whose claim is in a slow shard has no ACK on any stream until that commits.
