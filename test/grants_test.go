@@ -280,6 +280,8 @@ func TestRemovedGrantEndsTheReadingOfSavedReplies(t *testing.T) {
 		go func() { statuses <- readReply() }()
 	}
 	waitUntil(f.ctx, t, "the download is reset", connection.IsReset)
+	// A removal takes up to a second. Within that time, gateway-1 could return as the shard's leader.
+	f.runCLI(f.manifest.OperatorProfile, 0, nil, "stream", "show", stream.ID)
 	f.applyToNodes(f.ResumeNode, "gateway-1")
 	for range cap(statuses) {
 		if status := <-statuses; status == http.StatusOK {

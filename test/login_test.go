@@ -178,7 +178,7 @@ func TestEndOfASessionEndsConnectAndLeavesAnUploadOpen(t *testing.T) {
 	_, writeErr := connection.Write([]byte{1})
 	_, readErr := connection.Read(make([]byte, 1))
 	requireSuccess(t, errors.Join(writeErr, readErr))
-	command := f.buildCLICommand(profile, "send", "sat-001:7", "--label", "open")
+	command := f.buildCLICommand(profile, "send", "sat-001:7", "--label", "open", "--idempotency-key", "open")
 	input, err := command.StdinPipe()
 	requireSuccess(t, err)
 	send := startChild(t, command)
@@ -191,9 +191,12 @@ func TestEndOfASessionEndsConnectAndLeavesAnUploadOpen(t *testing.T) {
 	})
 
 	f.runCLI(f.manifest.OperatorProfile, 0, nil, "fleet", "device", "retire", fmt.Sprint(session.DeviceID))
-	if notices := send.requireExitCode(t, 1).stderr.String(); !strings.Contains(notices, "stays open") {
-		t.Errorf("send printed %q, expected that the stream stays open", notices)
+	if notices := send.requireExitCode(t, 1).stderr.String(); !strings.Contains(notices, "repeat the command to resume") {
+		t.Errorf("send printed %q, expected that the stream can be resumed", notices)
 	}
+	f.waitForStream("the upload stays open", func(stream api.Stream) bool {
+		return stream.Label == "open" && !stream.IsComplete && stream.EndedAt.IsZero()
+	})
 	requireText(t, tunnel.requireExitCode(t, 1).stderr.String(), "passvpn login")
 	if _, err := connection.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) {
 		t.Errorf("the tool's read gave %v, expected a reset", err)

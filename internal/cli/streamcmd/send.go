@@ -149,7 +149,7 @@ func uploadInput(o *session.SendOptions, s *session.Session) (api.Stream, error)
 	case o.Request.IdempotencyKey != "":
 		s.PrintNotice("stream %s has %d bytes saved; repeat the command to resume", stream.ID, stream.SavedBytes)
 	case client.HasCode(err, api.CodeUnauthenticated):
-		s.PrintNotice("stream %s stays open with %d saved bytes, unless its device was revoked; to end it, run with a valid profile: passvpn stream cancel %[1]s", stream.ID, stream.SavedBytes)
+		s.PrintNotice("stream %s has %d saved bytes, and this profile can no longer end it; with a valid profile, run: passvpn stream show %[1]s", stream.ID, stream.SavedBytes)
 	default:
 		s.PrintNotice("the stream will end truncated: the payload gets the %d saved bytes, then a RST; to discard them, run: passvpn stream cancel %s", stream.SavedBytes, stream.ID)
 	}
