@@ -59,6 +59,9 @@ Without a lease, Linux tells an unprivileged process nothing about another user'
 | Unlink, and wait for `IN_DELETE_SELF` | A descriptor that could rescue the content also prevents that event. A watch without one does show a later write |
 | Punch out the bytes that were sent | It needs write permission, and the next version would have zeros |
 | Test a second hard link | `protected_hardlinks` refuses the link without write permission |
+| Read `/proc/PID/fd` or `maps` | Both need permission to trace the process, and give `EACCES` for another user's |
+| Keep a descriptor until the size is stable | It keeps the space too, and the size has been stable for an hour already |
+| Copy the file, unlink it, and keep the copy if its watch survives | That shows the writer, but the later bytes are in an inode that can no longer be opened |
 | Provoke `ETXTBSY` | It needs execute permission |
 | Count inotify's opens and closes | It misses files that were opened elsewhere, before the agent started, or in a directory of the last millisecond, and it merges equal events. So it cannot permit every removal, but it can forbid one |
 
@@ -67,10 +70,13 @@ So no rule both bounds the disk and keeps every later write. The choice combines
 
 1. A file that inotify has shown open stays in the outbox, also across a restart of the agent. A count that [may lack a close](bugs/0.4-files4-3.md) shows nothing.
 2. Files that it has shown closed are evicted first, so in a mixed load the others stay until the reboot.
-3. The others are evicted only once they alone take more space than is free. Each gets a watch first, which keeps none of its space, and a later write becomes a `file_lost` event.
+3. The others are evicted only once they alone take more space than is free. Each gets a watch first. The kernel ends that with the unlink unless a process has the file open, which becomes a `file_lost` event.
 
 Step 3 prefers a rare and reported loss to a certain one: a camera that moves its finished images into the outbox would otherwise fill the disk.
-The likeliest agent without `CAP_LEASE` is root in a container. That has `CAP_SETUID`, so it takes the lease with the owner's file system user ID, and needs none of this.
+The likeliest agent without `CAP_LEASE` is root in a container. That has `CAP_SETUID`, so it takes the lease with the owner's file system user ID, and needs none of this. Root of a user namespace [does need it](bugs/0.4-outbox4-4.md).
+
+A model tester who did not write this agrees with the argument and the trade, after trying the lease, the link, `/proc` and the watch as an unprivileged user.
+The event first waited for a write, so a restart of the agent made the loss silent. It is now recorded at the unlink, while root can still copy the file from the writer's `/proc/PID/fd`. The price is an event for a file that only a reader holds, or whose writer writes no more.
 
 ## Found on the way
 

@@ -142,6 +142,8 @@ type outbox struct {
 
 	// These belong to the scan. skippedNames has the entries that the last one could not send, so that each is logged once.
 	skippedNames map[string]bool
+	// storeNames has the results of adoptStore.
+	storeNames map[string]bool
 	// savedFileCount and savedAt describe the last write of the record of kept files.
 	savedFileCount int
 	savedAt        time.Time
@@ -159,7 +161,7 @@ type outbox struct {
 
 func newOutbox(a *agent, priority fleet.Priority) *outbox {
 	return &outbox{
-		agent: a, priority: priority, earlierFiles: a.listEarlierFiles(),
+		agent: a, priority: priority, earlierFiles: a.listEarlierFiles(), storeNames: map[string]bool{},
 		streamSlots: make(chan struct{}, countMaxUnconfirmedStreams(priority)), writeSlots: make(chan struct{}, concurrentWriteCount),
 	}
 }
@@ -168,7 +170,8 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	var group sync.WaitGroup
 	var outboxes []*outbox
 	earlierStreams := a.loadEarlierStreams()
-	a.loadEarlierAnswers()
+	unreadNames := a.loadEarlierAnswers()
+	group.Go(func() { a.watchEarlierAnswers(ctx, unreadNames) })
 	a.keys.due = make(chan struct{}, 1)
 	group.Go(func() { a.requestKeys(ctx) })
 	group.Go(func() { a.watchEarlierStreams(ctx, earlierStreams) })
@@ -338,6 +341,7 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 			}
 			return fs.SkipDir
 		case entry.IsDir() && entry.Name() == mountStoreName:
+			o.storeNames[name] = o.storeNames[name] || o.adoptStore(name)
 			return fs.SkipDir
 		case strings.HasPrefix(name, outboxDirectory+"/."):
 			err = errors.New("a hidden name directly in the outbox marks unfinished output")

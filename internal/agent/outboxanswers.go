@@ -2,11 +2,14 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard/receipt"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 // A payload that is switched off during passes gets the answer to a query from a receipt. Its files then leave the outbox.
@@ -45,14 +48,31 @@ func (a *agent) saveQueryRecord(key receipt.Key, transfers []protocol.Transfer) 
 	return name
 }
 
-// loadEarlierAnswers fills earlierAnswers, and the verifications of sent files. Of two answers for a transfer, one with missing streams counts.
-func (a *agent) loadEarlierAnswers() {
+// loadEarlierAnswers fills earlierAnswers, and the verifications of sent files. It returns the records for which the spacecraft has not answered.
+func (a *agent) loadEarlierAnswers() (unreadNames []string) {
 	names, _ := fs.Glob(a.root.FS(), queryRecordPrefix+"*") // Without a record, its transfers are queried again.
-	for _, name := range names {
+	unreadNames = a.readEarlierAnswers(names)
+	a.sent.hasUnreadAnswers.Store(len(unreadNames) > 0)
+	return unreadNames
+}
+
+// watchEarlierAnswers returns once it has read all of unreadNames, or ctx has ended. A payload's link can come up after its agent.
+func (a *agent) watchEarlierAnswers(ctx context.Context, unreadNames []string) {
+	for start := time.Now(); len(unreadNames) > 0 && sleep.For(ctx, receiptPollInterval) == nil; {
+		unreadNames = a.readEarlierAnswers(unreadNames)
+		a.sent.hasUnreadAnswers.Store(len(unreadNames) > 0 && time.Since(start) < receiptTimeout)
+	}
+}
+
+// readEarlierAnswers stops at the first failure. Of two answers for a transfer, one with missing streams counts.
+func (a *agent) readEarlierAnswers(names []string) (unreadNames []string) {
+	for nameIndex, name := range names {
 		var record queryRecord
 		_ = a.loadRecord(name, &record) // The zero key has no receipt.
 		answer, err := a.queryReceipts(receipt.Query{Keys: []receipt.Key{record.Key}})
-		if err != nil || answer.Receipts[0].State == receipt.StateWaiting {
+		if err != nil {
+			return names[nameIndex:]
+		} else if answer.Receipts[0].State == receipt.StateWaiting {
 			continue
 		}
 		_ = a.root.Remove(name)
@@ -72,6 +92,7 @@ func (a *agent) loadEarlierAnswers() {
 			}
 		}
 	}
+	return nil
 }
 
 // useEarlierAnswers returns the transfers that have none. It requires a delayed query, because the ground's present answer is preferred.

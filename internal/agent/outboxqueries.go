@@ -25,6 +25,7 @@ const (
 	// A query has at most maxQueriedStreamCount streams, or one transfer.
 	maxQueriedStreamCount = 4096
 	// After promptAnswerTimeout, a query is left to the spacecraft, and the next one starts, up to maxOpenQueryCount.
+	// From then on a full query is followed by the next at once, because the payload may soon be switched off.
 	promptAnswerTimeout = 5 * time.Second
 	maxOpenQueryCount   = 128
 )
@@ -82,10 +83,14 @@ func (o *outbox) queryTransfer(ctx context.Context, transfer protocol.Transfer) 
 	return <-result // Each query ends with ctx.
 }
 
-// takeBatch returns nil, and clears isActive, if no transfer waits.
-func (q *transferQueries) takeBatch() (batch []queriedTransfer) {
+// takeBatch returns nil, and clears isActive, if no transfer waits. isDelayed says that an earlier query is.
+func (a *agent) takeBatch(isDelayed bool) (batch []queriedTransfer, isFull bool) {
+	q := &a.queries
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if isDelayed {
+		q.waiting = a.useEarlierAnswers(q.waiting)
+	}
 	for streamCount := 0; len(q.waiting) > 0 && len(batch) < protocol.MaxQueriedTransferCount; q.waiting = q.waiting[1:] {
 		if streamCount += len(q.waiting[0].Streams); streamCount > maxQueriedStreamCount && batch != nil {
 			break
@@ -93,18 +98,17 @@ func (q *transferQueries) takeBatch() (batch []queriedTransfer) {
 		batch = append(batch, q.waiting[0])
 	}
 	q.isActive = batch != nil
-	return batch
+	return batch, len(q.waiting) > 0
 }
 
 func (o *outbox) sendQueries(ctx context.Context) {
-	for batch := o.queries.takeBatch(); batch != nil; batch = o.queries.takeBatch() {
-		if o.queries.openCount.Load() > 0 { // An earlier query is delayed.
-			if batch = o.useEarlierAnswers(batch); len(batch) == 0 {
-				continue
-			}
+	for {
+		isDelayed := o.queries.openCount.Load() > 0
+		batch, isFull := o.takeBatch(isDelayed)
+		if batch == nil {
+			return
 		}
-		isNextDue := make(chan struct{}, 2)
-		o.queries.openCount.Add(1)
+		isNextDue, openCount := make(chan struct{}, 2), o.queries.openCount.Add(1)
 		o.confirmations.Go(func() {
 			o.queryBatch(ctx, batch, func() {
 				if o.useEarlierAnswers(batch); o.queries.openCount.Load() < maxOpenQueryCount {
@@ -114,7 +118,9 @@ func (o *outbox) sendQueries(ctx context.Context) {
 			o.queries.openCount.Add(-1)
 			isNextDue <- struct{}{}
 		})
-		<-isNextDue
+		if !isDelayed || !isFull || openCount >= maxOpenQueryCount {
+			<-isNextDue
+		}
 	}
 }
 

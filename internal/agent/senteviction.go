@@ -11,20 +11,22 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file keeps the sent files of each store from taking more space than they leave free.
+// This file keeps the sent files of each store from taking more space or inodes than they leave free.
 
 const (
-	// minSentFileBytes is the least that a file counts, which bounds the number of inodes.
+	// minSentFileBytes is the least that a file counts, for its directories.
 	minSentFileBytes = 64 << 10
 	// defaultStoreBytes is the limit if the free space is unknown.
 	defaultStoreBytes = 4 << 30
+	// unlimitedInodeCount stands for the free inodes of a file system that gives no number.
+	unlimitedInodeCount = 1 << 48
 )
 
 var errAnswerLost = errors.New("the spacecraft has discarded the ground's latest answer")
 
 func (a *agent) isStoreOverLimit() bool {
-	for store, evictableBytes := range a.sent.evictableBytes {
-		if freeBytes, isKnown := getDirectoryFreeBytes(a.root, store); isKnown && freeBytes < evictableBytes {
+	for store, usage := range a.sent.evictableUsages {
+		if freeBytes, isKnown := getDirectoryFreeBytes(a.root, store); isKnown && freeBytes < usage.countedBytes || getDirectoryFreeInodes(a.root, store) < usage.inodeCount {
 			return true
 		}
 	}
@@ -53,43 +55,49 @@ func (a *agent) limitSentFiles(answers answerCache) {
 			filesByStore[file.store] = append(filesByStore[file.store], file)
 		}
 	}
-	a.sent.evictableBytes = map[string]int64{}
+	a.sent.evictableUsages = map[string]sentUsage{}
 	for store, files := range filesByStore {
 		slices.SortStableFunc(files, func(a, b *sentFile) int { return cmp.Compare(a.rankRisk(), b.rankRisk()) })
-		a.sent.evictableBytes[store] = a.limitStore(store, files, answers)
+		a.sent.evictableUsages[store] = a.limitStore(store, files, answers)
 	}
 }
 
-// limitStore evicts from the start of files, and returns the evictableBytes of the rest. After a failure it returns 0, which delays the next attempt.
-func (a *agent) limitStore(store string, files []*sentFile, answers answerCache) (countedBytes int64) {
-	fileBytes, countedBytes := countSentBytes(files)
+// limitStore evicts from the start of files, and returns the usage of the rest. After a failure it returns zero, which delays the next attempt.
+func (a *agent) limitStore(store string, files []*sentFile, answers answerCache) sentUsage {
+	usage, freeInodeCount := countSentUsage(files), getDirectoryFreeInodes(a.root, store)
 	freeBytes, isKnown := getDirectoryFreeBytes(a.root, store)
 	for _, group := range groupByTransfer(files) {
-		if isKnown && countedBytes <= (freeBytes+fileBytes)/2 || !isKnown && countedBytes <= defaultStoreBytes {
+		hasSpace := isKnown && usage.countedBytes <= (freeBytes+usage.fileBytes)/2 || !isKnown && usage.countedBytes <= defaultStoreBytes
+		if hasSpace && usage.inodeCount <= freeInodeCount {
 			break
 		}
-		groupBytes, countedGroupBytes := countSentBytes(group)
+		groupUsage := countSentUsage(group)
 		switch err := a.evictSentFiles(group, answers); {
 		case err == nil:
-			freeBytes += groupBytes
+			freeBytes, freeInodeCount = freeBytes+groupUsage.fileBytes, freeInodeCount+groupUsage.inodeCount
 		case errors.Is(err, errAnswerLost):
 			for _, file := range group {
 				file.isAnswerLost = true
 			}
 		default:
 			a.Logger.Warn("sent files cannot be removed for their space yet", "directory", store, "error", err)
-			return 0
+			return sentUsage{}
 		}
-		fileBytes, countedBytes = fileBytes-groupBytes, countedBytes-countedGroupBytes
+		usage = sentUsage{usage.fileBytes - groupUsage.fileBytes, usage.countedBytes - groupUsage.countedBytes, usage.inodeCount - groupUsage.inodeCount}
 	}
-	return countedBytes
+	return usage
 }
 
-func countSentBytes(files []*sentFile) (fileBytes, countedBytes int64) {
+// sentUsage is what sent files take. inodeCount includes the directories of each one's label and path.
+type sentUsage struct{ fileBytes, countedBytes, inodeCount int64 }
+
+func countSentUsage(files []*sentFile) (usage sentUsage) {
 	for _, file := range files {
-		fileBytes, countedBytes = fileBytes+file.size, countedBytes+max(file.size, minSentFileBytes)
+		usage.fileBytes += file.size
+		usage.countedBytes += max(file.size, minSentFileBytes)
+		usage.inodeCount += int64(strings.Count(file.name, "/") + 2)
 	}
-	return fileBytes, countedBytes
+	return usage
 }
 
 // groupByTransfer joins the unverified files that have one transfer and rank, in the order of the first. Evicting them together keeps the records of removals few.
@@ -136,18 +144,22 @@ func (a *agent) evictSentFiles(files []*sentFile, answers answerCache) error {
 
 // evictSentFile returns a file that has changed to the outbox instead. The watch precedes that comparison, so it sees every later write.
 func (a *agent) evictSentFile(file *sentFile) (err error) {
-	cancelWatch := func() {}
+	finishWatch := func() bool { return false }
 	if file.state == sentFileWritable {
-		cancelWatch = a.writers.watchRemoval(file.getKeptName(), a.describeRemoval(file))
+		finishWatch = a.writers.watchRemoval(file.getKeptName())
 	}
+	defer finishWatch()
 	if file.state = a.settleSentFile(file); file.isEvictable() {
 		if err = a.root.RemoveAll(file.getDirectory()); err == nil {
 			file.state = sentFileGone
 			a.Logger.Info("a sent file is removed for its space", "path", file.name)
-			return nil
+			if finishWatch() {
+				a.Logger.Warn("a removed file was still open, so any later writes to it are lost; give the agent CAP_LEASE", "path", file.name)
+				a.sent.openRemovals = append(a.sent.openRemovals, a.describeRemoval(file))
+				a.recordOpenRemovals()
+			}
 		}
 	}
-	cancelWatch()
 	return err
 }
 
@@ -178,8 +190,10 @@ func (a *agent) recordRemoval(transfer protocol.Transfer, files []*sentFile) err
 	return a.createSentTransfer(transfer, 0)
 }
 
-// recordWrittenFile has the next query report a file that had a writer after its eviction. The zero key counts as missing.
-func (a *agent) recordWrittenFile(file protocol.RemovedFile) error {
-	file.WasOpen, a.sent.isCheckDue = true, true
-	return a.createSentTransfer(protocol.Transfer{Streams: []protocol.StreamKey{{}}, RemovedFiles: []protocol.RemovedFile{file}}, 0)
+// recordOpenRemovals has the next query report openRemovals, and leaves those whose record fails. The zero key counts as missing.
+func (a *agent) recordOpenRemovals() {
+	a.sent.openRemovals = slices.DeleteFunc(a.sent.openRemovals, func(file protocol.RemovedFile) bool {
+		file.WasOpen, a.sent.isCheckDue = true, true
+		return a.createSentTransfer(protocol.Transfer{Streams: []protocol.StreamKey{{}}, RemovedFiles: []protocol.RemovedFile{file}}, 0) == nil
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -76,17 +77,31 @@ func (f *sentFile) getDirectory() string { return path.Join(f.store, f.formatNam
 
 func (f *sentFile) getKeptName() string { return path.Join(f.getDirectory(), f.name) }
 
+// getRestoredName differs from name if the file's mount now has another path.
+func (f *sentFile) getRestoredName() string {
+	if mountPoint := path.Dir(f.store); f.store != sentDirectory && !strings.HasPrefix(f.name, mountPoint+"/") {
+		return path.Join(mountPoint, strings.TrimPrefix(f.name, outboxDirectory))
+	}
+	return f.name
+}
+
 // sentFiles is the state of the stores. Its mutex also guards them, and sentTransferDirectory.
 type sentFiles struct {
 	mutex sync.Mutex
 	// files has all files of the stores if isListed, so that a check reads the disk only for those that may have changed.
-	files         []*sentFile
-	isListed      bool
+	files    []*sentFile
+	isListed bool
+	// mountStores has the directory that each recorded store in the outbox had at that listing, or nil if it was absent.
+	mountStores   map[string]fs.FileInfo
 	verifications map[string]verification
+	// hasUnreadAnswers says that the spacecraft may have answers that no agent has read.
+	hasUnreadAnswers atomic.Bool
 	// dueTransferIDs has those that the latest check has found without a verification: of removed files, and then of the oldest.
 	dueTransferIDs []string
-	// evictableBytes counts, by store, the files that a lack of space removes.
-	evictableBytes map[string]int64
+	// evictableUsages counts, by store, the files that a lack of space removes.
+	evictableUsages map[string]sentUsage
+	// openRemovals has the files that were open after their eviction, until that is recorded.
+	openRemovals []protocol.RemovedFile
 	// isCheckDue has the next scan check, also before sentCheckInterval has passed.
 	isCheckDue bool
 	// examinedAt is the time of the last check that has looked for changes in the files that may have a writer.
@@ -129,8 +144,11 @@ func (a *agent) checkSentFiles(now time.Time) {
 	sent := &a.sent
 	sent.mutex.Lock()
 	defer sent.mutex.Unlock()
-	a.writers.reportWrittenFiles(a.recordWrittenFile)
-	if !sent.isCheckDue && now.Sub(sent.examinedAt) < sentCheckInterval && !a.isStoreOverLimit() {
+	a.recordOpenRemovals()
+	if a.hasMountChanged() {
+		sent.isListed, sent.isCheckDue = false, true
+	}
+	if sent.hasUnreadAnswers.Load() || !sent.isCheckDue && now.Sub(sent.examinedAt) < sentCheckInterval && !a.isStoreOverLimit() {
 		return
 	}
 	if sent.isCheckDue = false; !sent.isListed {
@@ -150,8 +168,8 @@ func (a *agent) checkSentFiles(now time.Time) {
 	answers := answerCache{}
 	a.renewAnswerKeys(answers)
 	a.limitSentFiles(answers)
-	sent.files = slices.DeleteFunc(sent.files, func(file *sentFile) bool { return file.state == sentFileGone })
 	sent.dueTransferIDs = slices.DeleteFunc(a.pruneSentTransfers(), func(transferID string) bool { return sent.verifications[transferID] == verificationRunning })
+	sent.files = slices.DeleteFunc(sent.files, func(file *sentFile) bool { return file.state == sentFileGone })
 	maps.DeleteFunc(sent.verifications, func(_ string, state verification) bool { return state != verificationRunning })
 }
 
@@ -171,7 +189,7 @@ func (a *agent) settleSentFile(file *sentFile) sentFileState {
 		err = nil
 	case err != nil:
 	case state == verificationMissing || !strings.HasPrefix(file.version, formatVersion(latest)):
-		err = a.restoreFile(file.getKeptName(), file.name)
+		err = a.restoreFile(file.getKeptName(), file.getRestoredName())
 	case isOpen:
 		return sentFileOpen
 	case mayHaveWriter:

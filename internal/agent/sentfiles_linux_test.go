@@ -320,3 +320,91 @@ func TestLinuxStoreInTheOutboxReachesNoOtherFile(t *testing.T) {
 		requirePresence(t, o, "app/planted", false)
 	}
 }
+
+func TestLinuxSentFilesLeaveHalfOfTheInodesFree(t *testing.T) {
+	o := newOutboxOnTmpfs(t, "size=1g,nr_inodes=400")
+	requireSuccess(t, o.root.MkdirAll("outbox/day/a/b/c/d/e", 0o700))
+	for index := range 40 {
+		keepUnverifiedBytes(t, o, fmt.Sprint("outbox/day/a/b/c/d/e/", index), int64(1+index), 1)
+		o.checkSentFiles(time.Unix(0, 0))
+	}
+	var usage syscall.Statfs_t
+	requireSuccess(t, syscall.Statfs(o.root.Name(), &usage))
+	if keptCount := countSentFiles(o.agent); keptCount < 15 || usage.Ffree < 9*uint64(keptCount) {
+		t.Errorf("%d files of 9 inodes each are kept, and %d inodes are free; expected at least 15, and as many free as they take", keptCount, usage.Ffree)
+	}
+}
+
+func TestLinuxSentFilesOfALateMountAreVerified(t *testing.T) {
+	for mountPoint, restoredName := range map[string]string{"outbox/day": "outbox/day/scene", "outbox/other": "outbox/other/day/scene"} {
+		o, disk := newTestOutbox(t), t.TempDir()
+		mountTmpfs(t, disk, "size=5m")
+		mountDisk := func(name string) (unmount func()) {
+			directory := filepath.Join(o.root.Name(), name)
+			requireSuccess(t, o.root.MkdirAll(name, 0o700), syscall.Mount(disk, directory, "", syscall.MS_BIND, ""))
+			return func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) }
+		}
+		unmount := mountDisk("outbox/day")
+		keepUnverifiedFile(t, o, "outbox/day/scene", 1)
+		unmount()
+		o = newOutbox(&agent{Config: o.Config, root: o.root}, o.priority)
+		o.scanFiles(time.Unix(0, 0))
+		t.Cleanup(mountDisk(mountPoint))
+		for range 2 {
+			o.scanFiles(time.Unix(1, 0))
+		}
+		if records, _ := fs.ReadDir(o.root.FS(), sentTransferDirectory); len(o.sent.dueTransferIDs) != 1 || len(records) != 1 {
+			t.Fatalf("with a mount at %s, the due queries are %v, with %d records; expected one each", mountPoint, o.sent.dueTransferIDs, len(records))
+		}
+		o.sent.recordEarlierAnswer(o.sent.dueTransferIDs[0], verificationMissing)
+		o.checkSentFiles(time.Unix(1, 0).Add(sentCheckInterval))
+		requirePresence(t, o, restoredName, true)
+		if records, _ := fs.ReadDir(o.root.FS(), sentTransferDirectory); len(records) != 0 {
+			t.Errorf("with a mount at %s, %d records remain, expected none", mountPoint, len(records))
+		}
+	}
+}
+
+func TestLinuxEarlierAnswerIsReadOnceTheSpacecraftIsReachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		g.writeFile("outbox/scene", "", 1)
+		for range 3 {
+			g.runFor(time.Minute)
+			g.stopAgent()
+			g.update(func() { g.isInContact, g.keepsAnswers, g.isUDPCut = true, true, true })
+			g.setContact(false)
+			g.startAgent()
+			g.runFor(3 * time.Second)
+			g.update(func() { g.isUDPCut = false })
+		}
+		if g.runFor(time.Minute); g.isInOutbox("outbox/scene") || countSentFiles(g.agent) != 1 {
+			t.Error("the file has not left the outbox for a store")
+		}
+	})
+}
+
+func TestLinuxQueriesOfSentFilesDoNotDelayThoseOfTheOutbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSimulatedGround(t)
+		for index := range 7 * protocol.MaxQueriedTransferCount {
+			g.writeFile(fmt.Sprint("outbox/expedited/", index), fmt.Sprint(index), 10)
+			g.runFor(2 * expeditedScanInterval)
+		}
+		for range 2 {
+			g.runGapAndPass(isNeverLost)
+		}
+		g.writeFile("outbox/scene", "", 1)
+		g.runGapAndPass(isNeverLost)
+		for range 2 {
+			g.runFor(25 * time.Second)
+			g.stopAgent()
+			g.setContact(true)
+			g.setContact(false)
+			g.startAgent()
+		}
+		if g.runFor(25 * time.Second); g.isInOutbox("outbox/scene") || countSentFiles(g.agent) != 7*protocol.MaxQueriedTransferCount+1 {
+			t.Errorf("%d files are kept, expected all, and an empty outbox", countSentFiles(g.agent))
+		}
+	})
+}

@@ -25,7 +25,7 @@ const (
 	verificationMissing
 )
 
-// recordEarlierAnswer precedes the first checkSentFiles, which must not evict a file against that answer.
+// recordEarlierAnswer precedes the first checkSentFiles, unless receiptTimeout passes, because that must not evict a file against that answer.
 func (s *sentFiles) recordEarlierAnswer(transferID string, state verification) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

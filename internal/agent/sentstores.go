@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ const (
 // listStores may include directories that do not exist.
 func (a *agent) listStores() []string {
 	var names [][]byte                      // They need not be UTF-8.
-	_ = a.loadRecord(storeListName, &names) // Without it, a store is recorded again at its next use.
+	_ = a.loadRecord(storeListName, &names) // Without it, a scan records each store again.
 	stores := []string{sentDirectory}
 	for _, name := range names {
 		stores = append(stores, string(name))
@@ -43,8 +44,35 @@ func (a *agent) recordStore(store string) error {
 	for _, name := range append(stores[1:], store) {
 		names = append(names, []byte(name))
 	}
-	a.sent.isListed = false
+	a.sent.isListed, a.sent.isCheckDue = false, true
 	return a.writeRecord(storeListName, wire.EncodeFile(names))
+}
+
+// adoptStore records a store that a scan has found, which may be on a mount that had another path.
+func (a *agent) adoptStore(store string) (isRecorded bool) {
+	a.sent.mutex.Lock()
+	defer a.sent.mutex.Unlock()
+	_, err := a.root.Lstat(store) // A failed moveToStore has removed its store by now.
+	return err == nil && a.recordStore(store) == nil
+}
+
+// hasMountChanged reports whether a store has been mounted or unmounted since the listing.
+func (a *agent) hasMountChanged() bool {
+	for store, listed := range a.sent.mountStores {
+		if latest, _ := a.root.Lstat(store); (listed != nil || latest != nil) && !os.SameFile(listed, latest) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sentFiles) hasAbsentStore() bool {
+	for _, listed := range s.mountStores {
+		if listed == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // moveToStore sets file.store to the outermost one that can take currentName.
@@ -65,21 +93,25 @@ func (a *agent) moveToStore(currentName string, file *sentFile, keptReserveBytes
 			continue
 		}
 		file.store = path.Join(file.name[:index], mountStoreName)
-		if err = a.recordStore(file.store); err == nil {
-			if err = renameFile(); err != nil {
-				_ = a.root.Remove(file.store) // It fails unless the store is empty.
-			}
+		if err = renameFile(); err != nil {
+			_ = a.root.Remove(file.store) // It fails unless the store is empty.
+		} else {
+			_ = a.recordStore(file.store) // Otherwise a scan does.
 		}
 	}
 	return err
 }
 
-// listSentFiles also removes the directories whose files have gone.
+// listSentFiles also sets mountStores, and removes the directories whose files have gone.
 // The outbox's writers can replace a store in it, so this follows no symbolic link, and takes no name outside the outbox.
 func (a *agent) listSentFiles() (files []*sentFile, isComplete bool) {
-	isComplete = true
+	isComplete, a.sent.mountStores = true, map[string]fs.FileInfo{}
 	for _, store := range a.listStores() {
-		if info, err := a.root.Lstat(store); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
+		info, err := a.root.Lstat(store)
+		if store != sentDirectory {
+			a.sent.mountStores[store] = info
+		}
+		if errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
 			continue
 		}
 		directories, err := fs.ReadDir(rawNameFS{a.root}, store)

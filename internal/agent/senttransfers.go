@@ -69,12 +69,15 @@ func (a *agent) renewAnswerKeys(answers answerCache) {
 }
 
 // pruneSentTransfers removes the records that are no longer needed, and returns the others in the order of dueTransferIDs.
-// A removal needs only one answer of any kind, because its query follows it.
+// A removal needs only one answer of any kind, because its query follows it. A record of which no file is known may belong to an absent store.
 func (a *agent) pruneSentTransfers() (transferIDs []string) {
 	var keptIDs []string
 	isReferenced := map[string]bool{"": true}
+	hasGoneFile := map[string]bool{}
 	for _, file := range a.sent.files {
-		if !isReferenced[file.transferID] {
+		if file.state == sentFileGone {
+			hasGoneFile[file.transferID] = true
+		} else if !isReferenced[file.transferID] {
 			keptIDs, isReferenced[file.transferID] = append(keptIDs, file.transferID), true
 		}
 	}
@@ -83,7 +86,7 @@ func (a *agent) pruneSentTransfers() (transferIDs []string) {
 		switch transferID, isRemoval := record.Name(), strings.HasSuffix(record.Name(), removalSuffix); {
 		case isRemoval && a.sent.verifications[transferID] <= verificationRunning:
 			transferIDs = append(transferIDs, transferID)
-		case isRemoval || a.sent.isListed && !isReferenced[transferID]:
+		case isRemoval || a.sent.isListed && !isReferenced[transferID] && (hasGoneFile[transferID] || !a.sent.hasAbsentStore()):
 			_ = a.root.Remove(path.Join(sentTransferDirectory, transferID))
 		}
 	}

@@ -9,11 +9,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 const (
@@ -48,13 +47,14 @@ type watchedDirectory struct {
 	files map[string]fileActivity
 }
 
-type watchedRemoval struct {
-	protocol.RemovedFile
-	isWritten bool
-}
+type watchedRemoval struct{ isWritten bool }
 
-// canLeaseAnyFile says whether hasWriter works for the files of other users.
-func canLeaseAnyFile() bool {
+// canLeaseAnyFile says whether hasWriter works for the files of other users. The capabilities of a user namespace, as in a rootless container, do not suffice.
+func (a *agent) canLeaseAnyFile() bool {
+	userIDMap, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has none.
+	if _, err := a.isOpenForWriting(reserveName); err != nil || len(userIDMap) > 0 && !strings.HasSuffix(string(userIDMap), " 4294967295\n") {
+		return false
+	}
 	header, capabilities := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
 	err := unix.Capget(&header, &capabilities[0])
 	return err == nil && (capabilities[0].Effective&(1<<unix.CAP_LEASE) != 0 || os.Geteuid() == 0 && capabilities[0].Effective&(1<<unix.CAP_SETUID) != 0)
@@ -62,7 +62,7 @@ func canLeaseAnyFile() bool {
 
 // startWriterWatch sets a.writers, unless leases make that needless. The watch ends with ctx.
 func (a *agent) startWriterWatch(ctx context.Context) (waitForStop func()) {
-	if canLeaseAnyFile() {
+	if a.canLeaseAnyFile() {
 		return func() {}
 	}
 	descriptor, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
@@ -248,39 +248,30 @@ func (w *writerWatch) markOpen(name string) {
 	}
 }
 
-// watchRemoval precedes the removal of name. A watch outlasts that only while a process has the file open, and keeps none of its space.
-func (w *writerWatch) watchRemoval(name string, file protocol.RemovedFile) (cancel func()) {
+// watchRemoval precedes the removal of name. After that, finish reports whether a process still has the file open, or has written to it since this call.
+// The kernel ends the watch of an unlinked file with its last descriptor.
+func (w *writerWatch) watchRemoval(name string) (finish func() (wasOpen bool)) {
+	finish = func() bool { return false }
 	if w == nil {
-		return func() {}
+		return finish
 	}
 	defer w.lockAndUpdate()()
 	if info, err := w.agent.root.Lstat(name); err != nil || hasOtherLink(info) { // That link keeps any later bytes.
-		return func() {}
+		return finish
 	}
 	watchID, err := w.addWatch(name, removalEventMask)
 	if err != nil {
 		if !errors.Is(err, unix.EBADF) {
-			w.agent.Logger.Warn("a later write to a removed file will not be reported", "path", file.Path, "error", err)
+			w.agent.Logger.Warn("a writer of a removed file will not be reported", "path", name, "error", err)
 		}
-		return func() {}
+		return finish
 	}
-	w.removals[watchID] = &watchedRemoval{RemovedFile: file}
-	return func() {
+	w.removals[watchID] = &watchedRemoval{}
+	return sync.OnceValue(func() bool {
 		defer w.lockAndUpdate()()
+		_, isPresent := w.removals[watchID]
 		delete(w.removals, watchID)
 		w.removeWatch(watchID)
-	}
-}
-
-// reportWrittenFiles passes report each file of watchRemoval that has had a writer since, until report has succeeded for it.
-func (w *writerWatch) reportWrittenFiles(report func(protocol.RemovedFile) error) {
-	if w == nil {
-		return
-	}
-	defer w.lockAndUpdate()()
-	for watchID, removal := range w.removals {
-		if removal.isWritten && report(removal.RemovedFile) == nil {
-			delete(w.removals, watchID)
-		}
-	}
+		return isPresent && w.descriptor >= 0
+	})
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -117,6 +119,37 @@ func TestLinuxFilesThatWereSeenClosedAreEvictedFirst(t *testing.T) {
 	requireSuccess(t, err)
 	if headers := append(sendAt(t, o, now, 9), sendAt(t, o, now+time.Minute, 9)...); len(headers) != 1 || headers[0].Bytes != 3<<20+4 {
 		t.Errorf("the streams are %+v, expected the file with its late bytes", headers)
+	}
+}
+
+func TestLinuxFileThatIsEvictedWhileOpenIsReportedAfterARestart(t *testing.T) {
+	o := newWatchingOutbox(t)
+	moveInOpenFile(t, o, 6<<20)
+	sendAndRemoveFiles(t, o, 0)
+	o = newOutbox(&agent{Config: o.Config, root: o.root, bootID: o.bootID}, o.priority)
+	if o.checkSentFiles(time.Now()); countSentFiles(o.agent) != 0 || len(o.sent.dueTransferIDs) != 1 {
+		t.Errorf("%d files are kept, and the due queries are %v; expected none, and one", countSentFiles(o.agent), o.sent.dueTransferIDs)
+	}
+}
+
+func TestLinuxAgentInAUserNamespaceWatchesForWriters(t *testing.T) {
+	const variable = "PASSVPN_TEST_USER_NAMESPACE"
+	if os.Getenv(variable) != "" {
+		o := newTestOutbox(t)
+		if o.fillReserve(); o.canLeaseAnyFile() {
+			t.Error("the agent relies on leases, which the kernel refuses for the files of unmapped users")
+		}
+		return
+	}
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	command.Env, command.SysProcAttr = append(os.Environ(), variable+"=1"), &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+	}
+	if output, err := command.CombinedOutput(); command.ProcessState == nil {
+		t.Skipf("no user namespace: %v", err)
+	} else if err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }
 

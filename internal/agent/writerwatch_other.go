@@ -2,11 +2,7 @@
 
 package agent
 
-import (
-	"context"
-
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-)
+import "context"
 
 // writerWatch sees nothing on this system.
 type writerWatch struct{}
@@ -17,6 +13,4 @@ func (*writerWatch) getEvidence(string) writerEvidence { return evidenceNone }
 
 func (*writerWatch) markOpen(string) {}
 
-func (*writerWatch) watchRemoval(string, protocol.RemovedFile) (cancel func()) { return func() {} }
-
-func (*writerWatch) reportWrittenFiles(func(protocol.RemovedFile) error) {}
+func (*writerWatch) watchRemoval(string) (finish func() bool) { return func() bool { return false } }

@@ -10,6 +10,6 @@ Found by a model reviewer of the documented limits.
 
 **A first fix went too far.** It evicted none of another user's files before a reboot. A model tester saw that fill the disk of a set-up that 0.4 documents, with no event on the ground. Such files are evicted for their space again, those with the least risk first.
 
-**Open.** A writer that opened its file before the watch saw it, and then pauses for an hour, is invisible. [No way to detect it exists](../sent-files.md#writers). Its file is evicted last, and a later write gives a `file_lost` event, unless the agent has restarted since. `TestLinuxWriteToAnEvictedFileIsReported` expects that loss.
+**Open.** A writer that opened its file before the watch saw it, and then pauses for an hour, is invisible. [No way to detect it exists](../sent-files.md#writers). Its file is evicted last, and the agent records a `file_lost` event at once if it is still open (`TestLinuxFileThatIsEvictedWhileOpenIsReportedAfterARestart`). Only a crash between the unlink and that record, or another operating system, leaves the loss silent. `TestLinuxWriteToAnEvictedFileIsReported` expects that loss.
 
 **Test.** `TestLinuxOtherUsersFilesDoNotFillTheDisk`, `TestLinuxFileThatWasSeenOpenOutlastsALackOfSpaceAndARestart`, `TestLinuxFilesThatWereSeenClosedAreEvictedFirst`, `TestLinuxEvictionSparesAFileWithAnUndetectedWriter`, `TestLinuxRootWithoutCapLeaseDetectsAnotherUsersWriter`.
