@@ -77,6 +77,10 @@ func requireSameAccess(t *testing.T, original *State, backup Bootstrap, generati
 		if actual == nil || actual.IsRestricted != expected.IsRestricted || !slices.Equal(listGrantIDs(restored, actual), listGrantIDs(original, &expected)) {
 			t.Fatalf("the restored account is %+v, expected the mark and the grants of %+v", actual, expected)
 		}
+		isForeign := func(name string) bool { return !slices.Contains(expected.Groups.ListNames(), name) }
+		if !expected.HasOmittedGroups && slices.ContainsFunc(actual.Groups.ListNames(), isForeign) {
+			t.Fatalf("the restored groups are %q, expected a subset of %q", actual.Groups, expected.Groups)
+		}
 		if len(expected.Groups) <= maxLoggedGroupBytes && actual.Groups != expected.Groups {
 			t.Fatalf("the restored groups are %q, expected %q", actual.Groups, expected.Groups)
 		}

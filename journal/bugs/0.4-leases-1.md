@@ -7,3 +7,4 @@ Found by a model tester, in the fix of [external-11](0.4-external-11.md). Releas
 - **Fix.** An account whose groups come from a shortened sign-in has `HasOmittedGroups` until its next sign-in, and no logged sign-in refers to it.
 - **Test.** `TestSecondRestoreGivesNoAccountAGroupThatItsTokenLacked`. The random test missed it, because no token had exactly the groups that a replay had left.
 - **Cost.** A field in the account's record, which only a replay of a log of 0.5 sets.
+- **What remains.** The second restore can return to such an account the groups of its own last token that the first had omitted, with their grants.
