@@ -79,7 +79,7 @@ type Limiter struct {
 
 type customer struct {
 	id fleet.CustomerID
-	// isListing marks the share of a customer's listings. They use the room that commits leave, and their time is no commit delay.
+	// isListing marks the share of a customer's listings. On saturated gateways they use the room that commits leave, and their time is no commit delay.
 	isListing bool
 	// queues are served in the order of their indexes.
 	queues                       [queueCount]list.List
@@ -146,7 +146,10 @@ func (c *customer) getNextRequest() *Request {
 
 // hasRoom applies a dynamic threshold (Choudhury and Hahne, 1998): a customer may have as much in flight as the window has free.
 // All backlogged customers therefore get the same share, and the others all that they offer.
-func (l *Limiter) hasRoom(c *customer) bool {
+func (l *Limiter) hasRoom(c *customer, now time.Duration) bool {
+	if c.isListing && !l.window.isSaturated(now) { // Commits can fill the window without using the CPU time.
+		return c.getInFlightCost() < restingWindowCost
+	}
 	return c.getInFlightCost() < max(max(l.getWindowCost(c), l.window.probeCost)-l.window.inFlightCost, minCustomerCost)
 }
 
@@ -159,7 +162,7 @@ func (l *Limiter) getWindowCost(c *customer) int {
 
 // admitQueued admits up to maxCount requests of c that have room.
 func (l *Limiter) admitQueued(c *customer, now time.Duration, maxCount int) (count int) {
-	for ; c.queuedCost > 0 && count < maxCount && l.hasRoom(c); count++ {
+	for ; c.queuedCost > 0 && count < maxCount && l.hasRoom(c, now); count++ {
 		request := c.getNextRequest()
 		l.admitRequest(request, now)
 		request.Notify(Admitted)

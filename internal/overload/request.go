@@ -84,7 +84,7 @@ func (l *Limiter) submitRequest(request *Request, cost int, now time.Duration) V
 	c := l.getCustomer(request.Customer)
 	c.isListing, request.charge = request.Kind == kindListing, charge{owner: c, cost: cost}
 	switch {
-	case c.queuedCost == 0 && l.hasRoom(c):
+	case c.queuedCost == 0 && l.hasRoom(c, now):
 		l.admitRequest(request, now)
 	case request.Kind == KindRefusable && l.isQueueFull(c, now) && l.isAboveShare(c, now):
 		l.refuseRequest(request, now)

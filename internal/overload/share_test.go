@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
@@ -99,5 +100,21 @@ func TestStallOfOneGatewayDoesNotCollapseTheShare(t *testing.T) {
 	m.capacity = 35000
 	if total := sumResults(append(results, m.runFor(3 * time.Second)[light:]...)); total.refusedCount > 0 {
 		t.Errorf("the light customers have %+v, expected no refusal", total)
+	}
+}
+
+func TestListingsWaitForCommitsOnlyOnSaturatedGateways(t *testing.T) {
+	for isSaturated, expectedCount := range map[bool]int{false: 5, true: 1} {
+		m, admittedCount := newModel(0), 0
+		m.Submit(&Request{Customer: 1}, lightWindowFactor*restingWindowCost)
+		m.Tick(Load{IsSaturated: isSaturated})
+		for range 8 {
+			if m.Submit(&Request{Customer: ^fleet.CustomerID(0), Kind: kindListing}, 1000) == Admitted {
+				admittedCount++
+			}
+		}
+		if admittedCount != expectedCount {
+			t.Errorf("%d listings run with saturation %v, expected %d", admittedCount, isSaturated, expectedCount)
+		}
 	}
 }
