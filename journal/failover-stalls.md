@@ -160,7 +160,19 @@ The small model is four gateways, one of them behind paths of 16 Mbit/s, with 16
 So the priority alone only let new leaders fill the path sooner. With the throttle, later commits take 2 to 3 s, but the first ones take up to 10 s, and the longest stall is no shorter than before both changes. The effect at full size is not measured.
 There, with 96 shards and no throttle, 13 shards on five paths took 9 to 20 s for a commit. Three of those paths had been slow before the fault, for an unknown reason.
 
-**What remains.** A new leader admits 3 MiB for each shard before it has measured anything, and its slow first commit extends the budget of bytes in flight. Both are likely to cause the first stall.
+**The causes at full size.** The initial limit of 3 MiB was the next guess, and was wrong. A log of each path's controller, of each slow commit's queue, and of the real connections under the emulation showed three others:
+
+| Seen | Cause | Its model, before and after |
+|---|---|---|
+| 6.8 MB unacknowledged in a window of 1.5 MB | A small append that followed a bulk one went as bulk too, but without the window. Busy shards so kept it full, and no large append left | A commit in 12.1 s; 1.1 s |
+| A rate of 5 to 14 MB/s, while the real connection was idle half the time | [One random loss](congestion-control.md#one-lost-packet-at-a-failover) while busy hosts had raised the round trip | 0.17 of the path; 0.96 |
+| 50 to 200 small appends of one shard waiting for 6 to 11 s, although it had the first turn | Their bodies had left the cache. Each waited for the disk, lost its turn meanwhile, and waited for the window again. They are now merged | A commit in 4.0 s; 0.3 s |
+
+With the first fix alone, commits at full size still took up to 7.5 s, in a run that was stopped. With the first two, one fault of five stalled ACKs for 37 s, on a real path of 9 MB/s. With all three, no commit took over 2 s in the four faults that were watched.
+The priority and the throttle stay: each has a test that fails without it, but their own gain at full size was not measured.
+
+Merging every waiting append, or sending committed ones only as bulk, failed the first model: the former overfills a small window, and the latter changed nothing. So only appends for which a commit waits are merged.
+Small appends that alone exceed a path still starve its bulk class. They were 1 to 6 MB/s in these runs.
 
 ## One claim for each device
 
