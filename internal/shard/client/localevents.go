@@ -3,6 +3,7 @@ package client
 import (
 	"log/slog"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -40,7 +41,7 @@ type localEvents struct {
 	mutex  sync.Mutex
 	Events []custody.LocalEvent
 	// unlisted has the index in events of the latest event of each kind that no reader has seen.
-	unlisted     map[custody.RepeatKey]int
+	unlisted     map[localRepeatKey]int
 	lastSequence uint64
 	// pauseCounts counts the pauses since the last commit. The next does not start before commitAt.
 	pauseCounts map[fleet.EngineerID]int
@@ -61,8 +62,22 @@ type localEvents struct {
 	denials     grant.EventLimiter
 }
 
+// localRepeatKey keeps the events of different engineers apart on board, where only the device's address identifies one.
+type localRepeatKey struct {
+	custody.RepeatKey
+	device netip.Addr
+}
+
+func buildLocalRepeatKey(event *custody.Event) localRepeatKey {
+	key := localRepeatKey{RepeatKey: event.BuildRepeatKey()}
+	if event.Engineer == 0 {
+		key.device = event.DeviceAddress.Addr()
+	}
+	return key
+}
+
 func openLocalEvents(host *Host) *localEvents {
-	l := &localEvents{host: host, unlisted: map[custody.RepeatKey]int{}, pauseCounts: map[fleet.EngineerID]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
+	l := &localEvents{host: host, unlisted: map[localRepeatKey]int{}, pauseCounts: map[fleet.EngineerID]int{}, committing: map[fleet.SpacecraftID][]custody.LocalEvent{}}
 	l.file.AtomicFile, l.changedIndexes = host.config.RefusalFile, map[int]bool{}
 	l.timer = host.config.Loop.NewTimer(l.commitLocalEvents)
 	l.loadLocalEvents()
@@ -121,7 +136,9 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 	event.Stream.Spacecraft, event.Time, event.Count = spacecraft, l.host.config.Clock.Now(), max(event.Count, 1)
 	isFull := len(l.Events) >= maxLocalEventCount
 	if isFull {
-		event.RemovePort()
+		if event.RemovePort(); event.Engineer == 0 {
+			event.DeviceAddress = netip.AddrPort{}
+		}
 	}
 	if !isOfOverload(&event) || len(l.Events) == 0 { // Otherwise the timer saves it.
 		l.scheduleSave()
@@ -131,13 +148,13 @@ func (l *localEvents) AddLocalEvent(spacecraft fleet.SpacecraftID, event custody
 			event.Stream.Number, event.SavedBytes = 0, 0
 		}
 	}
-	if index, isRepeat := l.unlisted[event.BuildRepeatKey()]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
+	if index, isRepeat := l.unlisted[buildLocalRepeatKey(&event)]; isRepeat && (isFull || event.Time.Sub(l.Events[index].Time).Abs() < localRepeatWindow) {
 		l.Events[index].CountRepeat(&event)
 		l.changedIndexes[index] = true
 		return
 	}
 	l.lastSequence = max(l.lastSequence, uint64(event.Time)) + 1
-	event.Sequence, l.unlisted[event.BuildRepeatKey()] = l.lastSequence, len(l.Events)
+	event.Sequence, l.unlisted[buildLocalRepeatKey(&event)] = l.lastSequence, len(l.Events)
 	l.changedIndexes[len(l.Events)] = true
 	l.Events = append(l.Events, custody.LocalEvent{Event: event, Incarnation: l.host.Incarnation})
 }
@@ -151,7 +168,7 @@ func (l *localEvents) listEvents(request protocol.EventsRequest) (events []custo
 		if event.Sequence > request.After[0] && api.IsServedBeforeCommit(event.Reason) && len(events) < request.Limit &&
 			shard.MatchesUnlessZero(request.Customer, event.Customer) && shard.MatchesUnlessZero(request.Engineer, event.Engineer) {
 			events = append(events, *event)
-			if key := event.BuildRepeatKey(); l.unlisted[key] == index {
+			if key := buildLocalRepeatKey(event); l.unlisted[key] == index {
 				delete(l.unlisted, key)
 			}
 		}
