@@ -1,16 +1,14 @@
-"""Runs a `passvpn cluster init` deployment of $PASSVPN, with every node and device in its own network namespace. Needs root, iproute2 and nftables."""
+"""Runs a `passvpn cluster init` deployment of $PASSVPN, with every node and device in its own network namespace. Needs root and iproute2."""
 import contextlib
 import glob
 import http.client
 import json
 import os
 import shutil
-import signal
 import socket
 import ssl
 import subprocess
 import tempfile
-import time
 
 from harness.network import Namespace
 from harness.script import SetupError, format_time, require_result, wait_until
@@ -117,24 +115,6 @@ class Cluster:
         with open(f"{self.directory}/logs/{name}.log", "ab") as log:
             self.processes[name] = self.namespaces[name].start_process(self.commands[name], stdout=log, stderr=log, env=self.environment, start_new_session=True)
 
-    def stop_node(self, name, signal_number=signal.SIGKILL):
-        self.processes[name].send_signal(signal_number)
-        return self.processes[name].wait(60)
-
-    def drop_packets(self, name, match):
-        """Drops the packets for node `name` that the nftables expression `match` selects. Returns the function that undoes it."""
-        table = f"t{time.monotonic_ns()}"
-        self.namespaces[name].run_shell(f"nft 'add table ip {table}; add chain ip {table} c {{ type filter hook input priority 0; }}; add rule ip {table} c {match} drop'")
-        return lambda: self.namespaces[name].run_shell(f"nft delete table ip {table}")
-
-    def partition_node(self, name, peers, direction="both"):
-        undo_functions = []
-        if direction != "out":
-            undo_functions.append(self.drop_packets(name, "ip saddr { %s }" % ", ".join(self.addresses[peer] for peer in peers)))
-        if direction != "in":
-            undo_functions += [self.drop_packets(peer, "ip saddr " + self.addresses[name]) for peer in peers]
-        return lambda: [undo() for undo in undo_functions]
-
     def start_command(self, account, *arguments, **options):
         options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | options
         process = self.core.start_process([PASSVPN, *map(str, arguments)], env=self.environment | {"PASSVPN_PROFILE": self.profile_paths[account]}, cwd=self.directory, **options)
@@ -199,33 +179,6 @@ class Cluster:
         listener.bind(("0.0.0.0", port))
         listener.listen(backlog)
         return listener
-
-
-def edit_config(cluster, name, edit):
-    path = cluster.commands[name][-1]
-    config = json.load(open(path))
-    edit(config)
-    with open(path, "w") as file:
-        json.dump(config, file)
-
-
-def restart_node(cluster, name, signal_number=signal.SIGKILL, downtime_s=0):
-    cluster.stop_node(name, signal_number)
-    time.sleep(downtime_s)
-    cluster.start_node(name)
-
-
-def start_adapter(cluster, client, port, **settings):
-    """Replaces the simulated radio of `client` by a `passvpn modem` with `settings`, which listens on `port` of radio-1."""
-    name, radio_path, address = client + "-modem", cluster.commands["radio-1"][-1], f"{cluster.addresses['radio-1']}:{port}"
-    radio_config, path = json.load(open(radio_path)), f"{os.path.dirname(radio_path)}/{name}.json"
-    with open(path, "w") as file:
-        json.dump({key: radio_config[key] for key in ("version", "name", "ca_file", "certificate_file", "private_key_file")}
-                  | {"data_dir": f"{cluster.directory}/{name}", "listen_address": address, "client": client} | settings, file)
-    cluster.namespaces[name], cluster.commands[name] = cluster.namespaces["radio-1"], [PASSVPN, "modem", "--config", path]
-    cluster.start_node(name)
-    edit_config(cluster, client, lambda config: config["peers"].update({"radio-1": address}))
-    restart_node(cluster, client, signal.SIGTERM)
 
 
 def require_command(cluster, *arguments):
