@@ -25,7 +25,7 @@ The last loses nothing that 0.4 delivers in the first pass, and gives the statio
 Half of each pass for either case was not built: it wastes as much in total, and lets the file of [links-1](bugs/0.4-links-1.md) expire.
 
 **What failed.** Repeating at once when the station answers during a later pass. That pass's statuses lag by a span of parity, and restored the position beyond the hole: 20 streams had 2.5 MB instead of 4.0.
-A stream with later bytes now waits for the end of that pass. Without the position at which to resume, the repeat would be followed by a second one, of the bytes after it.
+Waiting for the end of that pass then [stalled a chain of adjacent ones](bugs/0.4-passes3-2.md), so those statuses now only move the position at which to resume. Without the position at which to resume, the repeat would be followed by a second one, of the bytes after it.
 
 ## Downlink
 
@@ -45,4 +45,7 @@ It was not kept. A hole at half of a pass needs 1/(2 * share) further passes, so
 Without a recorder the bytes after the hole are gone too, and the stream advances at most at the share's rate. With a half, the new bytes fit the slow backhaul.
 
 The repeats that cost a healthy pass nothing already exist: in idle airtime, and when half of a range's lifetime has passed.
+A second reader agrees with the bound, and with leaving old-29, passes-12, links-3 and the rest of links-7 open. It rules out only a repair that is free, and only while the sender knows nothing of the earlier pass.
+The ground does know of a hole in a downlink, so an uplink-only pass in between could name it. That was not tried.
+
 A longer code would raise the fade that a pass survives, and needs a new broadcast format. It cannot repair a loss above its share of parity either.

@@ -79,6 +79,9 @@ type PresumedRange struct {
 	Start, End uint64
 	// Resume is 0 until the range is to be repeated. It is then the position that later passes had reached, which follows End.
 	Resume uint64 `cbor:",omitempty"`
+	// Contact and Station name the pass in which the range starts, so that a later leader can request its account.
+	Contact fleet.ContactID `cbor:",omitempty"`
+	Station string          `cbor:",omitempty"`
 }
 
 // Spool is a contact whose station may transmit staged bytes until End.
@@ -86,6 +89,8 @@ type Spool struct {
 	Contact fleet.ContactID
 	Station string
 	End     fleet.Time
+	// Bytes is a recent sample of SpoolInfo.Bytes, which a later leader uses until it hears the station.
+	Bytes int `cbor:",omitempty"`
 }
 
 // SpoolInfo describes what one station holds for one contact.

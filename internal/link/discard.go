@@ -12,11 +12,12 @@ import (
 // This file empties the spools that have no stager, as after a contact was postponed or removed. No revocation would reach them.
 // A station without a backhaul follows its last plan, so only its own answer or the end of its permit settles a spool.
 
+// spoolSampleInterval limits how often the size of a spool is logged.
+const spoolSampleInterval = 5 * time.Second
+
 // discard is an empty grant that the station has yet to confirm. Its End is 0 if only the station has told of the spool.
 type discard struct {
 	custody.Spool
-	// spooledBytes waited there when its stager ended.
-	spooledBytes int
 	// presumed, unless nil, is what the table has of this contact without the station's word.
 	presumed presumedPositions
 	epoch    uint64
@@ -26,7 +27,7 @@ type discard struct {
 func (g *Ground) ensureDiscard(spool custody.Spool) *discard {
 	for _, d := range g.discards {
 		if d.Contact == spool.Contact && d.Station == spool.Station {
-			d.End = max(d.End, spool.End)
+			d.End, d.Bytes = max(d.End, spool.End), max(d.Bytes, spool.Bytes)
 			return d
 		}
 	}
@@ -56,7 +57,8 @@ func (g *Ground) sendDiscards(now time.Duration) time.Duration {
 	deadline := airtime.Never
 	g.discards = slices.DeleteFunc(g.discards, func(d *discard) bool {
 		if index := slices.IndexFunc(g.stagers, func(s *stager) bool { return s.contact.ID == d.Contact && s.contact.Station == d.Station }); index >= 0 {
-			g.stagers[index].spoolEnd = max(g.stagers[index].spoolEnd, d.End)
+			s := g.stagers[index]
+			s.spoolEnd, s.savedBytes = max(s.spoolEnd, d.End), max(s.savedBytes, d.Bytes)
 			return true
 		}
 		if now >= d.dueAt {
@@ -74,7 +76,7 @@ func (g *Ground) mayTransmit(d *discard) bool {
 }
 
 func (s *stager) getSpool() custody.Spool {
-	return custody.Spool{Contact: s.contact.ID, Station: s.contact.Station, End: s.spoolEnd}
+	return custody.Spool{Contact: s.contact.ID, Station: s.contact.Station, End: s.spoolEnd, Bytes: s.savedBytes}
 }
 
 // loadSpools makes a discard of each spool of an earlier leader. A stager for its contact replaces that.
@@ -86,9 +88,14 @@ func (g *Ground) loadSpools() {
 }
 
 // saveSpools must precede the releases for a new spool.
-func (g *Ground) saveSpools() {
+func (g *Ground) saveSpools(now time.Duration) {
 	spools := make([]custody.Spool, 0, 8)
 	for _, s := range g.stagers {
+		if now >= s.nextSampleAt {
+			if byteCount := s.countSpooledBytes(); byteCount != s.savedBytes {
+				s.savedBytes, s.nextSampleAt = byteCount, now+spoolSampleInterval
+			}
+		}
 		spools = append(spools, s.getSpool())
 	}
 	for _, d := range g.discards {
@@ -108,7 +115,7 @@ func (g *Ground) listDiscardedSpools(number uint64) (spools []custody.SpoolInfo)
 		switch info := (custody.SpoolInfo{Contact: d.Contact, Station: d.Station, End: d.End, IsRecalling: true}); {
 		case !g.mayTransmit(d):
 		case number == 0:
-			info.Bytes = uint64(d.spooledBytes)
+			info.Bytes = uint64(d.Bytes)
 			spools = append(spools, info)
 		case g.isCutAfterRelease(number):
 			spools = append(spools, info)

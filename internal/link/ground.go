@@ -289,7 +289,7 @@ func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.D
 	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now), g.advanceFetch(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
-	g.saveSpools()
+	g.saveSpools(now)
 	for _, s := range g.stagers {
 		deadline = min(deadline, s.advance(now))
 	}
@@ -338,7 +338,7 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 func (g *Ground) endStager(now time.Duration, ended *stager) {
 	isCutShort := ended.contact.End > g.config.Clock.Now()
 	if ended.spoolEnd > g.config.Clock.Now() {
-		g.ensureDiscard(ended.getSpool()).spooledBytes = ended.countSpooledBytes()
+		g.ensureDiscard(ended.getSpool()).Bytes = ended.countSpooledBytes()
 	}
 	isExtended := slices.ContainsFunc(g.stagers, func(s *stager) bool {
 		return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
@@ -346,7 +346,7 @@ func (g *Ground) endStager(now time.Duration, ended *stager) {
 	// A one-way hop that is cut short loses the bytes without parity, and its statuses have listed the others.
 	isWhole := !isCutShort || isExtended
 	if ended.isOneWay && isWhole {
-		if g.recordProtected(ended, ended.countUnreportedBytes(now)); ended.isHeard(now) && g.mayRetract() {
+		if g.recordProtected(ended, ended.countUnreportedBytes(now)); ended.isHeard(now) {
 			g.repeatPresumed()
 		}
 	} else if ended.status.Hop.IsSelected {
@@ -373,7 +373,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}
-	return &stager{ground: g, permit: permit, spoolEnd: contact.End, revocations: map[uint64]uint64{}}
+	return &stager{ground: g, permit: permit, spoolEnd: contact.End, revocations: map[uint64]uint64{}, retracted: map[uint64]bool{}}
 }
 
 // getVersion ignores a version that an earlier release has saved, so that a spacecraft which still runs that release refuses the permit.

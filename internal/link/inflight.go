@@ -92,6 +92,7 @@ func (g *Ground) loadInFlight() {
 	for _, saved := range g.config.Store.GetOneWayProgress() {
 		if g.inFlight.positions[saved.Stream] = saved.Position; saved.Presumed.End != 0 {
 			g.inFlight.presumed[saved.Stream] = saved.Presumed
+			g.requestAccount(saved.Stream, saved.Presumed)
 		}
 	}
 }

@@ -42,6 +42,9 @@ func (g *Ground) requestDelivered(ended *stager) {
 // recordProtected adds the result of listProtected, and asks the station for the truth if that has a presumption.
 func (g *Ground) recordProtected(ended *stager, presumedBytes int) {
 	added, presumed := ended.listProtected(presumedBytes), presumedPositions{}
+	if presumedBytes <= 0 {
+		added = ended.removeLatePositions(added)
+	}
 	for _, progress := range added.Positions {
 		presumed[progress.Stream] = struct{ before, after uint64 }{g.inFlight.getProtectedPosition(progress.Stream), progress.Position}
 	}
@@ -50,16 +53,41 @@ func (g *Ground) recordProtected(ended *stager, presumedBytes int) {
 	}
 	g.ensureDiscard(custody.Spool{Contact: ended.contact.ID, Station: ended.contact.Station}).presumed = presumed
 	for number, change := range presumed {
-		if earlier, exists := g.inFlight.presumed[number]; exists && earlier.Resume == 0 {
-			change.before = min(change.before, earlier.Start)
+		merged, exists := g.inFlight.presumed[number]
+		if !exists || merged.Resume != 0 || change.before < merged.Start {
+			merged = custody.PresumedRange{Start: change.before, Contact: ended.contact.ID, Station: ended.contact.Station}
 		}
-		g.inFlight.presumed[number] = custody.PresumedRange{Start: change.before, End: change.after}
+		merged.End = change.after
+		g.inFlight.presumed[number] = merged
 	}
 }
 
-// mayRetract is false during an uplink-only pass, whose late statuses would restore the retracted position of a stream that it has continued.
-func (g *Ground) mayRetract() bool {
-	return !slices.ContainsFunc(g.stagers, func(s *stager) bool { return s.isOneWay && s.contact.Start <= g.config.Clock.Now() })
+// requestAccount asks again for the account that an earlier leader was awaiting.
+func (g *Ground) requestAccount(number uint64, presumed custody.PresumedRange) {
+	d := g.ensureDiscard(custody.Spool{Contact: presumed.Contact, Station: presumed.Station})
+	if d.presumed == nil {
+		d.presumed = presumedPositions{}
+	}
+	d.presumed[number] = struct{ before, after uint64 }{presumed.Start, presumed.End}
+}
+
+// removeLatePositions removes the positions that precede the repeat of a stream which was retracted in this pass, and resumes after them.
+// A station reports a piece only after its parity, so they can follow the retraction, which they must not undo.
+func (s *stager) removeLatePositions(reported *segmentcache.InFlight) *segmentcache.InFlight {
+	if len(s.retracted) == 0 {
+		return reported
+	}
+	presumed := s.ground.inFlight.presumed
+	return &segmentcache.InFlight{IsProtected: true, Positions: slices.DeleteFunc(slices.Clone(reported.Positions), func(progress segmentcache.Progress) bool {
+		repeated := presumed[progress.Stream]
+		if !s.retracted[progress.Stream] || repeated.Resume == 0 || progress.Position <= repeated.Resume {
+			delete(s.retracted, progress.Stream)
+			return false
+		}
+		repeated.Resume = progress.Position
+		presumed[progress.Stream] = repeated
+		return true
+	})}
 }
 
 // retractPresumed has the stream's presumed range repeated, and returns the position at which that continues.
@@ -104,6 +132,10 @@ func (g *Ground) replacePresumed(presumed presumedPositions, account []segmentca
 		switch remaining, exists := t.presumed[number]; {
 		case !exists:
 		case change.before > remaining.Start: // The range starts in the pass of another silent station, and its repeat must not skip that part.
+			if reached >= change.after && change.after == remaining.End && change.before < change.after {
+				remaining.End = change.before
+				t.presumed[number] = remaining
+			}
 			if remaining.Resume != 0 {
 				continue
 			}
@@ -111,9 +143,7 @@ func (g *Ground) replacePresumed(presumed presumedPositions, account []segmentca
 			delete(t.presumed, number)
 		default:
 			remaining.Start = max(remaining.Start, reached)
-			view := readStream(g.config.Store, number)
-			hasLaterBytes := view != nil && view.SendEnd >= change.after
-			if t.presumed[number] = remaining; reached < change.after && change.before != change.after && (!hasLaterBytes || g.mayRetract()) {
+			if t.presumed[number] = remaining; reached < change.after && change.before != change.after {
 				position = t.retractPresumed(number)
 			}
 		}
@@ -126,6 +156,13 @@ func (g *Ground) replacePresumed(presumed presumedPositions, account []segmentca
 
 // correctInFlight sets positions of the table, which may fall.
 func (g *Ground) correctInFlight(positions map[uint64]uint64) {
+	for _, s := range g.stagers {
+		for number, position := range positions {
+			if s.isOneWay && s.contact.Start <= g.config.Clock.Now() && position < g.inFlight.getProtectedPosition(number) {
+				s.retracted[number] = true
+			}
+		}
+	}
 	g.recordInFlight(nil, (&inFlightTable{positions: positions, isProtected: true}).buildMessage())
 	g.saveInFlight(true)
 	for _, s := range g.stagers {

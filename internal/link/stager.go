@@ -79,7 +79,10 @@ type stager struct {
 	permit  *session.Permit
 	// spoolEnd is the latest LOS with which the station may hold segments of this contact.
 	spoolEnd fleet.Time
-	outbox   *outbox
+	// savedBytes is custody.Spool.Bytes, which may be from an earlier leader. It does not change before nextSampleAt.
+	savedBytes   int
+	nextSampleAt time.Duration
+	outbox       *outbox
 	// pending collects the next update.
 	pending   segmentcache.Update
 	confirmed map[uint64]uint64
@@ -104,6 +107,8 @@ type stager struct {
 	isOneWay bool
 	// unreportedBytes is what Contact.AssignedBytes left for the spool at the last status.
 	unreportedBytes int
+	// retracted has the streams whose position has fallen during this uplink-only pass, until the station reports their repeat.
+	retracted map[uint64]bool
 	// skipped has the bytes in flight that peekCursor has passed, and repeatedBytes counts those to which it has returned.
 	skipped                    []byteRange
 	repeatedBytes              int
@@ -226,7 +231,7 @@ func (s *stager) receiveStatus(now time.Duration, status *segmentcache.Status) {
 	s.status.Streams, s.statusAt, s.isSpoolListed = nil, now, s.isSpoolListed || !status.HasMore
 	s.isInterrupted = status.Hop.IsSilent || s.isInterrupted && (!status.Hop.IsAnswered || !s.contact.IsLocked)
 	if s.unreportedBytes = s.contact.AssignedBytes - max(status.QueuedBytes, 0); status.InFlight != nil && status.InFlight.IsProtected {
-		s.ground.recordInFlight(s, status.InFlight)
+		s.ground.recordInFlight(s, s.removeLatePositions(status.InFlight))
 	}
 	if status.UpdateCount >= s.sessionStartCount {
 		s.sessionStartCount = 0
@@ -272,6 +277,9 @@ func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 
 // countSpooledBytes returns about how much waits in the spool.
 func (s *stager) countSpooledBytes() (byteCount int) {
+	if s.statusCount == 0 && s.savedBytes > 0 { // This epoch has yet to learn what the spool holds.
+		return s.savedBytes
+	}
 	for _, listed := range s.outbox.planner.classes {
 		byteCount += listed.queuedBytes
 	}

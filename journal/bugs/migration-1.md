@@ -12,3 +12,6 @@ Every release acknowledges a ping, so nothing is negotiated. A random challenge 
 **Test.** `TestListenerSendsOnlyPingsToAnUnvalidatedAddress` fails without the fix. `TestDualStackListenerValidatesEachNewAddress` changes a NAT's mapping three times.
 
 **Cost.** A new mapping takes one more round trip. A host that forwards packets in both directions faster than the real path is a valid path, and is used while it does so.
+
+**Since then,** the pings [also carry urgent bytes](0.4-awaits-3.md) once the old address has been silent for 0.5 s. A second reader found that within RFC 9000: section 9.3 allows data to an unvalidated address,
+and section 8 limits it to three times the bytes received. The old address keeps getting everything. Unlike section 9.4, a new IP address does not reset congestion control, which was so before.
