@@ -54,6 +54,22 @@ func TestRevocationCancelsAStreamThatTheDeviceResumed(t *testing.T) {
 	operator.waitForStream(stream, "cancelled", func(after api.Stream) bool { return after.State == api.StateCancelled })
 }
 
+func TestAnotherDeviceUploadsToTheUnusedStreamOfARetiredOne(t *testing.T) {
+	c := newCaller(t)
+	operator, streams := c.withToken(apitest.Operator), make([]string, 50) // The reset raced the first byte.
+	for index := range streams {
+		streams[index] = c.openStream(echoRequest)
+	}
+	for _, opener := range fetchJSON[api.Fleet](c, 200, "GET /v1/fleet", "").Devices {
+		fetchJSON[any](operator, 200, fmt.Sprintf("DELETE /v1/fleet/devices/%d?retire=true", opener.ID), "")
+	}
+	device := fetchJSON[api.Device](operator, 200, "POST /v1/fleet/devices", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "public_key": %q}`, fleet.Key{7}))
+	token := fetchJSON[api.Token](operator, 200, "POST /v1/fleet/tokens", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "device_id": %d}`, device.ID))
+	for _, stream := range streams {
+		fetchJSON[any](c.withToken(token.Secret), 200, "PUT "+stream+"/data", "x")
+	}
+}
+
 func TestPassReportsOutliveTheirSpacecraft(t *testing.T) {
 	c := newCaller(t)
 	contact := &fleet.Contact{ID: "past", Spacecraft: "sat-002", Station: "gs-01", Start: 1, End: 2}

@@ -209,7 +209,9 @@ func attachStream(r *call.Request, action call.StreamAction, isUpload bool) (sha
 	}
 	attachment, err := r.Shards.Attach(r.Context, info.ID, 0)
 	// The client has the stream's ID, so its open was not refused. The agent never speaks first, so only a byte connects it.
-	if err == nil && info.IsTentative && info.Spec.PayloadAddress.Port() != protocol.Port {
+	// Another device becomes a writer only with its first byte. Before that, the leader would reset a confirmed upload whose opener has lost access.
+	isTakeover := isUpload && r.Token.Device != info.Device
+	if err == nil && info.IsTentative && !isTakeover && info.Spec.PayloadAddress.Port() != protocol.Port {
 		attachment.Confirm()
 	}
 	return attachment, err
