@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -38,20 +37,21 @@ func loadLinkAuthority(environment *CoreConfig) *session.Authority {
 	}
 	stores := listRevocationStores(environment)
 	authority := &session.Authority{PublicKey: environment.Config.LinkAuthorityPublicKey, SaveRevocation: func(encoded []byte) {
-		var err error
-		environment.Loop.RunInBackground(func() {
-			for _, store := range slices.Backward(stores) {
+		pendingCount := len(stores)
+		for _, store := range stores { // Each has its own task, so a stalled disk delays no other copy.
+			var err error
+			environment.Loop.RunInBackground(func() {
 				if stored, _ := store.Load(); !bytes.Equal(stored, encoded) {
-					err = errors.Join(err, store.Save(encoded))
+					err = store.Save(encoded)
 				}
-			}
-		}, func() {
-			if err != nil {
-				environment.Logger.Warn("cannot write a copy of "+revocationFileName, "error", err)
-			} else {
-				environment.Logger.Info("revoked the ground's earlier link keys")
-			}
-		})
+			}, func() {
+				if err != nil {
+					environment.Logger.Warn("cannot write a copy of "+revocationFileName, "error", err)
+				} else if pendingCount--; pendingCount == 0 {
+					environment.Logger.Info("revoked the ground's earlier link keys")
+				}
+			})
+		}
 	}}
 	for _, store := range stores {
 		encoded, err := store.Load()

@@ -47,3 +47,32 @@ func TestRevocationSurvivesTheLossOfAllButOneCopy(t *testing.T) {
 		connectToEmptyDisk(&revoked, session.ErrUnauthentic)
 	}
 }
+
+// stalledDirectory blocks each write until released is closed.
+type stalledDirectory struct {
+	vfs.FS
+	released chan struct{}
+}
+
+func (d stalledDirectory) OpenWriter(name string, size int64) (vfs.Writer, error) {
+	<-d.released
+	return d.FS.OpenWriter(name, size)
+}
+
+func TestStalledDisksDelayNoOtherCopyOfARevocation(t *testing.T) {
+	released, directory := make(chan struct{}), t.TempDir()
+	defer close(released)
+	config := &Config{LinkAuthorityPublicKey: session.DeriveAuthorityPublicKey(pki.GeneratePrivateKey())}
+	config.PrivateKeyFile = filepath.Join(directory, "key.pem")
+	loadLinkAuthority(&CoreConfig{
+		Config: config, Loop: loop.NewReal(), Logger: slog.New(slog.DiscardHandler),
+		FS: stalledDirectory{vfs.NewMemory(), released}, CounterFile: vfs.AtomicFile{FS: stalledDirectory{vfs.NewMemory(), released}, Name: "counter"},
+	}).SaveRevocation([]byte("certificate"))
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := vfs.FilePath(filepath.Join(directory, revocationFileName)).Load(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("loading the copy beside the identity returned %v, expected no error", err)
+		}
+	}
+}
