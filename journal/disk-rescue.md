@@ -17,7 +17,7 @@ A disk that customers have filled still commits from the log's reserve, and keep
 
 The slot restarts only when no operation of the abandoned run is in progress, because `execve` waits for every thread, and the spacecraft would have no link meanwhile.
 
-A process that is stalled in its start keeps the lock of `data_dir`. So [a trial takes no lock](bugs/0.4-guards3-2.md) and [writes nothing](bugs/0.4-guards3-3.md), and a slot that finds the lock taken enters rescue mode.
+A process that is stalled in its start keeps the lock of `data_dir`. So [a trial takes no lock](bugs/0.4-guards3-2.md) and [writes nothing](bugs/0.4-guards3-3.md), and a slot that finds the lock taken enters rescue mode. One that is killed during a stall [also keeps its devices](bugs/0.4-guards4-2.md).
 
 ## What it cannot cover
 

@@ -2,10 +2,12 @@ package test
 
 import (
 	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
@@ -28,4 +30,21 @@ func TestSpacecraftKeepsAnUpdateWhileItsDataIsLocked(t *testing.T) {
 	requireSuccess(t, lock.Close())
 	s.requireEcho()
 	waitUntil(s.ctx, t, "status has the new build", func() bool { return strings.HasSuffix(s.getSpacecraftVersion(), job.SHA256[:12]+")") })
+}
+
+// A process that was killed during the stall also keeps its devices and its metrics address.
+func TestTrialPassesWhileAnEarlierProcessKeepsItsAddress(t *testing.T) {
+	s := startSupervisedSpacecraft(t)
+	occupied, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	defer occupied.Close()
+	s.restartAfter(func() {
+		s.config.MetricsAddress = occupied.Addr().String()
+		requireSuccess(t, deploy.WriteJSONFile(s.getConfigPath("sat-001"), s.config))
+		lock, err := node.LockDirectory(s.config.DataDirectory)
+		requireSuccess(t, err)
+		t.Cleanup(func() { _ = lock.Close() })
+	})
+	waitUntil(s.ctx, t, "status reports rescue mode", s.isInRescueMode)
+	s.requireUpdateState(s.startScriptUpdate("sat-001", s.writeWrapper("")), api.JobFailed, "the new version was kept")
 }

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"slices"
+	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -27,6 +30,10 @@ var errStepFinished = errors.New("the step has finished")
 func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation bool) error {
 	common := selectIdentity(config.Config, c.storePath, c.logger)
 	common.DataDirectory = "" // Reading needs no lock, which an earlier process keeps while the disk is stalled.
+	hasPredecessor := isDirectoryLocked(config.DataDirectory)
+	if hasPredecessor {
+		common.PprofAddress = ""
+	}
 	runtime, err := node.NewRuntime(common, fleet.RoleSpacecraft)
 	if err != nil {
 		return err
@@ -43,11 +50,7 @@ func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation
 	if err := checkSavedData(ctx, environment); err != nil {
 		return fmt.Errorf("read the saved data: %w", err)
 	}
-	devices, err := config.openDevices()
-	for _, device := range devices {
-		err = errors.Join(err, device.Close())
-	}
-	if err := cmp.Or(err, runtime.ServeMetrics(config.MetricsAddress, func(*metrics.Set) {})); err != nil || !needsConfirmation {
+	if err := config.checkInterfaces(runtime, hasPredecessor); err != nil || !needsConfirmation {
 		return err
 	}
 	keys := environment.loadLinkKeys()
@@ -60,6 +63,37 @@ func (c *Command) runTrial(ctx context.Context, config Config, needsConfirmation
 	linkdriver.AnswerAsTrial(runtime.Loop, radio.NewSpacecraftModem(runtime.Loop, runtime.Network, config.Radio), keys, func() { finish(errStepFinished) })
 	runtime.Run(ctx)
 	return getStepError(ctx)
+}
+
+// isDirectoryLocked reports whether an earlier process, which cannot exit, still has the lock of path.
+func isDirectoryLocked(path string) bool {
+	if _, err := os.Stat(path); err != nil { // LockDirectory would create it.
+		return false
+	}
+	lock, err := node.LockDirectory(path)
+	if err == nil {
+		_ = lock.Close() // Nothing was written.
+	}
+	return errors.Is(err, node.ErrDirectoryInUse)
+}
+
+// checkInterfaces opens the payloads' devices and the metrics address. With hasPredecessor, one that is in use
+// is no error: that process keeps them as long as the lock of data_dir, without which the slot opens none.
+func (c *Config) checkInterfaces(runtime *node.Runtime, hasPredecessor bool) error {
+	var failures []error
+	for _, payload := range c.Payloads {
+		device, err := payload.openDevice()
+		if err == nil {
+			err = device.Close()
+		}
+		if err != nil {
+			failures = append(failures, fmt.Errorf("attach payload %s: %w", payload.Address, err))
+		}
+	}
+	failures = append(failures, runtime.ServeMetrics(c.MetricsAddress, func(*metrics.Set) {}))
+	return cmp.Or(slices.DeleteFunc(failures, func(err error) bool {
+		return hasPredecessor && (errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EADDRINUSE))
+	})...)
 }
 
 func getStepError(ctx context.Context) error {
