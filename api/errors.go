@@ -33,6 +33,10 @@ const (
 // ReasonNoQuorum is the reason of a refusal that another gateway may not give.
 const ReasonNoQuorum = "no_quorum"
 
+// DeviceKeyHeader names the request header with a device's public key. If the token is rejected, and
+// that device has no access either, the error has ReasonDeviceRevoked.
+const DeviceKeyHeader, ReasonDeviceRevoked = "Passvpn-Device-Key", "device_revoked"
+
 // ReasonSlowCommit is the reason of the events of a write that reachable gateways have not saved for seconds.
 const ReasonSlowCommit = "slow_commit"
 

@@ -93,6 +93,8 @@ func HasCode(err error, code api.ErrorCode) bool {
 type operation struct {
 	method, path, idempotencyKey string
 	body                         io.Reader
+	// deviceKey, unless empty, is sent as api.DeviceKeyHeader.
+	deviceKey string
 	// isProbe selects the connection that never queues behind an upload.
 	isProbe bool
 }
@@ -110,6 +112,9 @@ func (c *Client) sendRequest(ctx context.Context, server *gateway, call operatio
 	if call.path != healthPath {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 		request.Header.Set(api.IdempotencyKeyHeader, call.idempotencyKey)
+	}
+	if call.deviceKey != "" {
+		request.Header.Set(api.DeviceKeyHeader, call.deviceKey)
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
@@ -174,6 +179,16 @@ func (c *Client) CheckToken(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// IsDeviceRevoked reports whether a gateway with a current registry has rejected both the profile's token and the device with publicKey.
+func (c *Client) IsDeviceRevoked(ctx context.Context, publicKey string) bool {
+	failure, _ := errors.AsType[*api.Error](c.retryCall(ctx, c.RetryTimeout, func(ctx context.Context, server *gateway, _ func()) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return c.sendRequest(ctx, server, operation{method: http.MethodGet, path: statusPath, deviceKey: publicKey}, decodeInto(&api.Status{}))
+	}))
+	return failure != nil && failure.Reason == api.ReasonDeviceRevoked
 }
 
 func decodeInto(target any) func(io.Reader) error {

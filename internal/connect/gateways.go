@@ -13,6 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
+	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -33,6 +34,7 @@ func (s *Session) openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	if err := config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)); err != nil {
 		return nil, fmt.Errorf("device_private_key: %w", err)
 	}
+	s.publicKey = pki.DerivePublicKey(config.PrivateKey)
 	if err := config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)); err != nil {
 		return nil, fmt.Errorf("gateway_public_key: %w", err)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -83,10 +84,11 @@ type Session struct {
 	routesLost <-chan struct{}
 	// signInEnded is closed once the gateways reject the token of a profile from passvpn login, whose device ends with it.
 	signInEnded chan struct{}
-	// isTokenRejected is set instead for another profile, whose device may outlive its token. It has not if a handshake then goes unanswered,
-	// which deviceRejected signals: no gateway will reset the connections of a key that it ignores.
-	isTokenRejected atomic.Bool
-	deviceRejected  chan struct{}
+	// deviceRejected is closed instead for another profile, whose device may outlive its token, once a gateway says that it has not.
+	deviceRejected chan struct{}
+	// unansweredHandshakes has an element if a WireGuard handshake has gone unanswered since it was last read.
+	unansweredHandshakes chan struct{}
+	publicKey            fleet.Key
 	// closeDevices runs once no relay holds relayLock for reading.
 	closeDevices func() error
 	relayLock    sync.RWMutex
@@ -117,7 +119,8 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient, drainTimeout: cmp.Or(config.DrainTimeout, maxDrainTime), listStreams: apiClient.ListStreams, signInEnded: make(chan struct{}), deviceRejected: make(chan struct{}, 1)}
+	s := &Session{config: config, client: apiClient, drainTimeout: cmp.Or(config.DrainTimeout, maxDrainTime), listStreams: apiClient.ListStreams, signInEnded: make(chan struct{})}
+	s.deviceRejected, s.unansweredHandshakes = make(chan struct{}), make(chan struct{}, 1)
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
@@ -156,7 +159,7 @@ func (s *Session) Wait(ctx context.Context) error {
 		return errors.New("the session of this profile has ended; run passvpn login, and start connect again")
 	case <-s.deviceRejected:
 		s.drainTimeout = endedDrainTime
-		return errors.New("the gateways reject this profile's token and answer no WireGuard handshake; its device may be revoked or retired")
+		return errors.New("the device of this profile is revoked or retired")
 	case <-s.routesLost:
 		return fmt.Errorf("interface %s was set down, which deleted its routes; start connect again", s.config.TUNName)
 	}
@@ -253,10 +256,23 @@ func (s *Session) reportNotice(format string, arguments ...any) {
 }
 
 func (s *Session) observeUnansweredHandshake() {
-	if s.isTokenRejected.Load() {
+	select {
+	case s.unansweredHandshakes <- struct{}{}:
+	default:
+	}
+}
+
+// watchDevice follows the token's rejection. No gateway resets the connections of a key that it ignores, but an outage is as silent.
+func (s *Session) watchDevice() {
+	for {
 		select {
-		case s.deviceRejected <- struct{}{}:
-		default:
+		case <-s.ctx.Done():
+			return
+		case <-s.unansweredHandshakes:
+			if s.client.IsDeviceRevoked(s.ctx, s.publicKey.String()) {
+				close(s.deviceRejected)
+				return
+			}
 		}
 	}
 }
@@ -276,8 +292,9 @@ func (s *Session) reportEvents() {
 			close(s.signInEnded)
 			return
 		} else if !errors.Is(err, client.ErrUnreachable) {
-			s.isTokenRejected.Store(client.HasCode(err, api.CodeUnauthenticated))
-			s.reportNotice("events are no longer reported: %v", err)
+			if s.reportNotice("events are no longer reported: %v", err); client.HasCode(err, api.CodeUnauthenticated) {
+				s.watchDevice()
+			}
 			return
 		}
 		time.Sleep(gatewayCheckInterval)

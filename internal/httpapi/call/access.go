@@ -70,7 +70,7 @@ func (r *Request) authorizeRequest(required Access) error {
 	case needsCurrentRegistry && suspensionErr != nil: // The replay may yet add the token, or widen its access.
 		return suspensionErr
 	case r.Account == nil:
-		return NewError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
+		return r.newUnknownTokenError()
 	case r.Account.IsRestricted && required != AccessGranted && required != AccessDiagnostic:
 		return r.CheckGrant(grant.Call(r.Incoming.Pattern))
 	case (required == AccessOperator || required == AccessRecovery) && !r.IsOperator():
@@ -81,6 +81,20 @@ func (r *Request) authorizeRequest(required Access) error {
 		r.renewToken(r.Registry, r.Token)
 	}
 	return nil
+}
+
+// newUnknownTokenError requires a current registry. A device can outlive its token, and a gateway that ignores its key looks like an outage.
+func (r *Request) newUnknownTokenError() error {
+	failure := &api.Error{Code: api.CodeUnauthenticated, Message: "the token is unknown, expired or revoked"}
+	if text := r.Incoming.Header.Get(api.DeviceKeyHeader); text != "" {
+		key, err := ParseKey(api.DeviceKeyHeader, text)
+		if err != nil {
+			return err
+		} else if device := r.Registry.GetDeviceByKey(key); device == nil || device.IsRevoked {
+			failure.Reason = api.ReasonDeviceRevoked
+		}
+	}
+	return failure
 }
 
 // renewToken starts a renewal that is due. The request does not wait for it, and the next one repeats a failed renewal.
