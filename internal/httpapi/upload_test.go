@@ -1,11 +1,14 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestResumedUploadMustContinueTheSameContent(t *testing.T) {
@@ -24,4 +27,19 @@ func TestResumedUploadMustContinueTheSameContent(t *testing.T) {
 	if stream := fetchJSON[api.Stream](c, http.StatusOK, path+"?offset=2&prefix_crc64="+ownHash.String(), "3456789"); stream.ContentHash.String() != "995dc9bbdf1939fa" {
 		t.Errorf("content_crc64 is %s, expected that of 123456789", stream.ContentHash)
 	}
+}
+
+// Each call of the shard stays within its timeout of 5 s, as on a saturated path between the gateways.
+func TestSmallUploadIsAnsweredWithinEightSecondsBySlowShards(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t)
+	path := c.openStream(echoRequest)
+	c.cluster.StreamLookupDelay.Store(int64(4500 * time.Millisecond))
+	skiptest.ExpectFailure(t, "leases-3", func() error {
+		start := time.Now()
+		if status := c.sendRequest("PUT "+path+"/data?final=false", "x").status; time.Since(start) > 8500*time.Millisecond {
+			return fmt.Errorf("status %d came after %s, expected any answer within 8 s", status, time.Since(start))
+		}
+		return nil
+	})
 }

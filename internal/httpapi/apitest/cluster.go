@@ -65,6 +65,8 @@ type Cluster struct {
 	LimiterTime atomic.Int64
 	// OpenErrors has the errors that the next opens return.
 	OpenErrors chan error
+	// StreamLookupDelay is the time.Duration that each GetStream of the shards takes.
+	StreamLookupDelay atomic.Int64
 	// Passes, unless nil, replaces the records of the shards.
 	Passes atomic.Pointer[[]passlog.PassRecord]
 	// KeyExporter, unless nil, replaces the ExportKeys of the shards.
@@ -293,7 +295,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// failingService implements Cluster.OpenErrors, Cluster.Passes, Cluster.EventListingCount and Cluster.KeyExporter.
+// failingService implements Cluster.OpenErrors, Cluster.StreamLookupDelay, Cluster.Passes, Cluster.EventListingCount and Cluster.KeyExporter.
 type failingService struct {
 	*server.Host
 	cluster *Cluster
@@ -306,6 +308,16 @@ func (s failingService) OpenStream(ctx context.Context, request shard.OpenReques
 	default:
 		return s.Host.OpenStream(ctx, request)
 	}
+}
+
+func (s failingService) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	if delay := time.Duration(s.cluster.StreamLookupDelay.Load()); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return s.Host.GetStream(ctx, id)
 }
 
 func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]passlog.PassRecord, error) {
