@@ -48,6 +48,10 @@ func TestHealthyGatewayOffersNoDeviceJustAfterAFailover(t *testing.T) {
 	t.Parallel()
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
+	f.waitUntil("the live gateways are known", func() (isKnown bool) {
+		f.gateway.run(func() { isKnown = len(f.gateway.getGateway().monitor.live) > 0 })
+		return isKnown
+	})
 	runRound := func(balanceDelay time.Duration) (moveCount uint64) {
 		f.gateway.run(func() {
 			g := f.gateway.getGateway()
