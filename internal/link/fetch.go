@@ -38,6 +38,11 @@ type fetch struct {
 	available     []segment.Range
 	// hasInterruptedSegment asks for Ground.resumeInterruptedBoot, which replaces this fetch.
 	hasInterruptedSegment bool
+	// rescuePeer, unless nil, may still run, because only the process that got the key has sealed the segments so far.
+	rescuePeer *custody.KnownBoot
+	// returnAt is 0 until a delivery has added bytes. hasAppended concerns the delivery in progress.
+	returnAt    time.Duration
+	hasAppended bool
 }
 
 // selectDataKey returns the DataSecret and DataSalt for the process that has answered a handshake.
@@ -96,6 +101,8 @@ func (g *Ground) ReceiveDelivery(now time.Duration, holder string, delivery *seg
 		g.ensureInbox()
 		if g.fetch.ReceiveDelivery(now, holder, delivery); g.fetch.hasInterruptedSegment {
 			g.resumeInterruptedBoot()
+		} else if g.fetch.hasAppended {
+			g.fetch.returnAt, g.fetch.hasAppended = now+rescueReturnDelay, false
 		}
 	}
 }
@@ -107,8 +114,12 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 		return segment.ResultInvalid
 	}
 	if g.peer.Interrupted != nil { // In a two-way pass, the end of rescue mode causes a handshake.
-		f.hasInterruptedSegment = !g.hasTwoWayRoute()
+		position := f.GetPosition(label.Stream)
+		isNeeded := label.ProcessSalt != 0 || label.Start <= position.Next && position.Next < label.End && !position.IsPaused // Only a restarted process has a salt.
+		f.hasInterruptedSegment = f.hasInterruptedSegment || isNeeded && !g.hasTwoWayRoute()
 		return segment.ResultDeferred
+	} else if label.ProcessSalt != 0 {
+		f.rescuePeer = nil
 	}
 	g.config.Counters.ReceivedSegments++
 	if label.Start > f.GetPosition(label.Stream).Next {
@@ -140,6 +151,7 @@ func (f *fetch) ReceiveSegment(delivery *segment.Delivery, label *segment.Label,
 	}
 	data.Carrier = passlog.Carrier{Station: delivery.Station, Contact: delivery.Contact}
 	g.inbox.AppendContiguous(s, data)
+	f.hasAppended = true
 	g.inbox.DrainReordered(s)
 	f.MarkChanged(s.Number)
 	return segment.ResultAccepted
@@ -166,11 +178,12 @@ func (f *fetch) CountBacklogBytes() int { return f.ground.config.Store.CountPend
 
 // advanceFetch returns when to call it again.
 func (g *Ground) advanceFetch(now time.Duration) time.Duration {
+	deadline := g.returnToRescuePeer(now)
 	f := g.fetch
 	if f == nil {
 		return airtime.Never
 	}
-	deadline := f.Advance(now)
+	deadline = min(deadline, f.Advance(now))
 	if g.inbox != nil {
 		g.inbox.CreditBytes = f.CountCreditBytes()
 	}

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
@@ -34,12 +36,37 @@ func (g *Ground) findInterruptedBoot(answer *session.Boot) *custody.InterruptedB
 	return nil
 }
 
-// resumeInterruptedBoot follows a segment under that boot's key. If the segment is from before rescue mode, the next handshake shows that.
+// rescueReturnDelay is how long the holders must have added no byte before the rescue process is the peer again.
+const rescueReturnDelay = 2 * time.Second
+
+// resumeInterruptedBoot follows a segment under that boot's key, which custody takes only from that peer.
 func (g *Ground) resumeInterruptedBoot() {
-	g.inbox.Flush(airtime.Never)
+	rescuePeer := g.peer
+	if g.replacePeer(g.peer.GetDataBoot()); g.fetch != nil {
+		g.fetch.rescuePeer = &rescuePeer
+	}
+}
+
+// returnToRescuePeer undoes resumeInterruptedBoot once the segments from before rescue mode are fetched. It returns when to call it again.
+func (g *Ground) returnToRescuePeer(now time.Duration) time.Duration {
+	f := g.fetch
+	switch {
+	case f == nil || f.rescuePeer == nil || f.returnAt == 0: // Without progress, a slow holder would change the peer for ever.
+		return airtime.Never
+	case now < f.returnAt:
+		return f.returnAt
+	}
+	g.replacePeer(*f.rescuePeer)
+	return airtime.Never
+}
+
+func (g *Ground) replacePeer(peer custody.KnownBoot) {
+	if g.inbox != nil {
+		g.inbox.Flush(airtime.Never)
+	}
 	g.Stop()
 	g.clearInFlight(false)
-	g.peer, g.channel, g.carrier, g.initiator, g.stagers, g.fetch, g.inbox = g.peer.GetDataBoot(), nil, nil, nil, nil, nil, nil
+	g.peer, g.channel, g.carrier, g.initiator, g.stagers, g.fetch, g.inbox = peer, nil, nil, nil, nil, nil, nil
 	g.selectStore()
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)

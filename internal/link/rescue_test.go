@@ -1,11 +1,13 @@
 package link
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestBroadcastWorksAfterRescueModeHasEndedInAGap(t *testing.T) {
@@ -61,4 +63,35 @@ func TestRecorderKeepsItsSegmentsDuringRescueMode(t *testing.T) {
 			t.Errorf("with committedCount %d the ground has %d bytes, expected %d", committedCount, p.ground.store.ReceivedBytes, fileBytes)
 		}
 	}
+}
+
+// checkRescueModeAfterFetch has the recorder hand over, in a gap, the segments of a process that rescue mode has replaced.
+func checkRescueModeAfterFetch(t *testing.T, processSalt uint64) error {
+	p, recorder := newRecordedPair(t, func(p *pair) {
+		p.spaceLink.downlink.processSalt = processSalt
+		p.openFile(3, fileBytes)
+	})
+	p.spaceLink.config.DescribeBoot = func() session.Boot { return session.Boot{ID: 2, IsRescue: true} }
+	clear(p.space.store.Streams)
+	p.restartSpacecraft()
+	p.startPass(3, "", true)
+	p.waitUntil(5*time.Second, "the handshake of rescue mode", func() bool { return p.groundLink.GetStatus().IsInRescueMode })
+	p.runGap(time.Second)
+	recorder.isReachable = true
+	p.waitUntil(10*time.Second, "the recorded bytes", func() bool { return p.ground.store.ReceivedBytes == fileBytes })
+	p.ground.store.Streams[3].IsReceiving = false // The state machine does this at the FIN.
+	if p.scheduler.RunFor(10 * time.Second); !p.groundLink.GetStatus().IsInRescueMode {
+		return errors.New("IsInRescueMode is false, expected true")
+	}
+	return nil
+}
+
+func TestEarlierSegmentsDoNotEndRescueMode(t *testing.T) {
+	if err := checkRescueModeAfterFetch(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEarlierSegmentsOfARestartedProcessDoNotEndRescueMode(t *testing.T) {
+	skiptest.ExpectFailure(t, "guards4-4", func() error { return checkRescueModeAfterFetch(t, 1) })
 }

@@ -6,4 +6,4 @@
 - **Fix:** The leader commits the interrupted boot with the rescue process, and keeps fetching under its key. The rescue process gets no key, since its receipts fit the session.
   Outside a two-way pass, a segment under that key makes the interrupted boot the peer again, as after a restart that the ground has not heard of.
 - **Test:** `TestBroadcastWorksAfterRescueModeHasEndedInAGap`.
-- **Cost:** A new logged field, once no gateway runs 0.4. If a recorder still has segments from before rescue mode, they hide `rescue_mode` in `status` from the end of that pass until the next handshake.
+- **Cost:** A new logged field, once no gateway runs 0.4. If a recorder still has segments from before rescue mode, they [can hide `rescue_mode`](0.4-guards4-4.md).
