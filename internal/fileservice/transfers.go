@@ -111,7 +111,9 @@ func (c *transferChecker) checkTransfer(ctx context.Context, transfer locatedTra
 			missingIndexes = append(missingIndexes, index)
 		}
 	}
-	if missingIndexes == nil && !transfer.needsBucket() {
+	// An exporter may still move the inbox's parts to the bucket, and the agent must then have those that a client has taken.
+	maySplit := c.forwarder != nil && transfer.Header != nil && slices.Contains(transfer.locations, locationConsumer) && slices.Contains(transfer.locations, locationInbox)
+	if missingIndexes == nil && !transfer.needsBucket() && !maySplit {
 		c.renewParts(transfer)
 		return protocol.TransferState{IsSaved: len(transfer.Streams) > 0, IsTaken: !slices.Contains(transfer.locations, locationInbox)}, nil
 	} else if transfer.Header == nil {

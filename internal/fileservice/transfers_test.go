@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // testTransfer is what an agent keeps of a file with parts.
@@ -441,4 +442,48 @@ func TestRemovedFileGetsOneEventIfTheGroundLacksIt(t *testing.T) {
 			t.Fatalf("the events are %+v, expected one file_lost for day/scene", f.events)
 		}
 	}
+}
+
+// An exporter can move the inbox's parts to the bucket, where the client that has the others cannot get them.
+func TestFileThatAClientAndTheInboxShareIsNotSavedBesideABucket(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	streams := []*testStream{f.sendPart(transfer, 0, false), f.sendPart(transfer, 1, false), f.sendPart(transfer, 2, false)}
+	f.requireState(transfer, true)
+	for index, stream := range streams {
+		stream.markDelivered()
+		f.requireState(transfer, index == 2)
+	}
+}
+
+func TestPartThatAClientHasTakenIsNotRequestedWhileTheStoreRefusesWrites(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.sendPart(transfer, 0, true)
+	f.sendPart(transfer, 2, true)
+	f.failRequests(func(request *http.Request) bool { return request.Method == http.MethodPut })
+	skiptest.ExpectFailure(t, "files5-2", func() error {
+		const maxSendCount = 4
+		for range maxSendCount {
+			taken := f.sendPart(transfer, 1, false)
+			taken.info.OpenedAt = f.Now().Add(time.Minute)
+			taken.markDelivered()
+			if state, _ := f.queryTransfer(transfer); state.MissingIndexes == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("the part is requested again after %d sends, none of which the store can take", maxSendCount)
+	})
+}
+
+func TestFileThatAClientAndTheInboxShareIsNotSavedBeforeABucketIsSet(t *testing.T) {
+	f, transfer := newExportFixture(t), newTestTransfer("scene")
+	f.setBucket(fleet.Bucket{})
+	f.sendPart(transfer, 0, false).markDelivered()
+	f.sendPart(transfer, 1, false)
+	f.sendPart(transfer, 2, false)
+	skiptest.ExpectFailure(t, "files5-1", func() error {
+		if state, _ := f.queryTransfer(transfer); state.IsSaved {
+			return errors.New("the agent may delete the file, although a later bucket can take the inbox's parts")
+		}
+		return nil
+	})
 }

@@ -71,6 +71,7 @@ type RemovedFile struct {
 // TransferState is the ground's answer for a Transfer. The zero value says that the agent must ask again.
 type TransferState struct {
 	// IsSaved says that the inbox has each stream, or that its consumer has taken it. For a file with a part in a bucket, it says that its object has been created.
+	// For a customer with a bucket, it is false while the inbox has some parts of a file, and a client the others.
 	IsSaved bool `cbor:",omitempty"`
 	// IsTaken says, with IsSaved, that none of it depends on the inbox. Such an answer stays true after a restore.
 	IsTaken bool `cbor:",omitempty"`
