@@ -1,5 +1,89 @@
 # Final measurements
 
+## Release 0.5
+
+**Question.** Have the fixes since 0.4 (`186acf29`) lowered the yields? No fall was found on `field` or in the radio yield of `imaging`. `overload` has more goodput and longer waits.
+
+**Method.** Each build ran its own `passvpn-bench` on an otherwise idle virtual machine of 32 cores, side by side on disjoint cores, with new seeds except 660132. The notation is [that of 0.4](#every-run).
+Fixes were still landing, so each group names its commit. After the first group, the machine's memory was written once beforehand.
+
+### Imaging: a suspected fall that was noise
+
+Three pairs of the first 112 s had scored downlink yields of 0.909, 0.884 and 0.843, against 0.898, 0.897 and 0.894 for 0.4. That figure is the mean of four passes. These are full runs on 16 cores, with the yields of those passes last:
+
+```
+img:0.4:770201      ok ry.8658 bu.995 exp3.8 age133 up.9555/.939 dn.8904 gb25.8 .996 1.014 .882 .669
+img:99e0e929:770201 ok ry.8674 bu.996 exp3.1 age133 up.9519/.941 dn.8731 gb25.7 .987 1.014 .903 .588
+img:0.4:770202      ok ry.9679 bu.996 exp2.2 age123 up.9635/.944 dn.9090 gb19.3 1.009 1.009 .886 .731
+img:99e0e929:770202 ok ry.9678 bu.997 exp2.0 age123 up.9652/.945 dn.9242 gb19.0 1.009 1.014 .875 .798
+img:0.4:660132      ok ry.9685 bu.995 exp1.9 age125 up.9627/.952 dn.9040 gb19.1 1.018 1.011 .867 .720
+img:99e0e929:660132 ok ry.9660 bu.996 exp1.9 age125 up.9642/.936 dn.9072 gb19.1 1.013 1.015 .907 .693
+img:6ffc563e:770201 ok ry.9673 bu.996 exp1.9 age125 up.9391/.852 dn.8644 gb17.4
+img:18717da9:770201 ok ry.9295 bu.995 exp2.9 age129 up.9503/.873 dn.8968 (8 cores)
+img:0.4:770201      ok ry.9623 up.9590/.956 dn.8840
+img:b3059f3d:770201 ok ry.9675 up.9648/.957 dn.8810
+imgbucket:6ffc563e:770204 ok ry.9605 bu.996 exp2.8 age128 up.9643/.941 dn.6752 (8 cores)
+imgfaults:6ffc563e:770205 ok ry.9164 bu.968 exp3.9 age130 up.9609/.950 dn.8557 (8 cores)
+```
+
+Nearly all the spread is in the fourth pass: 12 s behind a backhaul of 3 Mbit/s and a round trip of 600 ms. That backhaul is still handing over the previous spacecraft's recording, whose bytes do not count for the pass.
+With only that site's two passes, seven pairs on a busy machine gave it 0.69, 0.55, 0.66, 0.67, 0.57, 0.61 and 0.59 for 0.4 (mean 0.62), and 0.65, 0.52, 0.63, 0.55, 0.69, 0.61 and 0.61 for the new code (0.61).
+
+Both builds had a radio yield of 0.87 in the machine's first run, with a third more CPU time for each byte. The likely cause is a virtual machine's first use of its memory; it was not traced.
+The worst uplink passes of 0.852 and 0.873 were in runs beside other workloads. That seed's last pair was a control for them, and showed no fall.
+
+### Field and standard
+
+`a5b13beb`, on 8 cores each and one disk, all drained. `passvpn demo` passed at `99e0e929`.
+
+```
+field:770211    740s ok up.9846/.981 dn.9683/.916 cmd.30 idle.00 fo2.11 save.232 rst0 gb49.0 cpu706 rss1185 ho.00 late.00
+fieldrec:770212 699s ok up.9840/.981 dn.9887/.877 cmd.35 live.21 idle.00 fo1.46 save.218 rst0 gb46.6 cpu727 rss1047 ho.00 late.00
+standard:770213 661s ok up.9788/.806 dn.9854/.984 cmd33.09 live.13 idle.00 fo.68 save.113 rst0 gb34.0 cpu631 rss1026 ho.00 late.00
+```
+
+- The standard run's worse uplink is its seed's: the pass of a spacecraft that was never heard begins 32.9 s before its station's partition ends, and is 183 s long. In 0.4's run, that wait was 20 s.
+- The save latencies are above 0.4's 0.17, 0.21 and 0.05. Three runs shared the disk, and 0.4 did not run beside them, so the cause is not known.
+
+### Overload
+
+```
+ov:0.4:770221      ok up.9795 ans1.40 fo5.9 rec2 40>39.8,.1,.05 80>60.1,.8,.41 80>55.8,.6,1.19 77>56.4,.3,.32
+ov:0.4:770222      ok up.9854 ans1.83 fo4.3 rec12 40>40.4,.1,.04 80>55.1,.4,.13 80>51.3,.3,.61 77>46.3,.3,.92
+ov:0.4:770223      ok up.9810 ans1.34 fo7.3 rec3 40>40.5,.1,.07 80>72.7,1.1,1.66 80>60.8,.9,1.91 77>77.8,.3,.46
+ov:a5b13beb:770221 ok up.9780 ans2.21 fo5.4 rec11 40>43.7,2.2,.34 80>82.5,1.2,.97 80>64.9,.9,1.07 77>69.6,.4,.57
+ov:a5b13beb:770222 ok up.9796 ans2.10 fo5.3 rec5 40>40.5,.1,.06 80>89.1,2.1,.92 80>76.1,1.5,1.37 77>78.0,.3,.97
+ov:6ffc563e:770223 VP3=1724 up.9810 ans5.42 fo10.6 rec3 40>40.4,.2,.08 80>87.1,5.4,1.73 80>55.7,2.1,1.78 77>108.6,.8,.43
+ov:18717da9:770223 ok up.9825 ans1.72 fo4.7 rec17 40>40.3,.1,.09 80>83.4,1.3,.87 80>67.1,.6,1.21 77>68.9,.5,.57
+ov:18717da9:770224 ok up.9822 ans1.72 fo7.6 rec8 40>40.3,.1,.07 80>84.2,1.7,1.24 80>73.3,1.7,1.46 77>82.9,1.0,.56
+ov:18717da9:770225 INV (runner 308 ms late) up.9815 ans1.73 fo4.8 rec1 40>40.3,.2,.15 80>83.4,1.7,.80 80>68.9,1.0,1.47 77>72.3,.7,.71
+ov:noshare:770223  INV (rows 1.2 s late) ans6.17 fo9.9 rec18 80>87.5,2.4,1.37 80>68.9,.9,1.02 77>76.7,1.0,3.59
+ov:noshare:770224  VP3=19187 ans3.63 fo15.4 rec6 80>86.7,2.0,1.56 80>73.3,.5,.85 77>11.0,1.0,5.58
+ov:window:770223   ok ans2.99 fo14.5 rec10 80>85.7,2.1,1.06 80>51.7,3.0,1.84 77>89.2,3.0,.52
+ov:window:770224   ok ans2.09 fo7.3 rec7 lead3 80>79.7,2.1,1.41 80>69.6,2.0,2.03 77>76.3,.3,.39
+```
+
+- The light customers' worst command p99 is 1.1 to 1.8 s, against 0.9 to 1.9 s for 0.4 on this machine. The [1.9 to 3.9 s](overload.md#at-twice-the-capacity-under-a-memory-cap) did not recur, but the workload of twice the capacity was not repeated.
+- The longest wait was 1.3 to 1.8 s in 0.4. It is now 1.7 to 2.2 s, and once 5.4 s. That run broke P3 across the kill (`overload-1`). Its seed kept the promise in a later run, and its history was not kept.
+- The guess was that a change of the limiter had bought this. Two variants of `18717da9` do not support it: `noshare` refuses without regard to the max-min share, and `window` has 0.4's target delay and no probing. Both waited longer, so neither was kept.
+- What remains is that the gateways now accept the whole offered load, so a kill meets more work in flight. That was not shown. The default `--base-write-rate` no longer overloads three cores by much.
+
+### Bulk bytes and small writes
+
+`6ffc563e` against 0.4, alternately, three times. All `pull` runs of both builds are invalid, for a late radio in the first 4 s. The `file` runs of both hit my timeout of 62 s in their drain, and have no report.
+
+| Figure | 0.4 | 0.5 |
+|---|---|---|
+| `pull`: s/GB in seconds 10 to 30 | 10.4, 10.4, 9.6 | 9.3, 9.6, 9.3 |
+| `pull`: yield | 0.934, 0.938, 0.931 | 0.932, 0.939, 0.933 |
+| `push`: s/GB over the run | 23.4, 22.3, 24.5 | 23.2, 23.8, 24.8 |
+| `push`: yield | 0.923, 0.963, 0.901 | 0.924, 0.906, 0.879 |
+| `w10`, over loopback: cores | 0.590, 0.615, 0.617 | 0.542, 0.533, 0.535 |
+
+The ranges of the `push` yield overlap, but its mean is lower, at 0.90 against 0.93. That was not traced.
+
+## Release 0.4
+
 **Problem.** The performance page mixed figures of many builds. It now has only those of the final code, beside `104aaf5` (the prototype) and `b8dda244` (0.3).
 The rest moved to [Figures of earlier builds](earlier-figures.md). Pushes and images were not measured again: their delta code has only moved since.
 
