@@ -1,12 +1,15 @@
 package edge
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/handover"
 	"github.com/kovarra-orbital/passvpn/internal/overload"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestDeviceIsOfferedBetweenItsWritesButNotDuringADownload(t *testing.T) {
@@ -68,4 +71,35 @@ func TestHealthyGatewayOffersNoDeviceJustAfterAFailover(t *testing.T) {
 		}
 	}
 	f.waitUntil("the device is offered", func() bool { return runRound(time.Nanosecond) > 0 })
+}
+
+func TestDeviceThatReturnsFromAMoveIsNotOfferedAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	f, _ := startGatewayGroup(t, shardtest.NewRecords())
+	// offerAndFence models a move that succeeds. It waits for a device whose connections are listed.
+	offerAndFence := func() (isOffered bool) {
+		f.waitUntil("the device is listed", func() (isListed bool) {
+			f.gateway.run(func() {
+				g := f.gateway.getGateway()
+				devices, previousCount := g.listDevices(), g.counters[startedMoves]
+				if isListed = len(devices) == 1 && devices[0].isListed && g.tunnel.GetEndpoint(deviceAddress).IsValid(); isListed {
+					g.moveNextDevice(devices, "absent")
+					isOffered = g.counters[startedMoves] > previousCount
+					devices[0].endPeer(shard.ErrFenced)
+				}
+			})
+			return isListed
+		})
+		return isOffered
+	}
+	if !offerAndFence() {
+		t.Fatal("the idle device was not offered")
+	}
+	f.client.SetEndpoint(f.endpoint)
+	skiptest.ExpectFailure(t, "moves-1", func() error {
+		if offerAndFence() {
+			return errors.New("the device was offered again within MoveRetryInterval")
+		}
+		return nil
+	})
 }
