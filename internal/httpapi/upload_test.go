@@ -1,14 +1,16 @@
 package httpapi_test
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/skiptest"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
 func TestResumedUploadMustContinueTheSameContent(t *testing.T) {
@@ -35,11 +37,39 @@ func TestSmallUploadIsAnsweredWithinEightSecondsBySlowShards(t *testing.T) {
 	c := newCaller(t)
 	path := c.openStream(echoRequest)
 	c.cluster.StreamLookupDelay.Store(int64(4500 * time.Millisecond))
-	skiptest.ExpectFailure(t, "leases-3", func() error {
-		start := time.Now()
-		if status := c.sendRequest("PUT "+path+"/data?final=false", "x").status; time.Since(start) > 8500*time.Millisecond {
-			return fmt.Errorf("status %d came after %s, expected any answer within 8 s", status, time.Since(start))
-		}
-		return nil
-	})
+	// The two lookups would succeed after 9 s.
+	if failure := c.expectError(http.StatusGatewayTimeout, "PUT "+path+"/data?final=false", "x"); failure.SavedBytes == nil || *failure.SavedBytes != 1 {
+		t.Errorf("the error is %+v, expected outcome_unknown with 1 byte saved", failure)
+	}
+}
+
+func TestUploadOutlastsAnIdleClient(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t)
+	body, result := c.startSavedUpload(c.openStream(echoRequest))
+	time.Sleep(8 * time.Second)
+	_, _ = body.Write([]byte("b"))
+	_ = body.Close()
+	if status := (<-result).status; status != http.StatusOK {
+		t.Errorf("status is %d after an idle time of 8 s, expected 200", status)
+	}
+}
+
+func TestUploadNeedsNoLookupThatWaitsForACommit(t *testing.T) {
+	c := newCaller(t)
+	c.addGrant(`"ports": ["7"]`)
+	if c.sendStream(echoRequest, "x"); c.cluster.CurrentLookupCount.Load() != 0 {
+		t.Errorf("%d lookups had shard.LookupCurrent, expected 0", c.cluster.CurrentLookupCount.Load())
+	}
+}
+
+// A deposed leader may answer an upload's first lookup, so the attachment must check the token.
+func TestLeaderRejectsAnAttachmentWithARevokedToken(t *testing.T) {
+	c := newCaller(t)
+	id := requireValue(fleet.ParseStreamID(strings.TrimPrefix(c.openStream(echoRequest), "/v1/streams/")))
+	c.revokeOwnToken()
+	ctx := rpc.WithCredential(t.Context(), rpc.Credential{TokenHash: api.HashToken(c.token)})
+	if _, err := c.cluster.Ground.Attach(ctx, id, 0); !errors.Is(err, rpc.ErrRevoked) {
+		t.Errorf("Attach gave %v, expected rpc.ErrRevoked", err)
+	}
 }

@@ -67,6 +67,8 @@ type Cluster struct {
 	OpenErrors chan error
 	// StreamLookupDelay is the time.Duration that each GetStream of the shards takes.
 	StreamLookupDelay atomic.Int64
+	// CurrentLookupCount counts those calls with shard.LookupCurrent.
+	CurrentLookupCount atomic.Int64
 	// Passes, unless nil, replaces the records of the shards.
 	Passes atomic.Pointer[[]passlog.PassRecord]
 	// KeyExporter, unless nil, replaces the ExportKeys of the shards.
@@ -295,7 +297,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// failingService implements Cluster.OpenErrors, Cluster.StreamLookupDelay, Cluster.Passes, Cluster.EventListingCount and Cluster.KeyExporter.
+// failingService implements Cluster.OpenErrors, Cluster.StreamLookupDelay, Cluster.CurrentLookupCount, Cluster.Passes, Cluster.EventListingCount and Cluster.KeyExporter.
 type failingService struct {
 	*server.Host
 	cluster *Cluster
@@ -311,10 +313,14 @@ func (s failingService) OpenStream(ctx context.Context, request shard.OpenReques
 }
 
 func (s failingService) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	if shard.GetLookupMode(ctx) == shard.LookupCurrent {
+		s.cluster.CurrentLookupCount.Add(1)
+	}
 	if delay := time.Duration(s.cluster.StreamLookupDelay.Load()); delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
+			return custody.StreamInfo{}, ctx.Err()
 		}
 	}
 	return s.Host.GetStream(ctx, id)

@@ -110,13 +110,9 @@ func (r *Request) CheckStreamGrant(info *custody.StreamInfo, action StreamAction
 }
 
 // CheckRawUpload denies bytes of the caller's choice on the stream of a pull.
-func (r *Request) CheckRawUpload() error {
+func (r *Request) CheckRawUpload(info *custody.StreamInfo) error {
 	if !r.Account.IsRestricted {
 		return nil
-	}
-	info, err := r.AuthorizeStream(ActionWrite)
-	if err != nil {
-		return err
 	}
 	return r.CheckGrant(shard.ListStreamAccesses(r.Registry, &info.Spec, info.ID.IsFromSpace(), nil)...)
 }

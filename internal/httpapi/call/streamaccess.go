@@ -30,11 +30,16 @@ func (r *Request) mayReadStream(info *custody.StreamInfo) bool {
 
 // AuthorizeStream returns the stream that the path names, if the caller may do action to it.
 func (r *Request) AuthorizeStream(action StreamAction) (custody.StreamInfo, error) {
+	return r.AuthorizeStreamContext(r.Context, action)
+}
+
+// AuthorizeStreamContext is AuthorizeStream with a context that is derived from r.Context.
+func (r *Request) AuthorizeStreamContext(ctx context.Context, action StreamAction) (custody.StreamInfo, error) {
 	id, err := fleet.ParseStreamID(r.Incoming.PathValue("id"))
 	if err != nil {
 		return custody.StreamInfo{}, NewError(api.CodeInvalidRequest, "%v", err)
 	}
-	info, err := r.Shards.GetStream(r.Context, id)
+	info, err := r.Shards.GetStream(ctx, id)
 	if err == nil && r.CanSeeCustomer(info.Spec.Customer) {
 		if err := r.CheckStreamGrant(&info, action); err != nil {
 			return custody.StreamInfo{}, err

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"io"
 	"slices"
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/call"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/streamapi"
@@ -94,19 +96,23 @@ func SavePullRequest(r *call.Request) (any, error) {
 	release, bodyErr := decodePullBody(r, &body)
 	defer release()
 	message, messageErr := parsePullRequest(body)
-	info, err := r.AuthorizeStream(call.ActionWrite)
-	if err := cmp.Or(bodyErr, messageErr, err); err != nil {
+	if err := cmp.Or(bodyErr, messageErr); err != nil {
 		return nil, err
 	}
+	return streamapi.SaveUpload(r, func(info *custody.StreamInfo) (io.Reader, error) { return encodePullRequest(r, info, message) })
+}
+
+// encodePullRequest checks message against the stream that will carry it.
+func encodePullRequest(r *call.Request, info *custody.StreamInfo, message protocol.PullRequest) (io.Reader, error) {
 	if port := info.Spec.PayloadAddress.Port(); port != protocol.Port {
 		return nil, call.NewError(api.CodeConflict, "stream %s goes to port %d, expected the stream of a pull", info.ID, port)
 	}
-	readPaths, err := listReadPaths(r, body.Sources)
+	readPaths, err := listReadPaths(r, message.Sources)
 	if err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(readPaths, func(path string) bool { _, isFound := slices.BinarySearch(info.ReadPaths, path); return !isFound }) {
 		return nil, call.NewError(api.CodeForbidden, "sources has a path that the pull was not opened with; open another pull")
 	}
 	message.IsConfined = len(info.ReadPaths) > 0
-	return streamapi.SaveUpload(r, bytes.NewReader(protocol.EncodePullRequest(message)))
+	return bytes.NewReader(protocol.EncodePullRequest(message)), nil
 }

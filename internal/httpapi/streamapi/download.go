@@ -26,7 +26,7 @@ func ReadReply(r *call.Request) (any, error) {
 		return nil, err
 	}
 	if info.IsTentative && !info.IsEstablished && info.Engineer == r.Account.ID && !info.State.IsOutcome() { // The server may speak first.
-		attachment, err := attachStream(r, call.ActionRead, false)
+		attachment, err := attachStream(r, call.ActionRead)
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +123,7 @@ func AcknowledgeReply(r *call.Request) (any, error) {
 	if err := r.DecodeBody(&body, call.MaxBodyBytes); err != nil {
 		return nil, err
 	}
-	attachment, err := attachStream(r, call.ActionFree, false)
+	attachment, err := attachStream(r, call.ActionFree)
 	if err != nil {
 		return nil, err
 	}

@@ -192,34 +192,28 @@ func RetryStream(r *call.Request) (any, error) {
 	return buildStreamResponse(r, retried, err)
 }
 
-// attachStream waits for the limiter, which may refuse it, only if isUpload.
-func attachStream(r *call.Request, action call.StreamAction, isUpload bool) (shard.Attachment, error) {
+func attachStream(r *call.Request, action call.StreamAction) (shard.Attachment, error) {
 	info, err := r.AuthorizeStream(action)
 	if err := cmp.Or(r.ParameterErr, err); err != nil {
 		return nil, err
 	}
-	if isUpload {
-		finishAdmission, err := r.AdmitTraffic(overload.RebuildCost, shard.BuildPause(&info, info.SavedBytes))
-		if err != nil {
-			failure := r.ConvertError(err)
-			failure.StreamID, failure.SavedBytes = info.ID.String(), &info.SavedBytes
-			return nil, failure
-		}
-		defer finishAdmission()
-	}
 	attachment, err := r.Shards.Attach(r.Context, info.ID, 0)
-	// The client has the stream's ID, so its open was not refused. The agent never speaks first, so only a byte connects it.
-	// Another device becomes a writer only with its first byte. Before that, the leader would reset a confirmed upload whose opener has lost access.
-	isTakeover := isUpload && r.Token.Device != info.Device
-	if err == nil && info.IsTentative && !isTakeover && info.Spec.PayloadAddress.Port() != protocol.Port {
-		attachment.Confirm()
+	if err == nil {
+		confirmStream(attachment)
 	}
 	return attachment, err
 }
 
+// confirmStream follows a request with the stream's ID, which shows that its open was not refused. The agent never speaks first, so only a byte connects it.
+func confirmStream(attachment shard.Attachment) {
+	if info := attachment.GetInfo(); info.IsTentative && info.Spec.PayloadAddress.Port() != protocol.Port {
+		attachment.Confirm()
+	}
+}
+
 // AbortStream is the API's RST: saved bytes are still delivered, and a download stops.
 func AbortStream(r *call.Request) (any, error) {
-	attachment, err := attachStream(r, call.ActionWrite, false)
+	attachment, err := attachStream(r, call.ActionWrite)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,9 @@ import (
 // The buffer of a body grows once a read fills it.
 const minUploadChunkBytes, UploadChunkBytes = 1 << 10, 64 << 10
 
+// answerTimeout limits the time for which an upload waits for its shard without progress, over all of its calls. 8 s are promised.
+const answerTimeout = 7750 * time.Millisecond
+
 // upload moves one request body into custody, no faster than credit allows.
 type upload struct {
 	*call.Request
@@ -38,25 +41,35 @@ type upload struct {
 	admission   overload.Writer
 	// decided signals a new verdict of admission.
 	decided chan struct{}
+	// deadline is answerTimeout after the start or the latest progress, not counting the waits for the client and for credit.
+	deadline      time.Time
+	deadlineTimer *time.Timer
+	// hasJustCommitted says that the latest wait ended with a commit of the stream's bytes or FIN.
+	hasJustCommitted bool
 }
 
 func UploadData(r *call.Request) (any, error) {
-	if err := r.CheckRawUpload(); err != nil {
-		return nil, err
-	}
-	return SaveUpload(r, r.Incoming.Body)
+	return SaveUpload(r, func(info *custody.StreamInfo) (io.Reader, error) { return r.Incoming.Body, r.CheckRawUpload(info) })
 }
 
-func SaveUpload(r *call.Request, body io.Reader) (any, error) {
+// BodySource returns the bytes to upload to a stream that the caller may write. It may use only the fields of info that never change.
+type BodySource func(info *custody.StreamInfo) (io.Reader, error)
+
+func SaveUpload(r *call.Request, getBody BodySource) (any, error) {
 	u := &upload{
 		Request: r, offset: r.ParseUint("offset", math.MaxInt64),
 		isFinal: r.ParseBool("final", true), hasProgress: r.ParseBool("progress", false),
+		deadline: time.Now().Add(answerTimeout), deadlineTimer: time.NewTimer(answerTimeout),
 	}
+	defer u.deadlineTimer.Stop()
 	prefixHash, err := parsePrefixHash(r)
 	if err != nil {
 		return nil, err
 	}
-	if u.attachment, err = attachStream(r, call.ActionWrite, true); err != nil {
+	body, err := u.attachToStream(getBody)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, call.NewError(api.CodeUnavailable, "the stream's shard did not answer within %s, so the request has saved nothing; repeat it", answerTimeout)
+	} else if err != nil {
 		return nil, err
 	}
 	defer u.attachment.Close()
@@ -81,7 +94,7 @@ func SaveUpload(r *call.Request, body io.Reader) (any, error) {
 
 	id := info.ID
 	if err == nil {
-		info, err = r.Shards.GetStream(r.Context, id)
+		info, err = u.fetchResult()
 	}
 	if err == nil {
 		err = u.compareContent(&info)
@@ -101,6 +114,62 @@ func SaveUpload(r *call.Request, body io.Reader) (any, error) {
 		return nil, r.WriteLine(last)
 	}
 	return last.Stream, err
+}
+
+// attachToStream sets u.attachment. It costs one commit, for which the leader checks the credential, and waits for the limiter, which may refuse it.
+func (u *upload) attachToStream(getBody BodySource) (io.Reader, error) {
+	ctx, cancel := context.WithDeadline(u.Context, u.deadline)
+	defer cancel()
+	info, err := u.AuthorizeStreamContext(shard.WithLookupMode(ctx, shard.LookupBeforeCommit), call.ActionWrite)
+	if err := cmp.Or(u.ParameterErr, err); err != nil {
+		return nil, err
+	}
+	body, err := getBody(&info)
+	if err != nil {
+		return nil, err
+	}
+	finishAdmission, err := u.Limiter.Wait(ctx, u.Account.Customer, overload.KindRefusable, overload.RebuildCost)
+	if errors.Is(err, overload.ErrRefused) {
+		if info, err = u.Shards.GetStream(ctx, info.ID); err != nil { // A refusal needs the current SavedBytes.
+			return nil, err
+		}
+		failure := u.ConvertError(u.RefuseOverload(shard.BuildPause(&info, info.SavedBytes)))
+		failure.StreamID, failure.SavedBytes = info.ID.String(), &info.SavedBytes
+		return nil, failure
+	} else if err != nil {
+		return nil, err
+	}
+	defer finishAdmission()
+	u.attachment, err = u.Shards.Attach(ctx, info.ID, 0)
+	// Another device becomes a writer only with its first byte. Before that, the leader would reset a confirmed upload whose opener has lost access.
+	if err == nil && u.Token.Device == info.Device {
+		confirmStream(u.attachment)
+	}
+	return body, err
+}
+
+// fetchResult describes the stream once the body is saved.
+func (u *upload) fetchResult() (info custody.StreamInfo, err error) {
+	ctx, cancel := context.WithDeadline(u.Context, u.deadline)
+	defer cancel()
+	status, _ := u.attachment.GetStatus()
+	id := u.attachment.GetInfo().ID
+	if u.hasJustCommitted {
+		info, err = u.Shards.GetStream(shard.WithLookupMode(ctx, shard.LookupAfterCommit), id)
+	}
+	isStale := info.SavedBytes < status.Saved || status.IsFINSaved && info.End == custody.EndNone // A deposed leader has answered.
+	if err == nil && (!u.hasJustCommitted || isStale) {
+		info, err = u.Shards.GetStream(ctx, id)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = u.newUnknownOutcomeError(status.Saved)
+	}
+	return info, err
+}
+
+func (u *upload) newUnknownOutcomeError(savedBytes uint64) error {
+	return call.NewError(api.CodeOutcomeUnknown, "the outcome is unknown because the stream's shard is slow or has no quorum: "+
+		"bytes after offset %d may still be saved and delivered; repeat the request, or read saved_bytes and is_complete of stream %s", savedBytes, u.attachment.GetInfo().ID)
 }
 
 // parsePrefixHash returns the hash of the client's bytes before the body, or nil if it is unknown.
@@ -166,7 +235,8 @@ func (u *upload) saveBody() error {
 	if err := checkOffset(u.offset, info.SavedBytes); err != nil {
 		return err
 	}
-	for ; ; status, changed = u.attachment.GetStatus() {
+	for previous := status; ; status, changed = u.attachment.GetStatus() {
+		u.hasJustCommitted, previous = status.Saved > previous.Saved || status.IsFINSaved != previous.IsFINSaved, status
 		u.takePending(info.SavedBytes)
 		if err := u.compareContent(&info); err != nil {
 			return err
@@ -186,7 +256,10 @@ func (u *upload) saveBody() error {
 				return context.Canceled
 			}
 		}
-		if err := u.waitForInput(changed); err != nil {
+		if u.hasJustCommitted {
+			u.deadline = time.Now().Add(answerTimeout)
+		}
+		if err := u.waitForInput(&status, changed); err != nil {
 			return err
 		}
 	}
@@ -238,8 +311,7 @@ func (u *upload) checkCompletion(status shard.Status) (bool, error) {
 	case status.IsWriteCut:
 		return false, shard.ErrCut
 	case status.IsStalled:
-		return false, fmt.Errorf("%w: bytes after offset %d may still be saved and delivered; repeat the request, or read saved_bytes and is_complete of stream %s",
-			shard.ErrOutcomeUnknown, status.Saved, u.attachment.GetInfo().ID)
+		return false, u.newUnknownOutcomeError(status.Saved)
 	case status.Refusal != nil && len(u.pending) > 0 && status.Saved >= u.offset:
 		return false, status.Refusal
 	case isWritten && u.isFinal && !u.isFINQueued:
@@ -249,12 +321,21 @@ func (u *upload) checkCompletion(status shard.Status) (bool, error) {
 	return false, nil
 }
 
-func (u *upload) waitForInput(changed <-chan struct{}) error {
+func (u *upload) waitForInput(status *shard.Status, changed <-chan struct{}) error {
 	chunks := u.chunks
 	if len(u.pending) > 0 {
 		chunks = nil
 	}
+	var expired <-chan time.Time
+	if awaitsLimiter := len(u.pending) > 0 && u.offset < status.Credit; awaitsLimiter || u.offset > status.Saved || u.isFINQueued {
+		u.deadlineTimer.Reset(time.Until(u.deadline))
+		expired = u.deadlineTimer.C
+	} else {
+		defer func(startTime time.Time) { u.deadline = u.deadline.Add(time.Since(startTime)) }(time.Now())
+	}
 	select {
+	case <-expired:
+		return u.newUnknownOutcomeError(status.Saved)
 	case <-changed:
 	case <-u.decided:
 	case <-u.Context.Done():

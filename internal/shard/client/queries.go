@@ -60,7 +60,8 @@ func gatherFromShards[Request, Item any](
 
 // GetStream implements Service.
 func (s queryService) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return fetchInfo(ctx, s.hostSet, id, protocol.MethodGetStream, protocol.GetStreamRequest{Stream: id, ReplyEnd: shard.GetReceivedReplyEnd(ctx)}, s.getCallOptions())
+	request := protocol.GetStreamRequest{Stream: id, ReplyEnd: shard.GetReceivedReplyEnd(ctx), Mode: shard.GetLookupMode(ctx)}
+	return fetchInfo(ctx, s.hostSet, id, protocol.MethodGetStream, request, s.getCallOptions())
 }
 
 // WaitForOutcome implements Service.

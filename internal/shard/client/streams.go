@@ -95,14 +95,19 @@ func (s streamService) OpenStream(ctx context.Context, request shard.OpenRequest
 
 // StartAttach is Service.Attach for code on the loop.
 func (h *Host) StartAttach(id fleet.StreamID, ownerEpoch uint64, done func(*Handle, error)) {
-	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Operation: &custody.Attach{BootID: h.config.BootID}}
-	h.SendCommand(command, h.getCallOptions(), func(reply protocol.StreamReply, err error) { done(h.NewHandle(reply, err, ownerEpoch)) })
+	h.startAttachAs(rpc.Credential{}, id, ownerEpoch, done)
+}
+
+func (h *Host) startAttachAs(credential rpc.Credential, id fleet.StreamID, ownerEpoch uint64, done func(*Handle, error)) {
+	command, options := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Operation: &custody.Attach{BootID: h.config.BootID}}, h.getCallOptions()
+	options.Credential = credential
+	h.SendCommand(command, options, func(reply protocol.StreamReply, err error) { done(h.NewHandle(reply, err, ownerEpoch)) })
 }
 
 // Attach implements Service.
 func (s streamService) Attach(ctx context.Context, id fleet.StreamID, ownerEpoch uint64) (shard.Attachment, error) {
-	host := s.GetSpacecraftHost(id.Spacecraft)
-	return host.awaitHandle(ctx, false, func(done func(*Handle, error)) { host.StartAttach(id, ownerEpoch, done) })
+	host, credential := s.GetSpacecraftHost(id.Spacecraft), rpc.GetCredential(ctx)
+	return host.awaitHandle(ctx, false, func(done func(*Handle, error)) { host.startAttachAs(credential, id, ownerEpoch, done) })
 }
 
 // awaitHandle abandons a handle that arrives after ctx has ended.

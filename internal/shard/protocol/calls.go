@@ -183,6 +183,8 @@ type GetStreamRequest struct {
 	AwaitsOutcome bool
 	// ReplyEnd is as in shard.WithReceivedReplyEnd.
 	ReplyEnd uint64 `cbor:",omitempty"`
+	// A leader of release 0.4 ignores Mode, and waits for a commit.
+	Mode shard.LookupMode `cbor:",omitempty"`
 }
 
 // ReadRequest is answered once there are bytes at Offset, or none can come.

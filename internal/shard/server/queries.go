@@ -19,8 +19,11 @@ import (
 func (r *replica) handleGetStream(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
 	call.OnCancel(r.WaitForStream(call.Request.Stream, func() bool {
 		switch _, stream := r.findStream(call.Request.Stream); {
-		case stream != nil && call.Request.ReplyEnd > 0 && call.Request.ReplyEnd <= stream.In.Saved:
+		case stream != nil && call.Request.ReplyEnd > 0 && call.Request.ReplyEnd <= stream.In.Saved,
+			stream != nil && call.Request.Mode == shard.LookupBeforeCommit:
 			call.Reply(protocol.StreamReply{Info: new(stream.BuildInfo())}, nil)
+		case stream != nil && call.Request.Mode == shard.LookupAfterCommit:
+			r.describeAfterBaseline(call, stream)
 		case !call.Request.AwaitsOutcome:
 			r.host.describeCurrentStream(r, call)
 		case stream == nil:
@@ -35,14 +38,17 @@ func (r *replica) handleGetStream(call *rpc.Incoming[protocol.GetStreamRequest, 
 }
 
 func (r *replica) describeAfterBarrier(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply]) {
-	lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) {
-		reply := r.describeStream(stream)
-		if reply.Info == nil {
-			call.Reply(reply, nil)
-			return
-		}
-		r.queues[stream.ID.Spacecraft].estimates.LogBaseline(stream, reply.Info.EstimatedDelivery, func() { call.Reply(reply, nil) })
-	})
+	lookUpStream(r, call, call.Request.Stream, func(stream *custody.Stream) { r.describeAfterBaseline(call, stream) })
+}
+
+// describeAfterBaseline replies once the log has a baseline for the reply's estimate. stream may be nil.
+func (r *replica) describeAfterBaseline(call *rpc.Incoming[protocol.GetStreamRequest, protocol.StreamReply], stream *custody.Stream) {
+	reply := r.describeStream(stream)
+	if reply.Info == nil {
+		call.Reply(reply, nil)
+		return
+	}
+	r.queues[stream.ID.Spacecraft].estimates.LogBaseline(stream, reply.Info.EstimatedDelivery, func() { call.Reply(reply, nil) })
 }
 
 func (r *replica) describeStream(stream *custody.Stream) protocol.StreamReply {
