@@ -84,4 +84,4 @@ The busy hosts had raised the round trip from 35 to 140 ms, so it looked like a 
 | If the path has shown random loss | 0.96 | 0.708 |
 | **The same, unless its buffer is shallow** | 0.96 | 0.689 |
 
-Four fifths of all reductions in that run had another cause: a burst of loss about every 10 s on each path. The emulated network's TCP connections used the machines' BBR, so they now select Reno.
+Four fifths of all reductions in that run had another cause: a burst of loss about every 10 s on each path. The emulated network's TCP connections used the machines' BBR, so they now select Reno. That [removed about a third](time-budget.md#the-stalls-at-a-fault) of those bursts.

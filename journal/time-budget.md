@@ -222,3 +222,49 @@ Their working set fits the caches, and they pay for wake-ups, which were not red
 **Question.** Why does a path between two gateways fall to a tenth of its rate: the transport's estimate, or the emulated network? No model on one machine has shown it, because its gateways share no real network.
 Four fleets on three gateways put the same load on each survivor of a fault as ten on six, and need 3 + 11 machines of 8 cores. They run first, with a log of each path's state. Are they valid, also within the documented memory?
 Then: are ten fleets valid on six gateways, and if not, on eight?
+
+Each row below is one drained run, on the machines whose hosts took the least CPU time. Ten fleets had `queue_limit_bytes` of 300 MB, as above. "Late" counts the load machines on which a radio or timer was over 100 or 250 ms late, which makes their part invalid.
+
+**Both were causes.** The product had [three bugs](failover-stalls.md#a-shard-with-one-follower). The emulation's connections used the machines' BBR, and paths lost a burst about every 10 s.
+They now use Reno, which explains only a part: a gateway had 26 to 46 such bursts in 260 s afterwards, against 37 to 70, in one run each. The machines' own tunnels take 10 to 200 ms under this load, and none averaged over 325 MB/s.
+
+### Four fleets on three
+
+| Build, seed | Yield up; down | Longest ACK stall at each fault, s | Refusals | Peak RSS, GiB | Violations | Late |
+|---|---|---|---|---|---|---|
+| b8dbd1a5 with logs, 30270110 | 0.982; 0.961 | 29, 4.1, 7.0, 5.7, 5.6 | 126,889 | 9.0 | 3 of P3, 96 wrongful refusals | 0 of 11 |
+| 6ffc563e, 30270113 | 0.983; 0.953 | 3.4, 6.3, 5.9, 4.0, 5.1 | 34,840 | 7.7 | **None** | 0 |
+| The same on other machines, with `memory_limit_bytes` of 2.75 GiB | 0.983; 0.963 | 4.2, 5.2, 4.5, 4.1, 4.1 | 49,646 | 2.79 | **None** | 0 |
+
+So both are valid, but miss the target of 5 s. The longest stalls are those of small writes at the pause, and their spread is narrow: half of the load machines had over 4.3 s.
+
+### Ten fleets
+
+| Gateways | Build, seed | Yield up; down | Cores | Longest ACK stall at each fault, s | Refusals | Violations | Late |
+|---|---|---|---|---|---|---|---|
+| 6 | 3d1ff654 with logs and Reno, without merged appends, 30270111 | 0.982; 0.956 | 18.4 | 9.8, 5.3, 6.0, 37, 5.4 | 80,937 | 580 | 3 of 26 |
+| 6 | 3a248a4c with logs, 30270111 | 0.982; 0.961 | 17.2 | 3.8, 5.2, 5.1, 4.3, 3.1 | 30,872 | 2 of P5 and 7 wrongful refusals, whose causes were then fixed | 2 |
+| 6 | 18717da9, 30270114 | 0.982; 0.964 | 17.8 | 9.5, 5.8, 5.5, 8.2, 2.5 | 17,924 | 10 of P3, 3 wrongful refusals | 2 |
+SEVEN
+| 8 | 9cb7fe90, 30270112 | 0.983; 0.972 | 19.1 | 2.5, 2.1, 2.0, 1.2, 1.1 | 0 | **None** | 3 |
+
+No run lost a byte.
+
+### Last table (18717da9, six gateways)
+
+| | Limit | Half, or typical | 90 % | Slowest 1 % | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| A pass's time up, as a multiple of the limit | 1 | 1.005 | 1.007 | 1.013 | 1.015 | No tail |
+| The same down | 1 | 1.006 | 1.07 | 1.14 | 1.32 | Not traced in this run |
+| Drain, s | About 55 | 154 | 195 | | 205 | More work |
+| Connection accepted, s | 0.10 | 0.28 | 0.67 | 1.4 | 5.3 | The first kill |
+| Command saved, s | 0.10 | 0.17 | 0.36 | 0.99 | 5.1 | Not traced |
+| A load machine's longest ACK stall at the first kill, s | 0.5 | 8.2 | 9.1 | | 9.5 | Not traced. In an earlier run, whole devices were rebuilt 5 s late, probably behind their claims in a slow shard |
+
+A gateway's machine computed with 3.0 cores for the product, 0.8 for the emulation and 1.3 for the rest, waited for its disk with 0.14, lost 0.1 to other guests, and had 2.5 idle. It sent 254 MB/s, and wrote 87 MB/s.
+
+**The target is missed:** six gateways break promises, on 17.8 cores instead of 17, which is 4.7 times the floor. What stands in the way:
+
+- **The first kill,** while the uploads of the first minutes still run. Eight small writers waited 8.5 to 9.5 s, against a bound of 8.5 s. Three uploads also [stalled without a fault](bugs/0.4-scale-7.md).
+- **The machines' network.** Five survivors need over 300 MB/s each, which is about the most that a tunnel carried. Their paths to each other then saturate. Real hardware was not available.
+- **CPU time for each byte.** System calls are 20 % of the profile, ciphers 11 %, and no other function exceeds 3.2 %. A takeover then fills the edge loops for a second.

@@ -27,3 +27,5 @@ In the second, the cluster has run and revoked the device, the gateways are rein
 
 A model tester who wrote none of this agrees that no rule separates the two histories. But that shows a trade-off, and not that no fix exists: "no hour at all" is safe.
 An installation by the manual starts its stations in the same step as its gateways, and a directory of 0.4 already starts that way. Only a first start without half of its stations would need the extra command.
+
+It was not adopted. Every program that follows the manual of 0.4, and uses new gateways before half of their stations, would stop working. The bug needs all gateways reinstalled within that hour, from an unmarked file, with no station up.

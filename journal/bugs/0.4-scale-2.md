@@ -7,3 +7,4 @@
   After a fault, [active devices move](../device-balance.md) to the gateway that has returned, and the heaviest customers [get room as soon as the saturation ends](../overload.md#after-a-burst).
 - **Test:** `TestDeviceIsOfferedBetweenItsWritesButNotDuringADownload`, `TestHeavyCustomersGetRoomSoonAfterABurst`, `TestOnlyALoadThatLastsIsAnOverload`, `TestLoopIsSaturatedOnlyIfItDoesNotCatchUp`, `TestBusyMainLoopIsSaturatedOnlyIfItStaysLate`, `TestWindowGrowsOnceItLeavesCPUTimeIdleAlthoughCommitsAreSlow`, `TestSlowListingsDoNotShrinkTheWindow`. The third replaces two tests that expected a burst of 0.5 s beside a fast disk to be an overload.
 - **Cost:** A real overload is noticed up to 0.7 s later, and its commits take 0.1 s longer. The slowest commands of light customers then take up to twice as long.
+- **Result:** Two drained runs at that size had 35,000 and 50,000 refusals, none within a share, and all within 10 s of a fault's start. The survivors of a fault are then saturated for a second or two.

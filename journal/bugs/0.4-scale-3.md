@@ -5,6 +5,8 @@
   A shard with one follower had no limit on the bulk bytes queued for it.
   The client and the adopter [chose different gateways](../failover-stalls.md#one-claim-for-each-device), and a returned gateway [got no active device](../device-balance.md).
 - **Fix:** Partial, so it remains a known issue. See [the phases](../failover-stalls.md#near-capacity) and [the shards with one follower](../failover-stalls.md#a-shard-with-one-follower).
-  A small model's stalls fell from between 8 and 10 s to between 3 and 7 s. The target of 5 s at full size is not met.
-- **Test:** `TestOnlyTheSuccessorThatItsClientWouldChooseAdoptsADevice`, `TestHealthyGatewayOffersNoDeviceJustAfterAFailover`, `TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower`, `TestSlowOnlyFollowerThrottlesBulkProposals`.
+  Its commits were also delayed by small appends that bypassed the send window, by one lost packet that counted as congestion, and by appends that waited for the disk one at a time.
+  With four fleets on three gateways, the longest stalls of two valid runs were [5.2 and 6.3 s](../time-budget.md#four-fleets-on-three). The target of 5 s is not met, and ten fleets on six still have stalls of up to 9.5 s.
+- **Test:** `TestOnlyTheSuccessorThatItsClientWouldChooseAdoptsADevice`, `TestHealthyGatewayOffersNoDeviceJustAfterAFailover`, `TestElectedLeaderDoesNotWaitBehindGroupsWithOneFollower`, `TestSlowOnlyFollowerThrottlesBulkProposals`,
+  `TestSmallAppendsLeaveTheWindowToAGroupWithOneFollower`, `TestRareLossDuringAHostDelayDoesNotSlowThePath`, `TestWaitingAppendsAreReadAndSentTogether`.
 - **Cost:** Rebuilds use CPU time that admission does not count. While a gateway is down, a shard's bulk writes run at its remaining follower's speed.

@@ -8,4 +8,4 @@ Found by a model tester, with four fleets on three gateways.
 
 **Fix.** The budget counts whole messages, and follows the memory limit. `direct_downlink_memory_bytes` shows its use. The messages are reused, and were a third of the garbage.
 
-**Test.** `TestSegmentIsChargedForItsWholeMessage`. A run at that size with the documented limit was not made.
+**Test.** `TestSegmentIsChargedForItsWholeMessage`. At that size, with the documented 2.75 GiB as the limit, [one drained run](../time-budget.md#four-fleets-on-three) kept every promise, and its peak RSS was 2.79 GiB.

@@ -43,7 +43,7 @@ func convertErrno(errno unix.Errno) error {
 func (d descriptor) Close() error { return unix.Close(int(d)) }
 
 // configureTrunk keeps the backlog beyond maxUnsentBytes out of the socket's buffer, where it could not be dropped.
-// It selects Reno, which needs no privilege. BBR sizes its window by the shortest round trip and nearly closes it every 10 s, which drops packets between busy machines.
+// It selects Reno, which needs no privilege. BBR sizes its window by the shortest round trip and nearly closes it every 10 s, which suits no connection between busy machines.
 func (d descriptor) configureTrunk(maxUnsentBytes int) error {
 	unix.CloseOnExec(int(d))
 	return errors.Join(
