@@ -60,7 +60,9 @@ func TestLocalServicesOutlastTheReaderOfTheirLog(t *testing.T) {
 	f := startCluster(t, nil)
 	sendRequest := func(line string) {
 		connection, err := new(net.Dialer).DialContext(f.ctx, "tcp", regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(line))
-		if err != nil {
+		if errors.Is(err, syscall.ECONNRESET) { // The expected reset can arrive before the dial returns.
+			return
+		} else if err != nil {
 			t.Errorf("cannot connect to the address in %q: %v", line, err)
 			return
 		}
