@@ -245,10 +245,11 @@ So both are valid, but miss the target of 5 s. The longest stalls are those of s
 | 6 | 3d1ff654 with logs and Reno, without merged appends, 30270111 | 0.982; 0.956 | 18.4 | 9.8, 5.3, 6.0, 37, 5.4 | 80,937 | 580 | 3 of 26 |
 | 6 | 3a248a4c with logs, 30270111 | 0.982; 0.961 | 17.2 | 3.8, 5.2, 5.1, 4.3, 3.1 | 30,872 | 2 of P5 and 7 wrongful refusals, whose causes were then fixed | 2 |
 | 6 | 18717da9, 30270114 | 0.982; 0.964 | 17.8 | 9.5, 5.8, 5.5, 8.2, 2.5 | 17,924 | 10 of P3, 3 wrongful refusals | 2 |
-SEVEN
+| 7 | 18717da9, 30270115 | 0.982; 0.964 | 19.0 | 2.9, 3.0, 4.1, 2.1, 3.2 | 0 | **None** | 3 |
 | 8 | 9cb7fe90, 30270112 | 0.983; 0.972 | 19.1 | 2.5, 2.1, 2.0, 1.2, 1.1 | 0 | **None** | 3 |
 
-No run lost a byte.
+No run lost a byte. **Seven gateways are the smallest cluster that kept every promise,** where release 0.4 needed ten, and 34 cores.
+No run of ten fleets was valid on all 26 load machines, with either release: in these two, three were up to 0.26 s late. With seven, the slowest 1 % of passes had only 0.60 down, which was not traced.
 
 ### Last table (18717da9, six gateways)
 
