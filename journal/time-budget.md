@@ -249,7 +249,7 @@ So both are valid, but miss the target of 5 s. The longest stalls are those of s
 | 8 | 9cb7fe90, 30270112 | 0.983; 0.972 | 19.1 | 2.5, 2.1, 2.0, 1.2, 1.1 | 0 | **None** | 3 |
 
 No run lost a byte. **Seven gateways are the smallest cluster that kept every promise,** where release 0.4 needed ten, and 34 cores.
-No run of ten fleets was valid on all 26 load machines, with either release: in these two, three were up to 0.26 s late. With seven, the slowest 1 % of passes had only 0.60 down, which was not traced.
+Neither that run nor the one on eight was valid on all 26 load machines: three were up to 0.26 s late in each, as three were in the run of 0.4. With seven, the slowest 1 % of passes had only 0.60 down, which was not traced.
 
 ### Last table (18717da9, six gateways)
 
